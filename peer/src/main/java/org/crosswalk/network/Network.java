@@ -1,0 +1,31 @@
+package org.crosswalk.network;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** A checked network: peers by name, and mappings in the order of their names, which are unique. */
+public record Network(SortedMap<String, Peer> peers, List<Mapping> mappings) {
+    public Peer peer(String name) {
+        Peer peer = peers.get(name);
+        if (peer == null) {
+            throw new IllegalArgumentException("the network has no peer " + name);
+        }
+        return peer;
+    }
+
+    /** The other peers that share a mapping with this one, in either direction. */
+    public SortedSet<String> neighbours(String name) {
+        SortedSet<String> found = new TreeSet<>();
+        for (Mapping mapping : mappings) {
+            if (mapping.source().equals(name)) {
+                found.add(mapping.target());
+            } else if (mapping.target().equals(name)) {
+                found.add(mapping.source());
+            }
+        }
+        found.remove(name);
+        return found;
+    }
+}

@@ -1,0 +1,51 @@
+package org.crosswalk.network;
+
+import java.util.List;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Type;
+import org.crosswalk.value.Value;
+
+/**
+ * One table of a peer's schema. Names are in lower case, and columns are referred to by position.
+ *
+ * @param key the primary key, whose columns are all NOT NULL
+ * @param uniques UNIQUE rules and unique indexes, other than the primary key
+ * @param indexes the other indexes that the schema declares, which serve queries only
+ */
+public record Table(
+        String name,
+        List<Column> columns,
+        List<Integer> key,
+        List<List<Integer>> uniques,
+        List<ForeignKey> foreignKeys,
+        List<Check> checks,
+        List<List<Integer>> indexes) {
+
+    /** A column without a DEFAULT has NULL as its default. */
+    public record Column(String name, Type type, boolean notNull, Value defaultValue) {}
+
+    /** {@code parentColumns} equals the parent's key or one of its uniques, in that one's order. */
+    public record ForeignKey(
+            List<Integer> columns, String parent, List<Integer> parentColumns, Action onDelete, Action onUpdate) {}
+
+    /** It is broken only if the condition is false or cannot be computed. {@code text} is its source. */
+    public record Check(Expression condition, String text) {}
+
+    public enum Action {
+        NO_ACTION,
+        RESTRICT,
+        CASCADE,
+        SET_NULL,
+        SET_DEFAULT
+    }
+
+    /** The position of the column with this name in any letter case, or -1. */
+    public int position(String column) {
+        for (int i = 0; i < columns.size(); i++) {
+            if (columns.get(i).name().equalsIgnoreCase(column)) {
+                return i;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,12 @@
+package org.crosswalk.protocol;
+
+/** The answer to a local transaction. */
+public sealed interface Outcome {
+    record Committed(String transaction, String stamp) implements Outcome {}
+
+    /** Nothing changed. The code is a constraint's reason, {@code duplicate_key} or {@code missing_row}. */
+    record Refused(String code, String message) implements Outcome {}
+
+    /** Nothing changed, and the same request may succeed later. */
+    record Unavailable(String code, String message) implements Outcome {}
+}

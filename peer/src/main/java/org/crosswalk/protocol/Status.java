@@ -1,0 +1,29 @@
+package org.crosswalk.protocol;
+
+import java.util.List;
+
+/**
+ * A peer's state at one moment.
+ *
+ * @param state {@code ready} or {@code recovering}
+ * @param waitingFor the neighbours that a recovering peer still has to hear from
+ * @param placeholders how many visible cells hold a placeholder
+ * @param stopped the mappings at which the chase was stopped
+ * @param onOneDisk how many acknowledged transactions no other peer has yet
+ * @param idle nothing is left to do here until a client or a neighbour acts, or a link comes up
+ * @param activity grows with all work but heartbeats, so two equal readings mean that nothing happened between them
+ */
+public record Status(
+        String peer,
+        String state,
+        List<String> waitingFor,
+        boolean offline,
+        long held,
+        long placeholders,
+        List<String> stopped,
+        long onOneDisk,
+        boolean idle,
+        long activity,
+        List<Link> links) {
+    public record Link(String peer, boolean connected, long backlog) {}
+}

@@ -1,0 +1,27 @@
+package org.crosswalk.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Byte keys in unsigned order. A power cut keeps a prefix of the writes, and at least those before the last sync. */
+public interface Store {
+    /** A null value deletes the key. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Write(byte[] key, byte @Nullable [] value) {}
+
+    interface Visitor {
+        /** Returns whether to go on. It may read the store, and scan it too. */
+        boolean visit(byte[] key, byte[] value);
+    }
+
+    byte @Nullable [] get(byte[] key);
+
+    /** Visits the keys from {@code from} up to, but not including, {@code to}. */
+    void scan(byte[] from, byte[] to, Visitor visitor);
+
+    /** Applies all the writes, in order, or none. Reads see them at once. */
+    void write(List<Write> writes);
+
+    /** Makes all earlier writes durable. It may be called from another thread than the one that writes. */
+    void sync();
+}

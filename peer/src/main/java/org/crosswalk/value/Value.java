@@ -1,0 +1,37 @@
+package org.crosswalk.value;
+
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+
+/** What one cell holds. Two values that are fitted to one {@link Type} are the same exactly if they are equal. */
+public sealed interface Value {
+    Value NULL = new Null();
+
+    /** Neither NULL nor a placeholder. */
+    default boolean isReal() {
+        return !(this instanceof Null || this instanceof Placeholder);
+    }
+
+    record Null() implements Value {}
+
+    record Int(long value) implements Value {}
+
+    /** Finite, and never negative zero. */
+    record Real(double value) implements Value {}
+
+    /** Once fitted to a column, it has that column's scale. */
+    record Decimal(BigDecimal value) implements Value {}
+
+    record Text(String value) implements Value {}
+
+    record Bool(boolean value) implements Value {}
+
+    record Date(LocalDate value) implements Value {}
+
+    /** In UTC, to the microsecond. */
+    record Timestamp(LocalDateTime value) implements Value {}
+
+    /** An unknown value with an identity, which clients see as 32 hexadecimal digits. It fits every type. */
+    record Placeholder(long high, long low) implements Value {}
+}
