@@ -1,0 +1,20 @@
+package org.crosswalk.sql;
+
+import java.util.List;
+import java.util.Optional;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the copy reads from the engine when it has missed steps; each method is the engine's of the same name. Calls
+ * come from the copy's own thread, and may block until the engine's thread has answered or they are interrupted.
+ */
+public interface Feed {
+    long lastStep();
+
+    Optional<List<Step>> steps(long after, int limit);
+
+    List<Step.Change> rows(Table table, @Nullable List<Value> afterKey, int limit);
+}
