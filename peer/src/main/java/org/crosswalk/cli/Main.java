@@ -1,0 +1,62 @@
+package org.crosswalk.cli;
+
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The root of the command line. A command reports a failure by throwing an exception whose message a user can act on. */
+@Command(
+        name = "crosswalk",
+        description = "A peer network of independent databases.",
+        version = "crosswalk 0.1.0",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(commandLine().execute(arguments));
+    }
+
+    /** Exit codes are 0 for success, 1 for a failure and 2 for a command that was not understood. */
+    public static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler((problem, _) -> misuse(problem))
+                .setExecutionExceptionHandler((problem, command, _) -> failure(problem, command));
+    }
+
+    private static int misuse(ParameterException problem) {
+        CommandLine command = problem.getCommandLine();
+        command.getErr().println("crosswalk: " + problem.getMessage());
+        UnmatchedArgumentException.printSuggestions(problem, command.getErr());
+        command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        return 2;
+    }
+
+    private static int failure(Exception problem, CommandLine command) {
+        command.getErr().println("crosswalk: " + describe(problem));
+        if (System.getenv("CROSSWALK_DEBUG") != null) {
+            problem.printStackTrace(command.getErr());
+        }
+        return 1;
+    }
+
+    private static String describe(Throwable problem) {
+        return switch (problem) {
+            case NoSuchFileException missing -> missing.getFile() + " does not exist";
+            case AccessDeniedException denied -> "no permission to use " + denied.getFile();
+            case UncheckedIOException wrapper when wrapper.getCause() != null -> describe(wrapper.getCause());
+            default -> problem.getMessage() == null ? problem.toString() : problem.getMessage();
+        };
+    }
+}

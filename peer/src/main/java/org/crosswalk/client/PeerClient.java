@@ -1,0 +1,148 @@
+package org.crosswalk.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLContext;
+import org.crosswalk.network.Peer;
+import org.crosswalk.protocol.Status;
+import org.crosswalk.credentials.Credentials;
+import org.crosswalk.credentials.Tls;
+import org.jspecify.annotations.Nullable;
+
+/** Calls one peer's API with the token from the network's folder. It is safe to share between threads. */
+public final class PeerClient {
+    /** Decimals keep all their digits, and fields that a newer peer adds are ignored. */
+    private static final ObjectMapper JSON = JsonMapper.builder()
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .build();
+
+    /** An HTTP client has threads of its own, so all the peers of a network share one. */
+    private static final Map<Path, HttpClient> SHARED = new ConcurrentHashMap<>();
+
+    private final HttpClient http;
+    private final String peer;
+    private final URI base;
+    private final String token;
+    private final Duration timeout;
+
+    private PeerClient(HttpClient http, String peer, URI base, String token, Duration timeout) {
+        this.http = http;
+        this.peer = peer;
+        this.base = base;
+        this.token = token;
+        this.timeout = timeout;
+    }
+
+    public static PeerClient of(Path networkFolder, Peer peer) throws IOException {
+        Credentials credentials = Credentials.of(networkFolder, peer.name());
+        if (!credentials.exist()) {
+            throw new IOException(peer.name() + " has no credentials in " + credentials.folder() + "; has it been started?");
+        }
+        HttpClient http = SHARED.get(networkFolder);
+        if (http == null) {
+            SSLContext tls = Tls.forClient(credentials);
+            http = SHARED.computeIfAbsent(networkFolder, _ -> HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .proxy(HttpClient.Builder.NO_PROXY)
+                    .sslContext(tls)
+                    .build());
+        }
+        return new PeerClient(http, peer.name(), Addresses.apiUri(peer), credentials.token(), Duration.ofMinutes(10));
+    }
+
+    /** The same client, giving up on an answer after this long. */
+    public PeerClient withTimeout(Duration limit) {
+        return new PeerClient(http, peer, base, token, limit);
+    }
+
+    public Status status() throws IOException {
+        return JSON.treeToValue(get("/v1/status"), Status.class);
+    }
+
+    /** Takes the request's whole body, and returns the answer with {@code transaction} and {@code stamp}. */
+    public JsonNode commit(byte[] json) throws IOException {
+        return send("POST", "/v1/transactions", json);
+    }
+
+    /** Returns one object with {@code columns} and {@code rows} for each statement. */
+    public JsonNode query(List<String> statements) throws IOException {
+        return send("POST", "/v1/query", JSON.writeValueAsBytes(Map.of("sql", statements)))
+                .path("results");
+    }
+
+    /** One page, with {@code held} and perhaps {@code next}. */
+    public JsonNode held(@Nullable String after, int limit) throws IOException {
+        return get("/v1/held?limit=" + limit + (after == null ? "" : "&after=" + URLEncoder.encode(after, UTF_8)));
+    }
+
+    public JsonNode why(String table, String keyJson) throws IOException {
+        return get("/v1/why?table=" + URLEncoder.encode(table, UTF_8) + "&key=" + URLEncoder.encode(keyJson, UTF_8));
+    }
+
+    public void setOffline(boolean offline) throws IOException {
+        send("PUT", "/v1/offline", JSON.writeValueAsBytes(Map.of("offline", offline)));
+    }
+
+    /** The stream of server-sent events. Every step after this returns is in it. */
+    public InputStream changes(@Nullable String lastEventId) throws IOException {
+        HttpRequest.Builder request = request("/v1/changes");
+        return open(lastEventId == null ? request : request.header("Last-Event-ID", lastEventId));
+    }
+
+    public JsonNode get(String path) throws IOException {
+        return JSON.readTree(open(request(path)));
+    }
+
+    /** Throws {@link ApiException} if the peer answers with an error. */
+    public JsonNode send(String method, String path, byte[] json) throws IOException {
+        return JSON.readTree(open(request(path)
+                .header("Content-Type", "application/json")
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(json))));
+    }
+
+    private HttpRequest.Builder request(String path) {
+        return HttpRequest.newBuilder(base.resolve(path)).timeout(timeout).header("Authorization", "Bearer " + token);
+    }
+
+    private InputStream open(HttpRequest.Builder request) throws IOException {
+        HttpResponse<InputStream> response;
+        try {
+            response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+        } catch (ConnectException | HttpTimeoutException e) {
+            throw new IOException(peer + " does not answer at " + base, e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while waiting for " + peer);
+        }
+        if (response.statusCode() != 200) {
+            JsonNode error = JSON.readTree(response.body()).path("error");
+            throw new ApiException(
+                    response.statusCode(),
+                    error.path("code").asText(),
+                    error.path("message").asText());
+        }
+        return response.body();
+    }
+}

@@ -1,0 +1,135 @@
+package org.crosswalk.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Type;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.ValueException;
+
+/** Values to and from JSON. Decimals keep all their digits, and a placeholder is always an object. */
+public final class ValueJson {
+    private static final String PLACEHOLDER = "placeholder";
+    private static final Pattern PLACEHOLDER_ID = Pattern.compile("[0-9a-fA-F]{32}");
+
+    /** Rescaling a number such as 1e999999999 would take minutes. */
+    private static final int MAX_EXPONENT = 1000;
+
+    private ValueJson() {}
+
+    public static void write(JsonGenerator out, Value value) throws IOException {
+        switch (value) {
+            case Value.Null _ -> out.writeNull();
+            case Value.Int number -> out.writeNumber(number.value());
+            case Value.Real number -> out.writeNumber(number.value());
+            case Value.Decimal number -> out.writeNumber(number.value());
+            case Value.Text text -> out.writeString(text.value());
+            case Value.Bool truth -> out.writeBoolean(truth.value());
+            case Value.Date date -> out.writeString(date.value().toString());
+            case Value.Timestamp time -> out.writeString(DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time.value()));
+            case Value.Placeholder unknown -> {
+                out.writeStartObject();
+                out.writeStringField(
+                        PLACEHOLDER,
+                        HexFormat.of().toHexDigits(unknown.high())
+                                + HexFormat.of().toHexDigits(unknown.low()));
+                out.writeEndObject();
+            }
+        }
+    }
+
+    /** A whole row, as an object by column name. */
+    public static void writeRow(JsonGenerator out, Table table, List<Value> row) throws IOException {
+        out.writeStartObject();
+        for (int i = 0; i < row.size(); i++) {
+            out.writeFieldName(table.columns().get(i).name());
+            write(out, row.get(i));
+        }
+        out.writeEndObject();
+    }
+
+    /** A primary key, as an object by column name. */
+    public static void writeKey(JsonGenerator out, Table table, List<Value> key) throws IOException {
+        out.writeStartObject();
+        for (int i = 0; i < key.size(); i++) {
+            out.writeFieldName(table.columns().get(table.key().get(i)).name());
+            write(out, key.get(i));
+        }
+        out.writeEndObject();
+    }
+
+    /**
+     * Reads the value that starts at the parser's current token, fitted to a column.
+     *
+     * @throws MalformedException if it is another kind of JSON value than the type takes
+     * @throws ValueException if it is of the right kind and does not fit
+     */
+    public static Value read(JsonParser in, Type type) throws IOException {
+        JsonToken token = in.currentToken();
+        if (token == JsonToken.VALUE_NULL) {
+            return Value.NULL;
+        }
+        if (token == JsonToken.START_OBJECT) {
+            return placeholder(in);
+        }
+        return type.fit(
+                switch (type.kind()) {
+                    case INTEGER -> integer(in);
+                    case REAL, DECIMAL -> new Value.Decimal(number(in));
+                    case BOOLEAN -> {
+                        expect(token.isBoolean(), "true or false");
+                        yield new Value.Bool(token == JsonToken.VALUE_TRUE);
+                    }
+                    case TEXT, DATE, TIMESTAMP -> text(in);
+                });
+    }
+
+    private static Value integer(JsonParser in) throws IOException {
+        if (in.hasToken(JsonToken.VALUE_NUMBER_INT) && in.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+            return new Value.Int(in.getLongValue());
+        }
+        try {
+            return new Value.Int(number(in).longValueExact());
+        } catch (ArithmeticException _) {
+            throw new ValueException(in.getText() + " is not a whole number of 64 bits");
+        }
+    }
+
+    private static BigDecimal number(JsonParser in) throws IOException {
+        expect(in.currentToken().isNumeric(), "a number");
+        BigDecimal number = in.getDecimalValue();
+        if (number.scale() > MAX_EXPONENT || number.scale() < -MAX_EXPONENT) {
+            throw new ValueException(in.getText() + " is out of range");
+        }
+        return number;
+    }
+
+    private static Value text(JsonParser in) throws IOException {
+        expect(in.hasToken(JsonToken.VALUE_STRING), "a string");
+        String text = in.getText();
+        // Half of a surrogate pair has no UTF-8 form, so it would be stored as another character.
+        expect(text.codePoints().noneMatch(c -> Character.getType(c) == Character.SURROGATE), "valid Unicode");
+        return new Value.Text(text);
+    }
+
+    private static Value placeholder(JsonParser in) throws IOException {
+        String id = PLACEHOLDER.equals(in.nextFieldName()) ? in.nextTextValue() : null;
+        if (id == null || !PLACEHOLDER_ID.matcher(id).matches() || in.nextToken() != JsonToken.END_OBJECT) {
+            throw new MalformedException("an object must be {\"placeholder\": \"<32 hexadecimal digits>\"}");
+        }
+        return new Value.Placeholder(HexFormat.fromHexDigitsToLong(id, 0, 16), HexFormat.fromHexDigitsToLong(id, 16, 32));
+    }
+
+    private static void expect(boolean met, String what) {
+        if (!met) {
+            throw new MalformedException("expected " + what);
+        }
+    }
+}
