@@ -3,17 +3,25 @@ package org.crosswalk.value;
 import java.util.List;
 
 /** A term of a mapping or a CHECK. In a mapping a slot is a variable; in a CHECK it is a column's position. */
-public sealed interface Expression {
+public sealed interface Expression permits Expression.Literal, Expression.Variable, Call, Case, Cast, Junction {
     /**
-     * The value under SQL's rules. A condition gives a boolean, or NULL where SQL says unknown; a comparison with a
-     * placeholder is unknown. Any other value computed from a placeholder is a placeholder too: the first one met.
+     * The value under SQL's rules. A result that depends on a placeholder is that placeholder (the first one met), so a
+     * condition is true, false or unknown, and unknown is either NULL or a placeholder.
      *
      * @throws ValueException if the value cannot be computed
      */
     Value evaluate(Value[] slots);
 
+    /** The expressions directly inside it, from left to right. */
+    List<Expression> operands();
+
     /** The slots that it reads, each once, from left to right. */
-    List<Integer> slots();
+    default List<Integer> slots() {
+        return operands().stream()
+                .flatMap(operand -> operand.slots().stream())
+                .distinct()
+                .toList();
+    }
 
     record Literal(Value value) implements Expression {
         @Override
@@ -22,7 +30,7 @@ public sealed interface Expression {
         }
 
         @Override
-        public List<Integer> slots() {
+        public List<Expression> operands() {
             return List.of();
         }
     }
@@ -31,6 +39,11 @@ public sealed interface Expression {
         @Override
         public Value evaluate(Value[] slots) {
             return slots[slot];
+        }
+
+        @Override
+        public List<Expression> operands() {
+            return List.of();
         }
 
         @Override
