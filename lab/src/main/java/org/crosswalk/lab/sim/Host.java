@@ -1,0 +1,190 @@
+package org.crosswalk.lab.sim;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.engine.Identity;
+import org.crosswalk.engine.Ready;
+import org.crosswalk.network.Network;
+import org.jspecify.annotations.Nullable;
+
+/** One peer's machine: its disk, its clock, its credentials, and the process that runs on it, if any. */
+public final class Host {
+    /** Virtual time begins on 1 January 2030. */
+    private static final long EPOCH_MS = 1_893_456_000_000L;
+
+    private final Network network;
+    private final String name;
+    private final byte[] networkKey;
+    private final byte[] peerKey = new byte[32];
+    private final Schedule schedule;
+    private final Timing timing;
+    private final Reader reader;
+    private final Map<String, Link> links = new TreeMap<>();
+    private MemoryStore disk = new MemoryStore();
+    private @Nullable Run run;
+    private boolean hasRun;
+    private boolean offline;
+    private long skewMs;
+
+    Host(Network network, String name, byte[] networkKey, Schedule schedule, Timing timing, Observer observer) {
+        this.network = network;
+        this.name = name;
+        this.networkKey = networkKey;
+        this.schedule = schedule;
+        this.timing = timing;
+        this.reader = new Reader(network.peer(name), observer);
+        schedule.random().nextBytes(peerKey);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public boolean isUp() {
+        return run != null;
+    }
+
+    public boolean isPaused() {
+        return run != null && run.paused();
+    }
+
+    /** For reading its status, holds and explanations. The peer must be up. */
+    public Engine engine() {
+        return running().engine();
+    }
+
+    /** What its readers see: the sum of the steps that it has published. */
+    public Tables tables() {
+        return reader.tables();
+    }
+
+    public MemoryStore disk() {
+        return disk;
+    }
+
+    /** Does nothing if the peer is up. */
+    public void start() {
+        if (run != null) {
+            return;
+        }
+        // Opening a store makes what it finds durable.
+        disk.sync();
+        Identity identity =
+                new Identity(name, networkKey, peerKey, hasRun, schedule.random().nextLong());
+        Engine engine;
+        try {
+            engine = new Engine(network, identity, disk);
+        } catch (MemoryStore.Full _) {
+            failed();
+            return;
+        }
+        disk.sync();
+        hasRun = true;
+        offline = engine.status().offline();
+        run = new Run(this, engine, schedule, timing);
+        run.input(_ -> {});
+        reader.opened(engine);
+        links.values().forEach(Link::dialSoon);
+    }
+
+    /** As {@code kill -9}: every write stays, and the neighbours see their connections close. */
+    public void kill() {
+        stop(true);
+    }
+
+    /** Some unsynced writes are lost, and the neighbours hear nothing. */
+    public void cutPower() {
+        disk.cutPower(schedule.random());
+        stop(false);
+    }
+
+    /** Stops the peer and gives it an empty disk. */
+    public void wipe() {
+        restore(new MemoryStore());
+    }
+
+    /** Stops the peer and gives it a disk like this one, which {@code disk().copy()} gave earlier. */
+    public void restore(MemoryStore backup) {
+        stop(false);
+        disk = backup.copy();
+        reader.diskReplaced();
+    }
+
+    /** As {@code SIGSTOP}: inputs wait, and its clocks run on. */
+    public void pause() {
+        running().pause();
+        links.values().forEach(Link::wentSilent);
+    }
+
+    public void resume() {
+        running().resume();
+        links.values().forEach(Link::dialSoon);
+    }
+
+    /** It is durable only after a turn and a sync, so let some time pass before relying on that. */
+    public void setOffline(boolean offline) {
+        this.offline = offline;
+        running().input(engine -> engine.setOffline(offline));
+        for (Link link : links.values()) {
+            if (offline) {
+                link.hangUp(this, true);
+            } else {
+                link.dialSoon();
+            }
+        }
+    }
+
+    /** Sets how far its time of day is ahead of the truth. */
+    public void skewClock(long aheadMs) {
+        skewMs = aheadMs;
+    }
+
+    Run running() {
+        return Objects.requireNonNull(run, () -> name + " is not running");
+    }
+
+    Reader reader() {
+        return reader;
+    }
+
+    long wallMs() {
+        return EPOCH_MS + schedule.nowMs() + skewMs;
+    }
+
+    boolean answersCalls() {
+        return isUp() && !isPaused() && !offline;
+    }
+
+    void attach(String neighbour, Link link) {
+        links.put(neighbour, link);
+    }
+
+    Link link(String neighbour) {
+        return Objects.requireNonNull(links.get(neighbour), () -> name + " has no link to " + neighbour);
+    }
+
+    boolean linksAtRest() {
+        return links.values().stream().allMatch(Link::atRest);
+    }
+
+    void send(Ready.Frame frame) {
+        link(frame.neighbour()).send(this, frame.connection(), frame.bytes());
+    }
+
+    /** The disk refused a write, so the engine is opened anew. */
+    void failed() {
+        stop(true);
+        schedule.at(schedule.within(1_000), this::start);
+    }
+
+    private void stop(boolean closesConnections) {
+        Run ending = run;
+        if (ending != null) {
+            run = null;
+            ending.end();
+            links.values().forEach(link -> link.hangUp(this, closesConnections));
+        }
+    }
+}

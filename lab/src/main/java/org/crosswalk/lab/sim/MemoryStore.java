@@ -1,0 +1,110 @@
+package org.crosswalk.lab.sim;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import org.crosswalk.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** A disk in memory that keeps no more than {@link Store} promises. */
+public final class MemoryStore implements Store {
+    private final NavigableMap<byte[], byte[]> contents = new TreeMap<>(Arrays::compareUnsigned);
+
+    /** For each batch that is not yet synced, oldest first, the writes that undo it. */
+    private final Deque<List<Write>> undo = new ArrayDeque<>();
+
+    private long batches;
+    private boolean full;
+
+    /** What a write to a full disk throws. */
+    public static final class Full extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Full() {
+            super("no space left on the simulated disk");
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        byte[] value = contents.get(key);
+        return value == null ? null : value.clone();
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, Visitor visitor) {
+        Map.Entry<byte[], byte[]> entry = contents.ceilingEntry(from);
+        while (entry != null
+                && Arrays.compareUnsigned(entry.getKey(), to) < 0
+                && visitor.visit(entry.getKey().clone(), entry.getValue().clone())) {
+            entry = contents.higherEntry(entry.getKey());
+        }
+    }
+
+    @Override
+    public void write(List<Write> writes) {
+        if (full) {
+            throw new Full();
+        }
+        List<Write> inverse = new ArrayList<>(writes.size());
+        for (Write write : writes) {
+            inverse.add(apply(write));
+        }
+        undo.addLast(inverse.reversed());
+        batches++;
+    }
+
+    @Override
+    public void sync() {
+        undo.clear();
+    }
+
+    /** How many batches have been written. */
+    long batches() {
+        return batches;
+    }
+
+    /** Ends a sync that began after this many batches. Those written meanwhile are still at risk. */
+    void syncUpTo(long batch) {
+        while (undo.size() > batches - batch) {
+            undo.removeFirst();
+        }
+    }
+
+    /** Drops a random suffix of the batches that were not synced. */
+    public void cutPower(RandomGenerator random) {
+        for (int lost = random.nextInt(undo.size() + 1); lost > 0; lost--) {
+            undo.removeLast().forEach(this::apply);
+        }
+        undo.clear();
+    }
+
+    public void setFull(boolean full) {
+        this.full = full;
+    }
+
+    public MemoryStore copy() {
+        MemoryStore copy = new MemoryStore();
+        copy.contents.putAll(contents);
+        return copy;
+    }
+
+    /** Visits everything, for checks of size and secrecy. The visitor must leave the bytes as they are. */
+    public void forEach(BiConsumer<byte[], byte[]> visitor) {
+        contents.forEach(visitor);
+    }
+
+    /** Returns the write that undoes this one. */
+    private Write apply(Write write) {
+        byte[] key = write.key().clone();
+        byte[] value = write.value();
+        return new Write(key, value == null ? contents.remove(key) : contents.put(key, value.clone()));
+    }
+}

@@ -1,0 +1,15 @@
+package org.crosswalk.lab.sim;
+
+import org.crosswalk.protocol.Step;
+
+/** Sees what a cluster does, as it happens. Whatever it throws ends the run. */
+public interface Observer {
+    /** A step has become readable, and {@code tables} already has it. */
+    default void stepped(String peer, Step step, Tables tables) {}
+
+    /** A peer's tables were replaced without steps, as on an empty or restored disk. */
+    default void startedOver(String peer, Tables tables) {}
+
+    /** A frame has left its sender. It may never arrive. */
+    default void sent(String from, String to, byte[] frame) {}
+}

@@ -1,0 +1,76 @@
+package org.crosswalk.lab.sim;
+
+import java.util.List;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.network.Peer;
+import org.crosswalk.protocol.Step;
+
+/** Follows one peer's steps across restarts, and fails if one is skipped, repeated, or shown and then lost. */
+final class Reader {
+    private final Peer peer;
+    private final Observer observer;
+    private Tables tables;
+    private long series;
+    private long shown;
+    private boolean sameDisk;
+
+    Reader(Peer peer, Observer observer) {
+        this.peer = peer;
+        this.observer = observer;
+        this.tables = new Tables(peer);
+    }
+
+    Tables tables() {
+        return tables;
+    }
+
+    void diskReplaced() {
+        sameDisk = false;
+    }
+
+    /** Catches up with the steps that reached the disk but were not published before the peer stopped. */
+    void opened(Engine engine) {
+        if (!sameDisk || engine.stepSeries() != series) {
+            startOver(engine).run();
+            return;
+        }
+        if (engine.lastStep() < shown) {
+            throw new AssertionError(
+                    "%s showed step %d, but restarts at step %d".formatted(peer.name(), shown, engine.lastStep()));
+        }
+        while (shown < engine.lastStep()) {
+            publish(engine.steps(shown, 100)
+                    .filter(steps -> !steps.isEmpty())
+                    .orElseThrow(() -> new AssertionError(peer.name() + " has lost the steps after " + shown)));
+        }
+        tables.requireSameAs(Tables.readFrom(engine, peer));
+    }
+
+    /** Returns what publishes the turn that the engine has just taken. */
+    Runnable turned(Engine engine, List<Step> steps) {
+        return engine.stepSeries() == series ? () -> publish(steps) : startOver(engine);
+    }
+
+    private Runnable startOver(Engine engine) {
+        sameDisk = true;
+        series = engine.stepSeries();
+        long last = engine.lastStep();
+        Tables read = Tables.readFrom(engine, peer);
+        return () -> {
+            shown = last;
+            tables = read;
+            observer.startedOver(peer.name(), read);
+        };
+    }
+
+    private void publish(List<Step> steps) {
+        for (Step step : steps) {
+            if (step.number() != shown + 1) {
+                throw new AssertionError("%s shows step %d after %d".formatted(peer.name(), step.number(), shown));
+            }
+            shown++;
+            tables.apply(step.changes());
+            observer.stepped(peer.name(), step, tables);
+        }
+    }
+}

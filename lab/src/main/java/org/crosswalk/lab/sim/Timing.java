@@ -1,0 +1,21 @@
+package org.crosswalk.lab.sim;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * The longest that each kind of delay may last. Each actual delay is drawn anew.
+ *
+ * @param turnMs from an input to the turn that takes it, during which further inputs pile up
+ * @param frameMs the way of one frame; each direction of each connection draws a limit of its own below this
+ * @param dialMs until two neighbours that could talk have a connection
+ * @param giveUpMs until a connection that has gone silent is closed
+ */
+public record Timing(int turnMs, int syncMs, int frameMs, int dialMs, int giveUpMs) {
+    public static final Timing USUAL = new Timing(2, 10, 40, 500, 8_000);
+
+    /** Disks and networks from instant to sluggish, so that either may overtake the other. */
+    public static Timing drawn(RandomGenerator random) {
+        return new Timing(
+                1 << random.nextInt(5), 1 << random.nextInt(7), 1 << random.nextInt(9), 1 << random.nextInt(11), 8_000);
+    }
+}
