@@ -1,0 +1,162 @@
+package org.crosswalk.definition;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.crosswalk.definition.syntax.DefinitionParser;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Operator;
+import org.crosswalk.value.Type;
+import org.crosswalk.value.Type.Kind;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+
+/** Reads one mapping. What it gives is valid only if it has added no problem. */
+final class MappingReader {
+    static final int MAX_ATOMS = 64;
+
+    private final Problems problems;
+    private final Interner shared;
+    private final Variables variables = new Variables();
+    private final ExpressionReader expressions = new ExpressionReader(variables::operand);
+    private final List<Expression> conditions = new ArrayList<>();
+
+    private MappingReader(Problems problems, Interner shared) {
+        this.problems = problems;
+        this.shared = shared;
+    }
+
+    static Mapping read(
+            DefinitionParser.MappingContext tree, Map<String, Schema> schemas, Problems problems, Interner shared) {
+        Atoms source = new Atoms(schemas, problems, "body");
+        Atoms target = new Atoms(schemas, problems, "head");
+        List<Atoms.Found> body = tree.bodyItem().stream()
+                .filter(item -> item.atom() != null)
+                .map(item -> source.find(item.atom()))
+                .toList();
+        List<Atoms.Found> head = tree.atom().stream().map(target::find).toList();
+        if (body.isEmpty() || body.size() > MAX_ATOMS || head.size() > MAX_ATOMS) {
+            throw new Mistake(tree, "a body and a head each need 1 to " + MAX_ATOMS + " atoms, like peer.table(id: x)");
+        }
+        MappingReader reader = new MappingReader(problems, shared);
+        body.forEach(atom -> atom.terms().forEach(term -> problems.attempt(() -> reader.bind(term))));
+        List<Mapping.Atom> bodyAtoms = reader.atoms(body, reader::bodyTerm);
+        tree.bodyItem().stream()
+                .filter(item -> item.expression() != null)
+                .forEach(item -> problems.attempt(() -> reader.condition(reader.expressions.read(item.expression()))));
+        List<Mapping.Atom> headAtoms = reader.atoms(head, reader::headTerm);
+        head.forEach(reader::checkKey);
+        return new Mapping(
+                Words.spelling(tree.label()),
+                source.peer(),
+                target.peer(),
+                shared.intern(reader.variables.names()),
+                bodyAtoms,
+                shared.intern(List.copyOf(reader.conditions)),
+                headAtoms);
+    }
+
+    private List<Mapping.Atom> atoms(List<Atoms.Found> found, BiConsumer<Atoms.Term, List<Mapping.Term>> reader) {
+        List<Mapping.Atom> atoms = new ArrayList<>();
+        for (Atoms.Found atom : found) {
+            List<Mapping.Term> terms = new ArrayList<>();
+            atom.terms().forEach(term -> problems.attempt(() -> reader.accept(term, terms)));
+            if (atom.table() != null) {
+                terms.replaceAll(shared::intern);
+                atoms.add(new Mapping.Atom(atom.table(), shared.intern(List.copyOf(terms))));
+            }
+        }
+        return List.copyOf(atoms);
+    }
+
+    /** All atoms bind their variables before any expression is read, so their order does not matter. */
+    private void bind(Atoms.Term term) {
+        var name = Variables.alone(term.value());
+        if (name != null && !Words.name(name).equals(Variables.ANONYMOUS)) {
+            variables.standIn(name, term.label(), term.column() == null ? null : term.column().type(), false);
+        }
+    }
+
+    private void bodyTerm(Atoms.Term term, List<Mapping.Term> terms) {
+        var name = Variables.alone(term.value());
+        if (name != null) {
+            if (variables.isBound(name)) {
+                terms.add(new Mapping.Term(term.position(), variables.carried(name).expression()));
+            }
+            return;
+        }
+        Typed value = expressions.read(term.value());
+        if (term.column() == null) {
+            return;
+        }
+        Type type = term.column().type();
+        value.expectToFit(type, term.label());
+        if (value.isConstant()) {
+            terms.add(new Mapping.Term(term.position(), new Expression.Literal(matched(value, type, term.label()))));
+        } else {
+            Typed column = variables.unnamed(type, term.value());
+            terms.add(new Mapping.Term(term.position(), column.expression()));
+            condition(Functions.apply(Operator.EQUAL, List.of(column, value), term.value()));
+        }
+    }
+
+    private static Value matched(Typed constant, Type type, String column) {
+        Value fitted = constant.constant(type);
+        if (!fitted.isReal()) {
+            throw new Mistake(constant.source(), "NULL matches no row; use a variable x and the condition x IS NULL");
+        }
+        if (type.kind() == Kind.DECIMAL && Values.compare(fitted, constant.constant(Type.of(Kind.DECIMAL))) != 0) {
+            throw new Mistake(
+                    constant.source(),
+                    Words.source(constant.source()) + " matches no row, since " + column + " is " + type);
+        }
+        return fitted;
+    }
+
+    private void condition(Typed condition) {
+        conditions.add(condition.expect(Kind.BOOLEAN));
+    }
+
+    private void headTerm(Atoms.Term term, List<Mapping.Term> terms) {
+        var name = Variables.alone(term.value());
+        Table.Column column = term.column();
+        if (name != null && !variables.isBound(name)) {
+            Type type = column == null ? null : column.type();
+            terms.add(new Mapping.Term(term.position(), variables.standIn(name, term.label(), type, true)));
+            return;
+        }
+        Typed value = name != null ? variables.carried(name) : expressions.read(term.value());
+        if (column != null) {
+            value.expectToFit(column.type(), term.label());
+            terms.add(new Mapping.Term(
+                    term.position(),
+                    value.isConstant() ? new Expression.Literal(value.constant(column.type())) : value.expression()));
+        }
+    }
+
+    private void checkKey(Atoms.Found atom) {
+        Table table = atom.table();
+        // A misspelt column, which has been reported, may be the very one that is missing.
+        if (table == null || atom.terms().stream().anyMatch(term -> term.column() == null)) {
+            return;
+        }
+        for (int position : table.key()) {
+            Table.Column column = table.columns().get(position);
+            var given = atom.terms().stream()
+                    .filter(term -> term.position() == position)
+                    .findFirst();
+            boolean isNull = given.isPresent() && Words.source(given.get().value()).equalsIgnoreCase("null");
+            if (isNull || (given.isEmpty() && !column.defaultValue().isReal())) {
+                problems.add(new Mistake(
+                        atom.tree(),
+                        "the head can never fill the key of " + Words.name(atom.tree().peer) + "." + table.name()
+                                + ": column " + column.name() + (isNull ? " is NULL" : " is left out")
+                                + ". Give it a value, or a fresh variable to invent one, as in " + column.name()
+                                + ": new_" + column.name()));
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package org.crosswalk.definition;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.crosswalk.definition.syntax.DefinitionParser;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
+
+/** Reads and checks a whole network: schemas, then peer.toml files, then mappings. */
+public final class NetworkReader {
+    private static final Pattern PEER_NAME = Pattern.compile("[a-z][a-z0-9_]*");
+
+    private final SortedSet<String> files = new TreeSet<>();
+    private final UnaryOperator<String> contents;
+    private final Problems problems;
+    private final Statements statements = new Statements();
+    private final StatementParser parser = new StatementParser();
+
+    private NetworkReader(Collection<String> files, UnaryOperator<String> contents, Problems problems) {
+        files.stream().filter(file -> !NetworkFolder.isHidden(file)).forEach(this.files::add);
+        this.contents = contents;
+        this.problems = problems;
+    }
+
+    /**
+     * Reads the network in a folder.
+     *
+     * @throws DefinitionException with every problem that it has
+     */
+    public static Network read(Path folder) {
+        Problems problems = new Problems();
+        if (!Files.isDirectory(folder)) {
+            problems.in(folder.toString()).add(new Mistake(1, "there is no such folder"));
+            problems.throwIfAny();
+        }
+        NetworkFolder disk = new NetworkFolder(folder);
+        List<String> files = new ArrayList<>();
+        for (String subfolder : List.of("peers", "mappings")) {
+            problems.in(subfolder).attempt(() -> files.addAll(disk.list(subfolder)));
+        }
+        return new NetworkReader(files, disk::read, problems).network();
+    }
+
+    /**
+     * Reads a network from texts under paths such as {@code peers/north/schema.sql}.
+     *
+     * @throws DefinitionException with every problem that it has
+     */
+    public static Network read(Map<String, String> filesByRelativePath) {
+        UnaryOperator<String> contents = file -> Objects.requireNonNull(filesByRelativePath.get(file));
+        return new NetworkReader(filesByRelativePath.keySet(), contents, new Problems()).network();
+    }
+
+    private Network network() {
+        Map<String, Schema> schemas = schemas(peerNames());
+        SortedMap<String, Peer> peers = new TreeMap<>();
+        PeerReader reader = new PeerReader(schemas.keySet());
+        schemas.forEach((name, schema) -> {
+            String file = "peers/" + name + "/peer.toml";
+            withText(file, text -> reader.read(name, text, schema, problems.in(file))
+                    .ifPresent(peer -> peers.put(name, peer)));
+        });
+        List<Mapping> mappings = mappings(schemas);
+        problems.throwIfAny();
+        return new Network(Collections.unmodifiableSortedMap(peers), mappings);
+    }
+
+    private SortedSet<String> peerNames() {
+        SortedSet<String> names = new TreeSet<>();
+        for (String file : files) {
+            String[] parts = file.split("/", -1);
+            if (parts.length > 2 && parts[0].equals("peers") && names.add(parts[1].intern())
+                    && (!PEER_NAME.matcher(parts[1]).matches() || parts[1].length() > Words.MAX_NAME_LENGTH)) {
+                problems.in("peers/" + parts[1])
+                        .add(new Mistake(
+                                1,
+                                "a peer's name must match " + PEER_NAME + " and have at most " + Words.MAX_NAME_LENGTH
+                                        + " characters"));
+            }
+        }
+        if (names.isEmpty()) {
+            problems.in("peers")
+                    .add(new Mistake(1, "there are no peers; each needs peers/NAME/schema.sql and peers/NAME/peer.toml"));
+        }
+        return names;
+    }
+
+    /** Peers with the same text share one schema, unless it has mistakes, which each file reports for itself. */
+    private Map<String, Schema> schemas(SortedSet<String> names) {
+        Map<String, Schema> schemas = new TreeMap<>();
+        Map<String, Schema> byText = new HashMap<>();
+        for (String name : names) {
+            String file = "peers/" + name + "/schema.sql";
+            schemas.put(name, Schema.MISSING);
+            withText(file, text -> {
+                int before = problems.count();
+                Schema schema = Objects.requireNonNullElseGet(
+                        byText.get(text), () -> SchemaReader.read(text, statements, parser, problems.in(file)));
+                schemas.put(name, schema);
+                if (problems.count() == before) {
+                    byText.putIfAbsent(text, schema);
+                }
+            });
+        }
+        return schemas;
+    }
+
+    private List<Mapping> mappings(Map<String, Schema> schemas) {
+        List<Mapping> mappings = new ArrayList<>();
+        Map<String, String> places = new HashMap<>();
+        Interner shared = new Interner();
+        for (String file : files.stream().filter(NetworkFolder::holdsMappings).toList()) {
+            Problems here = problems.in(file);
+            withText(file, text -> statements.ofMappings(text, here, statement -> {
+                DefinitionParser.MappingContext tree = parser.parse(statement, DefinitionParser::mapping);
+                String name = Words.spelling(tree.label());
+                String earlier = places.putIfAbsent(name.toLowerCase(Locale.ROOT), here.place(Words.line(tree)));
+                if (earlier != null) {
+                    here.add(new Mistake(tree, "duplicate mapping " + name + ", first defined at " + earlier));
+                }
+                mappings.add(MappingReader.read(tree, schemas, here, shared));
+            }));
+        }
+        mappings.sort(Comparator.comparing(Mapping::name));
+        return List.copyOf(mappings);
+    }
+
+    private void withText(String file, Consumer<String> reader) {
+        problems.in(file).attempt(() -> {
+            if (!files.contains(file)) {
+                throw new Mistake(1, "the file is missing; each peer needs a schema.sql and a peer.toml");
+            }
+            String text = contents.apply(file);
+            NetworkFolder.checkSize(text.length());
+            // Editors add a byte order mark and their own line ends, and neither may change what a file means.
+            reader.accept((text.startsWith("\uFEFF") ? text.substring(1) : text)
+                    .replace("\r\n", "\n")
+                    .replace('\r', '\n'));
+        });
+    }
+}

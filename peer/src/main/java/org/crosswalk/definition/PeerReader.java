@@ -1,0 +1,68 @@
+package org.crosswalk.definition;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Trust;
+import org.tomlj.Toml;
+import org.tomlj.TomlParseError;
+import org.tomlj.TomlParseResult;
+
+/** Reads the peer.toml files of one network, in which no address may be used twice. */
+final class PeerReader {
+    private static final Pattern ADDRESS = Pattern.compile("(?:([\\w.-]+)|\\[([\\p{XDigit}:.]+)]):([0-9]{1,5})");
+    private static final String EXAMPLE = "a host and a port in quotes, such as \"127.0.0.1:7001\"";
+
+    private final Set<String> peers;
+    private final Map<Peer.Address, String> taken = new HashMap<>();
+
+    PeerReader(Set<String> peers) {
+        this.peers = peers;
+    }
+
+    Optional<Peer> read(String name, String text, Schema schema, Problems problems) {
+        TomlParseResult toml = Toml.parse(text);
+        for (TomlParseError error : toml.errors()) {
+            problems.add(new Mistake(error.position().line(), "syntax error: " + error.getMessage()));
+        }
+        TomlSection file = new TomlSection(toml, "", problems);
+        file.allowOnly("api", "link", "trust");
+        if (!toml.hasErrors() && !file.keys().contains("api")) {
+            problems.add(new Mistake(1, "the key api is missing; it must be " + EXAMPLE));
+        }
+        Map<String, Peer.Address> addresses = new HashMap<>();
+        for (String key : new String[] {"api", "link"}) {
+            file.with(key, String.class, EXAMPLE, value -> addresses.put(key, address(value, key, file)));
+        }
+        AtomicReference<Trust> trust = new AtomicReference<>(TrustReader.NEUTRAL);
+        file.withSection("trust", section -> trust.set(new TrustReader(name, schema, peers).read(section)));
+        return Optional.ofNullable(addresses.get("api"))
+                .map(api -> new Peer(name, api, addresses.get("link"), schema.tables(), trust.get()));
+    }
+
+    private Peer.Address address(String text, String key, TomlSection file) {
+        int line = file.line(key);
+        Matcher parts = ADDRESS.matcher(text.strip());
+        if (!parts.matches()) {
+            throw new Mistake(line, key + " must be " + EXAMPLE);
+        }
+        int port = Integer.parseInt(parts.group(3));
+        if (port < 1 || port > 65_535) {
+            throw new Mistake(line, "the port of " + key + " must be 1 to 65535, not " + port);
+        }
+        String host = parts.group(parts.group(1) == null ? 2 : 1).toLowerCase(Locale.ROOT).intern();
+        String earlier = taken.putIfAbsent(
+                new Peer.Address(host.equals("localhost") ? "127.0.0.1" : host, port),
+                file.problems().place(line));
+        if (earlier != null) {
+            throw new Mistake(line, "duplicate address " + text + ", first used at " + earlier);
+        }
+        return new Peer.Address(host, port);
+    }
+}

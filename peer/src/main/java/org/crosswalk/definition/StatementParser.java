@@ -1,0 +1,74 @@
+package org.crosswalk.definition;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.antlr.v4.runtime.BailErrorStrategy;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.atn.ATN;
+import org.antlr.v4.runtime.atn.ParserATNSimulator;
+import org.antlr.v4.runtime.atn.PredictionContextCache;
+import org.antlr.v4.runtime.atn.PredictionMode;
+import org.antlr.v4.runtime.dfa.DFA;
+import org.antlr.v4.runtime.misc.ParseCancellationException;
+import org.crosswalk.definition.syntax.DefinitionParser;
+
+/** Parses one statement at a time, and stops at its first syntax error. */
+final class StatementParser extends DefinitionParser {
+    /** How deep an expression may be. Parsing, checking and evaluating all recurse. */
+    static final int MAX_DEPTH = 100;
+
+    /** A pair of parentheses costs the parser five rules. */
+    private static final int MAX_RULE_DEPTH = 5 * MAX_DEPTH + 20;
+
+    StatementParser() {
+        super(new CommonTokenStream(new ListTokenSource(List.of())));
+        setInterpreter(new ParserATNSimulator(this, getATN(), ownCache(getATN()), new PredictionContextCache()));
+        getInterpreter().setPredictionMode(PredictionMode.SLL);
+        removeErrorListeners();
+        setErrorHandler(new BailErrorStrategy());
+    }
+
+    /** ANTLR's usual cache is static, and would stay in every peer's heap for good. */
+    static DFA[] ownCache(ATN atn) {
+        return IntStream.range(0, atn.getNumberOfDecisions())
+                .mapToObj(decision -> new DFA(atn.getDecisionState(decision), decision))
+                .toArray(DFA[]::new);
+    }
+
+    <T> T parse(List<Token> statement, Function<DefinitionParser, T> rule) {
+        setTokenStream(new CommonTokenStream(new ListTokenSource(statement)));
+        try {
+            return rule.apply(this);
+        } catch (ParseCancellationException e) {
+            if (e.getCause() instanceof RecognitionException failure) {
+                throw SyntaxErrors.explain(failure, statement);
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public void enterRule(ParserRuleContext rule, int state, int ruleIndex) {
+        if (rule.depth() > MAX_RULE_DEPTH) {
+            throw tooDeep(getCurrentToken());
+        }
+        super.enterRule(rule, state, ruleIndex);
+    }
+
+    @Override
+    public void enterRecursionRule(ParserRuleContext rule, int state, int ruleIndex, int precedence) {
+        if (rule.depth() > MAX_RULE_DEPTH) {
+            throw tooDeep(getCurrentToken());
+        }
+        super.enterRecursionRule(rule, state, ruleIndex, precedence);
+    }
+
+    static Mistake tooDeep(Token where) {
+        return new Mistake(where.getLine(), "an expression may be " + MAX_DEPTH + " levels deep");
+    }
+}

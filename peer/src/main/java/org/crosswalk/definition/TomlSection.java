@@ -1,0 +1,59 @@
+package org.crosswalk.definition;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.tomlj.TomlArray;
+import org.tomlj.TomlPosition;
+import org.tomlj.TomlTable;
+
+/** One table of a TOML file, whose wrong keys and values are reported with their lines. */
+record TomlSection(TomlTable table, String title, Problems problems) {
+    Set<String> keys() {
+        return table.keySet();
+    }
+
+    int line(String key) {
+        TomlPosition position = table.inputPositionOf(List.of(key));
+        return position == null ? 1 : position.line();
+    }
+
+    void allowOnly(String... allowed) {
+        for (String key : keys()) {
+            if (!List.of(allowed).contains(key)) {
+                String place = title.isEmpty() ? "" : " in [" + title + "]";
+                problems.add(Mistake.unknown(line(key), "key", key, place, List.of(allowed)));
+            }
+        }
+    }
+
+    /** Passes on the key's value if there is one. {@code wanted} describes the type to someone who gave another. */
+    <T> void with(String key, Class<T> type, String wanted, Consumer<T> reader) {
+        Object value = table.get(List.of(key));
+        if (type.isInstance(value)) {
+            problems.attempt(() -> reader.accept(type.cast(value)));
+        } else if (value != null) {
+            problems.add(new Mistake(line(key), path(key) + " must be " + wanted));
+        }
+    }
+
+    void withSection(String key, Consumer<TomlSection> reader) {
+        with(key, TomlTable.class, "a table", inner -> reader.accept(new TomlSection(inner, path(key), problems)));
+    }
+
+    void withEachName(String key, Consumer<String> reader) {
+        String wanted = "a list of names, such as [\"north\"]";
+        with(key, TomlArray.class, wanted, list -> {
+            for (Object item : list.toList()) {
+                if (!(item instanceof String name)) {
+                    throw new Mistake(line(key), path(key) + " must be " + wanted);
+                }
+                problems.attempt(() -> reader.accept(name));
+            }
+        });
+    }
+
+    private String path(String key) {
+        return title.isEmpty() ? key : title + "." + key;
+    }
+}

@@ -1,0 +1,75 @@
+package org.crosswalk.definition;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.antlr.v4.runtime.Token;
+import org.crosswalk.definition.syntax.DefinitionParser.TypeNameContext;
+import org.crosswalk.value.Type;
+import org.crosswalk.value.Type.Kind;
+import org.jspecify.annotations.Nullable;
+
+/** The names by which SQL's dialects know the seven types. */
+final class TypeNames {
+    private static final Map<String, Kind> KINDS = new HashMap<>();
+
+    static {
+        aliases(Kind.INTEGER, "INTEGER", "INT", "BIGINT", "SMALLINT", "TINYINT", "MEDIUMINT", "INT2", "INT4", "INT8");
+        aliases(Kind.REAL, "REAL", "FLOAT", "DOUBLE", "FLOAT4", "FLOAT8");
+        aliases(Kind.DECIMAL, "DECIMAL", "NUMERIC", "DEC", "NUMBER");
+        aliases(Kind.TEXT, "TEXT", "VARCHAR", "CHAR", "CHARACTER", "NVARCHAR", "NCHAR", "VARCHAR2", "CLOB");
+        aliases(Kind.BOOLEAN, "BOOLEAN", "BOOL");
+        aliases(Kind.DATE, "DATE");
+        aliases(Kind.TIMESTAMP, "TIMESTAMP", "TIMESTAMPTZ", "DATETIME");
+    }
+
+    private TypeNames() {}
+
+    private static void aliases(Kind kind, String... names) {
+        for (String name : names) {
+            KINDS.put(name, kind);
+        }
+    }
+
+    static Kind kind(Token word) {
+        String name = word.getText().toUpperCase(Locale.ROOT);
+        if (name.endsWith("SERIAL")) {
+            throw noNumbering(word);
+        }
+        Kind kind = KINDS.get(name);
+        if (kind == null) {
+            throw Mistake.unknown(word.getLine(), "type", word.getText(), "", KINDS.keySet());
+        }
+        return kind;
+    }
+
+    static Mistake noNumbering(Token word) {
+        return new Mistake(
+                word.getLine(),
+                word.getText() + " is not supported: a peer does not number rows. Use INTEGER, and give each row its id");
+    }
+
+    /** A size on any other kind, as in INT(11) or TIMESTAMP(3), limits nothing. */
+    static Type type(TypeNameContext name) {
+        Kind kind = kind(name.getStart());
+        if (name.scale != null && kind != Kind.DECIMAL) {
+            throw new Mistake(name, "only DECIMAL takes a scale, not " + Words.source(name));
+        }
+        if (name.size == null || (kind != Kind.DECIMAL && kind != Kind.TEXT)) {
+            return Type.of(kind);
+        }
+        int size = within(name.size, 1, kind == Kind.DECIMAL ? Type.MAX_DIGITS : 999_999_999, "size", name);
+        return new Type(kind, size, within(name.scale, 0, size, "scale", name));
+    }
+
+    private static int within(@Nullable Token number, int least, int most, String what, TypeNameContext name) {
+        if (number == null) {
+            return least;
+        }
+        int value = number.getText().matches("[0-9]{1,9}") ? Integer.parseInt(number.getText()) : -1;
+        if (value < least || value > most) {
+            throw new Mistake(name, "the " + what + " of " + Words.source(name) + " must be " + least + " to " + most);
+        }
+        return value;
+    }
+}

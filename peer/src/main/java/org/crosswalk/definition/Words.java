@@ -1,0 +1,80 @@
+package org.crosswalk.definition;
+
+import java.math.BigDecimal;
+import java.util.Locale;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.misc.Interval;
+import org.crosswalk.definition.syntax.DefinitionParser;
+import org.crosswalk.value.Cast;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Type;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.ValueException;
+
+/** What single words stand for: names and literals. */
+final class Words {
+    static final int MAX_NAME_LENGTH = 128;
+
+    private Words() {}
+
+    /** Without its quotes, in lower case. */
+    static String name(ParserRuleContext name) {
+        return spelling(name).toLowerCase(Locale.ROOT).intern();
+    }
+
+    /** Without its quotes, as it was written. */
+    static String spelling(ParserRuleContext name) {
+        String text = unquoted(name.getStart());
+        if (text.length() > MAX_NAME_LENGTH || text.chars().anyMatch(Character::isISOControl)) {
+            throw new Mistake(name, "a name may have " + MAX_NAME_LENGTH + " characters, and no control characters");
+        }
+        return text;
+    }
+
+    static String unquoted(Token token) {
+        String text = token.getText();
+        if (token.getType() != DefinitionParser.QUOTED && token.getType() != DefinitionParser.STRING) {
+            return text;
+        }
+        String quote = text.substring(text.length() - 1);
+        return text.substring(1, text.length() - 1).replace(quote + quote, quote);
+    }
+
+    static int line(ParserRuleContext where) {
+        return where.getStart().getLine();
+    }
+
+    /** The text of a clause, on one line. */
+    static String source(ParserRuleContext clause) {
+        Interval span =
+                Interval.of(clause.getStart().getStartIndex(), clause.getStop().getStopIndex());
+        return clause.getStart().getInputStream().getText(span).replaceAll("\\s+", " ");
+    }
+
+    static Value literal(Token token) {
+        return switch (token.getType()) {
+            case DefinitionParser.NUMBER -> number(token.getText());
+            case DefinitionParser.STRING -> Type.of(Type.Kind.TEXT).fit(new Value.Text(unquoted(token)));
+            case DefinitionParser.NULL -> Value.NULL;
+            default -> new Value.Bool(token.getType() == DefinitionParser.TRUE);
+        };
+    }
+
+    /**
+     * As in SQL, digits alone are an integer if they fit one, and any other number is an exact decimal.
+     *
+     * @throws ValueException if it has too many digits
+     */
+    private static Value number(String text) {
+        Value bounded = new Cast(new Expression.Literal(new Value.Text(text)), Type.of(Type.Kind.DECIMAL))
+                .evaluate(new Value[0]);
+        BigDecimal number = new BigDecimal(text);
+        boolean whole = text.chars().allMatch(Character::isDigit)
+                && number.unscaledValue().bitLength() < Long.SIZE;
+        if (whole) {
+            return new Value.Int(number.longValueExact());
+        }
+        return number.scale() < 0 ? bounded : new Value.Decimal(number);
+    }
+}
