@@ -17,6 +17,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            CheckCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {
