@@ -13,7 +13,6 @@ import picocli.CommandLine.Spec;
 
 /** {@code crosswalk check}. */
 @Command(name = "check", description = "Validates a network folder, and names the cycles on which the chase may stop.")
-@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class CheckCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;

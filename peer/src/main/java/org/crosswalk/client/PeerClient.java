@@ -23,10 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
-import org.crosswalk.network.Peer;
-import org.crosswalk.protocol.Status;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Tls;
+import org.crosswalk.network.Peer;
+import org.crosswalk.protocol.Status;
 import org.jspecify.annotations.Nullable;
 
 /** Calls one peer's API with the token from the network's folder. It is safe to share between threads. */
@@ -58,16 +58,19 @@ public final class PeerClient {
     public static PeerClient of(Path networkFolder, Peer peer) throws IOException {
         Credentials credentials = Credentials.of(networkFolder, peer.name());
         if (!credentials.exist()) {
-            throw new IOException(peer.name() + " has no credentials in " + credentials.folder() + "; has it been started?");
+            throw new IOException(
+                    peer.name() + " has no credentials in " + credentials.folder() + "; has it been started?");
         }
         HttpClient http = SHARED.get(networkFolder);
         if (http == null) {
             SSLContext tls = Tls.forClient(credentials);
-            http = SHARED.computeIfAbsent(networkFolder, _ -> HttpClient.newBuilder()
-                    .version(HttpClient.Version.HTTP_1_1)
-                    .proxy(HttpClient.Builder.NO_PROXY)
-                    .sslContext(tls)
-                    .build());
+            http = SHARED.computeIfAbsent(
+                    networkFolder,
+                    _ -> HttpClient.newBuilder()
+                            .version(HttpClient.Version.HTTP_1_1)
+                            .proxy(HttpClient.Builder.NO_PROXY)
+                            .sslContext(tls)
+                            .build());
         }
         return new PeerClient(http, peer.name(), Addresses.apiUri(peer), credentials.token(), Duration.ofMinutes(10));
     }

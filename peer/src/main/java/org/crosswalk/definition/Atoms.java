@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** Finds the peer, table and columns that the atoms on one side of a mapping name. */
 final class Atoms {
     /** {@code table} is null, and a term's {@code position} is -1, where a mistake has been reported. */
-    record Found(DefinitionParser.AtomContext tree, @Nullable Table table, List<Term> terms) {}
+    record Found(
+            DefinitionParser.AtomContext tree, @Nullable Table table, List<Term> terms) {}
 
     record Term(int position, Table.@Nullable Column column, String label, DefinitionParser.ExpressionContext value) {}
 

@@ -35,7 +35,8 @@ final class ColumnReader {
     }
 
     private static Value defaultValue(DefinitionParser.ValueContext tree, String column, Type type) {
-        if (tree instanceof DefinitionParser.CallContext call && call.expression().isEmpty()) {
+        if (tree instanceof DefinitionParser.CallContext call
+                && call.expression().isEmpty()) {
             throw notConstant(tree, column);
         }
         Typed value = new ExpressionReader(_ -> {

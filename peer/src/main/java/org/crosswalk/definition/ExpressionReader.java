@@ -57,27 +57,26 @@ final class ExpressionReader {
     }
 
     private Typed test(Typed subject, DefinitionParser.TestContext test, ParserRuleContext whole) {
-        Typed result =
-                switch (test) {
-                    case DefinitionParser.ComparisonContext comparison ->
-                        binary(Functions.sign(comparison.op.getText()), subject, comparison.value(), whole);
-                    case DefinitionParser.LikeContext like -> binary(Operator.LIKE, subject, like.value(), whole);
-                    case DefinitionParser.InListContext in ->
-                        junction(
-                                true,
-                                in.value().stream()
-                                        .map(item -> binary(Operator.EQUAL, subject, item, whole))
-                                        .toList(),
-                                whole);
-                    case DefinitionParser.BetweenContext between ->
-                        junction(
-                                false,
-                                List.of(
-                                        binary(Operator.GREATER_OR_EQUAL, subject, between.value(0), whole),
-                                        binary(Operator.LESS_OR_EQUAL, subject, between.value(1), whole)),
-                                whole);
-                    default -> Functions.apply(Operator.IS_NULL, List.of(subject), whole);
-                };
+        Typed result = switch (test) {
+            case DefinitionParser.ComparisonContext comparison ->
+                binary(Functions.sign(comparison.op.getText()), subject, comparison.value(), whole);
+            case DefinitionParser.LikeContext like -> binary(Operator.LIKE, subject, like.value(), whole);
+            case DefinitionParser.InListContext in ->
+                junction(
+                        true,
+                        in.value().stream()
+                                .map(item -> binary(Operator.EQUAL, subject, item, whole))
+                                .toList(),
+                        whole);
+            case DefinitionParser.BetweenContext between ->
+                junction(
+                        false,
+                        List.of(
+                                binary(Operator.GREATER_OR_EQUAL, subject, between.value(0), whole),
+                                binary(Operator.LESS_OR_EQUAL, subject, between.value(1), whole)),
+                        whole);
+            default -> Functions.apply(Operator.IS_NULL, List.of(subject), whole);
+        };
         return negated(test.getToken(DefinitionParser.NOT, 0), bounded(result));
     }
 

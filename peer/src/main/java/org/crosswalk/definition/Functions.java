@@ -60,49 +60,48 @@ final class Functions {
         arguments.forEach(argument -> operands.add(argument.expression()));
         Typed first = arguments.getFirst();
         List<Typed> rest = arguments.subList(1, arguments.size());
-        Kind kind =
-                switch (operator) {
-                    case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER, ABS -> {
-                        arguments.forEach(Typed::expectNumber);
-                        yield commonKind(arguments);
+        Kind kind = switch (operator) {
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER, ABS -> {
+                arguments.forEach(Typed::expectNumber);
+                yield commonKind(arguments);
+            }
+            case ROUND -> {
+                first.expectNumber();
+                rest.forEach(digits -> digits.expect(Kind.INTEGER));
+                yield first.kind();
+            }
+            case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> {
+                // Numbers are compared as they are, since a large integer would not survive as a real.
+                Kind common = commonKind(arguments);
+                for (int i = 0; i < arguments.size(); i++) {
+                    if (arguments.get(i).isQuotedConstant()) {
+                        operands.set(i, arguments.get(i).as(common));
                     }
-                    case ROUND -> {
-                        first.expectNumber();
-                        rest.forEach(digits -> digits.expect(Kind.INTEGER));
-                        yield first.kind();
-                    }
-                    case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> {
-                        // Numbers are compared as they are, since a large integer would not survive as a real.
-                        Kind common = commonKind(arguments);
-                        for (int i = 0; i < arguments.size(); i++) {
-                            if (arguments.get(i).isQuotedConstant()) {
-                                operands.set(i, arguments.get(i).as(common));
-                            }
-                        }
-                        yield Kind.BOOLEAN;
-                    }
-                    case COALESCE -> {
-                        Kind common = commonKind(arguments);
-                        operands.clear();
-                        arguments.forEach(argument -> operands.add(argument.as(common)));
-                        yield common;
-                    }
-                    case NOT -> {
-                        first.expect(Kind.BOOLEAN);
-                        yield Kind.BOOLEAN;
-                    }
-                    case LIKE -> {
-                        arguments.forEach(text -> text.expect(Kind.TEXT));
-                        yield Kind.BOOLEAN;
-                    }
-                    case LOWER, UPPER, TRIM, SUBSTR, LENGTH -> {
-                        first.expect(Kind.TEXT);
-                        rest.forEach(position -> position.expect(Kind.INTEGER));
-                        yield operator == Operator.LENGTH ? Kind.INTEGER : Kind.TEXT;
-                    }
-                    case IS_NULL -> Kind.BOOLEAN;
-                    case CONCAT -> Kind.TEXT;
-                };
+                }
+                yield Kind.BOOLEAN;
+            }
+            case COALESCE -> {
+                Kind common = commonKind(arguments);
+                operands.clear();
+                arguments.forEach(argument -> operands.add(argument.as(common)));
+                yield common;
+            }
+            case NOT -> {
+                first.expect(Kind.BOOLEAN);
+                yield Kind.BOOLEAN;
+            }
+            case LIKE -> {
+                arguments.forEach(text -> text.expect(Kind.TEXT));
+                yield Kind.BOOLEAN;
+            }
+            case LOWER, UPPER, TRIM, SUBSTR, LENGTH -> {
+                first.expect(Kind.TEXT);
+                rest.forEach(position -> position.expect(Kind.INTEGER));
+                yield operator == Operator.LENGTH ? Kind.INTEGER : Kind.TEXT;
+            }
+            case IS_NULL -> Kind.BOOLEAN;
+            case CONCAT -> Kind.TEXT;
+        };
         return new Typed(new Call(operator, List.copyOf(operands)), kind, source);
     }
 
@@ -120,14 +119,13 @@ final class Functions {
     }
 
     private static void checkCount(Operator operator, int count, ParserRuleContext source) {
-        String wanted =
-                switch (operator) {
-                    case LOWER, UPPER, TRIM, LENGTH, ABS -> count == 1 ? null : "1 argument";
-                    case ROUND -> count == 1 || count == 2 ? null : "1 or 2 arguments";
-                    case SUBSTR -> count == 2 || count == 3 ? null : "2 or 3 arguments";
-                    case COALESCE -> count > 0 ? null : "at least 1 argument";
-                    default -> null;
-                };
+        String wanted = switch (operator) {
+            case LOWER, UPPER, TRIM, LENGTH, ABS -> count == 1 ? null : "1 argument";
+            case ROUND -> count == 1 || count == 2 ? null : "1 or 2 arguments";
+            case SUBSTR -> count == 2 || count == 3 ? null : "2 or 3 arguments";
+            case COALESCE -> count > 0 ? null : "at least 1 argument";
+            default -> null;
+        };
         if (wanted != null) {
             throw new Mistake(source, source.getStart().getText() + " takes " + wanted + ", not " + count);
         }

@@ -76,7 +76,11 @@ final class MappingReader {
     private void bind(Atoms.Term term) {
         var name = Variables.alone(term.value());
         if (name != null && !Words.name(name).equals(Variables.ANONYMOUS)) {
-            variables.standIn(name, term.label(), term.column() == null ? null : term.column().type(), false);
+            variables.standIn(
+                    name,
+                    term.label(),
+                    term.column() == null ? null : term.column().type(),
+                    false);
         }
     }
 
@@ -84,7 +88,8 @@ final class MappingReader {
         var name = Variables.alone(term.value());
         if (name != null) {
             if (variables.isBound(name)) {
-                terms.add(new Mapping.Term(term.position(), variables.carried(name).expression()));
+                terms.add(new Mapping.Term(
+                        term.position(), variables.carried(name).expression()));
             }
             return;
         }
@@ -148,7 +153,8 @@ final class MappingReader {
             var given = atom.terms().stream()
                     .filter(term -> term.position() == position)
                     .findFirst();
-            boolean isNull = given.isPresent() && Words.source(given.get().value()).equalsIgnoreCase("null");
+            boolean isNull =
+                    given.isPresent() && Words.source(given.get().value()).equalsIgnoreCase("null");
             if (isNull || (given.isEmpty() && !column.defaultValue().isReal())) {
                 problems.add(new Mistake(
                         atom.tree(),

@@ -74,8 +74,10 @@ public final class NetworkReader {
         PeerReader reader = new PeerReader(schemas.keySet());
         schemas.forEach((name, schema) -> {
             String file = "peers/" + name + "/peer.toml";
-            withText(file, text -> reader.read(name, text, schema, problems.in(file))
-                    .ifPresent(peer -> peers.put(name, peer)));
+            withText(
+                    file,
+                    text -> reader.read(name, text, schema, problems.in(file))
+                            .ifPresent(peer -> peers.put(name, peer)));
         });
         List<Mapping> mappings = mappings(schemas);
         problems.throwIfAny();
@@ -86,7 +88,9 @@ public final class NetworkReader {
         SortedSet<String> names = new TreeSet<>();
         for (String file : files) {
             String[] parts = file.split("/", -1);
-            if (parts.length > 2 && parts[0].equals("peers") && names.add(parts[1].intern())
+            if (parts.length > 2
+                    && parts[0].equals("peers")
+                    && names.add(parts[1].intern())
                     && (!PEER_NAME.matcher(parts[1]).matches() || parts[1].length() > Words.MAX_NAME_LENGTH)) {
                 problems.in("peers/" + parts[1])
                         .add(new Mistake(
@@ -97,7 +101,8 @@ public final class NetworkReader {
         }
         if (names.isEmpty()) {
             problems.in("peers")
-                    .add(new Mistake(1, "there are no peers; each needs peers/NAME/schema.sql and peers/NAME/peer.toml"));
+                    .add(new Mistake(
+                            1, "there are no peers; each needs peers/NAME/schema.sql and peers/NAME/peer.toml"));
         }
         return names;
     }
@@ -128,15 +133,18 @@ public final class NetworkReader {
         Interner shared = new Interner();
         for (String file : files.stream().filter(NetworkFolder::holdsMappings).toList()) {
             Problems here = problems.in(file);
-            withText(file, text -> statements.ofMappings(text, here, statement -> {
-                DefinitionParser.MappingContext tree = parser.parse(statement, DefinitionParser::mapping);
-                String name = Words.spelling(tree.label());
-                String earlier = places.putIfAbsent(name.toLowerCase(Locale.ROOT), here.place(Words.line(tree)));
-                if (earlier != null) {
-                    here.add(new Mistake(tree, "duplicate mapping " + name + ", first defined at " + earlier));
-                }
-                mappings.add(MappingReader.read(tree, schemas, here, shared));
-            }));
+            withText(
+                    file,
+                    text -> statements.ofMappings(text, here, statement -> {
+                        DefinitionParser.MappingContext tree = parser.parse(statement, DefinitionParser::mapping);
+                        String name = Words.spelling(tree.label());
+                        String earlier =
+                                places.putIfAbsent(name.toLowerCase(Locale.ROOT), here.place(Words.line(tree)));
+                        if (earlier != null) {
+                            here.add(new Mistake(tree, "duplicate mapping " + name + ", first defined at " + earlier));
+                        }
+                        mappings.add(MappingReader.read(tree, schemas, here, shared));
+                    }));
         }
         mappings.sort(Comparator.comparing(Mapping::name));
         return List.copyOf(mappings);

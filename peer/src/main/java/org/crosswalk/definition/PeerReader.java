@@ -56,7 +56,9 @@ final class PeerReader {
         if (port < 1 || port > 65_535) {
             throw new Mistake(line, "the port of " + key + " must be 1 to 65535, not " + port);
         }
-        String host = parts.group(parts.group(1) == null ? 2 : 1).toLowerCase(Locale.ROOT).intern();
+        String host = parts.group(parts.group(1) == null ? 2 : 1)
+                .toLowerCase(Locale.ROOT)
+                .intern();
         String earlier = taken.putIfAbsent(
                 new Peer.Address(host.equals("localhost") ? "127.0.0.1" : host, port),
                 file.problems().place(line));

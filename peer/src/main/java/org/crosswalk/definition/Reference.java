@@ -21,8 +21,8 @@ record Reference(List<Integer> columns, DefinitionParser.ReferencesContext tree)
         if (named.size() != columns.size()) {
             throw new Mistake(
                     tree,
-                    "the foreign key has " + columns.size() + " column(s), but refers to " + named.size()
-                            + " of table " + parent.name());
+                    "the foreign key has " + columns.size() + " column(s), but refers to " + named.size() + " of table "
+                            + parent.name());
         }
         List<Integer> target = Stream.concat(Stream.of(parent.key()), parent.uniques().stream())
                 .filter(unique -> Set.copyOf(unique).equals(Set.copyOf(named)))
@@ -31,10 +31,14 @@ record Reference(List<Integer> columns, DefinitionParser.ReferencesContext tree)
                         tree,
                         "a foreign key must refer to a PRIMARY KEY or to UNIQUE columns, and " + parent.name() + " "
                                 + Words.source(tree.columnList()) + " is neither"));
-        List<Integer> ordered =
-                target.stream().map(column -> columns.get(named.indexOf(column))).toList();
+        List<Integer> ordered = target.stream()
+                .map(column -> columns.get(named.indexOf(column)))
+                .toList();
         for (int i = 0; i < target.size(); i++) {
-            checkTypes(child.columns().get(ordered.get(i)), parent, parent.columns().get(target.get(i)));
+            checkTypes(
+                    child.columns().get(ordered.get(i)),
+                    parent,
+                    parent.columns().get(target.get(i)));
         }
         result.accept(new Table.ForeignKey(
                 ordered, parent.name(), target, action(DefinitionParser.DELETE), action(DefinitionParser.UPDATE)));

@@ -36,7 +36,8 @@ final class SyntaxErrors {
         if (expected.size() <= MAX_LISTED) {
             cause += "; expected " + String.join(" or ", expected);
         }
-        boolean misspelt = found.getType() == DefinitionParser.WORD && found.getText().length() > 2;
+        boolean misspelt =
+                found.getType() == DefinitionParser.WORD && found.getText().length() > 2;
         return new Mistake(line, cause, misspelt ? Mistake.nearest(found.getText(), expected) : null);
     }
 
@@ -57,7 +58,8 @@ final class SyntaxErrors {
         }
         List<String> words = new ArrayList<>();
         for (int type : tokens.toList()) {
-            String word = type == Token.EOF ? "the end of the statement" : DefinitionParser.VOCABULARY.getDisplayName(type);
+            String word =
+                    type == Token.EOF ? "the end of the statement" : DefinitionParser.VOCABULARY.getDisplayName(type);
             words.add(word.matches("'[A-Z]+'") ? word.replace("'", "") : word);
         }
         return words;

@@ -42,8 +42,8 @@ final class TableDraft {
             hasAllColumns &= problems.attempt(() -> addColumn(column));
         } else if (constraint != null) {
             keyDeclared |= constraint.PRIMARY() != null;
-            rules.add(() -> rule(
-                    constraint, constraint.columnList() == null ? List.of() : positions(constraint.columnList())));
+            rules.add(() ->
+                    rule(constraint, constraint.columnList() == null ? List.of() : positions(constraint.columnList())));
         }
     }
 
@@ -89,7 +89,9 @@ final class TableDraft {
 
     private void setKey(ParserRuleContext tree, List<Integer> positions) {
         if (!key.isEmpty()) {
-            throw new Mistake(tree, "table " + name + " has a second PRIMARY KEY; for a key of two columns, write PRIMARY KEY (a, b)");
+            throw new Mistake(
+                    tree,
+                    "table " + name + " has a second PRIMARY KEY; for a key of two columns, write PRIMARY KEY (a, b)");
         }
         key = positions;
         for (int position : key) {

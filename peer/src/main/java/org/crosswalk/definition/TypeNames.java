@@ -46,7 +46,8 @@ final class TypeNames {
     static Mistake noNumbering(Token word) {
         return new Mistake(
                 word.getLine(),
-                word.getText() + " is not supported: a peer does not number rows. Use INTEGER, and give each row its id");
+                word.getText()
+                        + " is not supported: a peer does not number rows. Use INTEGER, and give each row its id");
     }
 
     /** A size on any other kind, as in INT(11) or TIMESTAMP(3), limits nothing. */

@@ -16,17 +16,16 @@ import org.jspecify.annotations.Nullable;
  */
 record Typed(Expression expression, @Nullable Kind kind, ParserRuleContext source) {
     static Typed literal(Value value, ParserRuleContext source) {
-        Kind kind =
-                switch (value) {
-                    case Value.Null _, Value.Placeholder _ -> null;
-                    case Value.Int _ -> Kind.INTEGER;
-                    case Value.Real _ -> Kind.REAL;
-                    case Value.Decimal _ -> Kind.DECIMAL;
-                    case Value.Text _ -> Kind.TEXT;
-                    case Value.Bool _ -> Kind.BOOLEAN;
-                    case Value.Date _ -> Kind.DATE;
-                    case Value.Timestamp _ -> Kind.TIMESTAMP;
-                };
+        Kind kind = switch (value) {
+            case Value.Null _, Value.Placeholder _ -> null;
+            case Value.Int _ -> Kind.INTEGER;
+            case Value.Real _ -> Kind.REAL;
+            case Value.Decimal _ -> Kind.DECIMAL;
+            case Value.Text _ -> Kind.TEXT;
+            case Value.Bool _ -> Kind.BOOLEAN;
+            case Value.Date _ -> Kind.DATE;
+            case Value.Timestamp _ -> Kind.TIMESTAMP;
+        };
         return new Typed(new Expression.Literal(value), kind, source);
     }
 

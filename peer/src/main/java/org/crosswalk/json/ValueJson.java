@@ -124,7 +124,8 @@ public final class ValueJson {
         if (id == null || !PLACEHOLDER_ID.matcher(id).matches() || in.nextToken() != JsonToken.END_OBJECT) {
             throw new MalformedException("an object must be {\"placeholder\": \"<32 hexadecimal digits>\"}");
         }
-        return new Value.Placeholder(HexFormat.fromHexDigitsToLong(id, 0, 16), HexFormat.fromHexDigitsToLong(id, 16, 32));
+        return new Value.Placeholder(
+                HexFormat.fromHexDigitsToLong(id, 0, 16), HexFormat.fromHexDigitsToLong(id, 16, 32));
     }
 
     private static void expect(boolean met, String what) {

@@ -19,5 +19,6 @@ public record Explanation(@Nullable List<Value> row, List<Source> existence, Lis
      * @param route the mappings that it came through, from the origin on; empty if it was entered here
      * @param state {@code shown}, {@code agrees}, {@code lost}, {@code overridden}, {@code held} or {@code arriving}
      */
-    public record Source(Value value, String origin, String transaction, String stamp, List<String> route, String state) {}
+    public record Source(
+            Value value, String origin, String transaction, String stamp, List<String> route, String state) {}
 }

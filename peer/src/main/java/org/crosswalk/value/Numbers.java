@@ -30,7 +30,9 @@ final class Numbers {
     }
 
     static double approximate(Value value) {
-        return value instanceof Value.Real(double number) ? number : decimal(value).doubleValue();
+        return value instanceof Value.Real(double number)
+                ? number
+                : decimal(value).doubleValue();
     }
 
     static Value real(double number) {

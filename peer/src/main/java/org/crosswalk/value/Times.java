@@ -34,13 +34,12 @@ final class Times {
 
     /** In UTC and to the microsecond. A date counts as its midnight, and a text without an offset as UTC. */
     static LocalDateTime timestamp(Value value) {
-        LocalDateTime time =
-                switch (value) {
-                    case Value.Date(LocalDate date) -> date.atStartOfDay();
-                    case Value.Timestamp(LocalDateTime given) -> given;
-                    case Value.Text(String text) -> parse(text);
-                    default -> throw new ValueException(Values.text(value) + " is not a date or a timestamp");
-                };
+        LocalDateTime time = switch (value) {
+            case Value.Date(LocalDate date) -> date.atStartOfDay();
+            case Value.Timestamp(LocalDateTime given) -> given;
+            case Value.Text(String text) -> parse(text);
+            default -> throw new ValueException(Values.text(value) + " is not a date or a timestamp");
+        };
         // Years of four digits keep the order of the ISO texts the same as the order of the times.
         if (time.getYear() < 1 || time.getYear() > 9999) {
             throw new ValueException(Values.text(value) + " is outside the years 1 to 9999");

@@ -6,6 +6,7 @@ import java.time.LocalDateTime;
 
 /** What one cell holds. Two values that are fitted to one {@link Type} are the same exactly if they are equal. */
 public sealed interface Value {
+    @SuppressWarnings("ClassInitializationDeadlock") // Nothing else makes a Null, so nothing else initializes it.
     Value NULL = new Null();
 
     /** Neither NULL nor a placeholder. */

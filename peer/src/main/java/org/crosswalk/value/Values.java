@@ -34,7 +34,8 @@ public final class Values {
             case Value.Null _ -> 0;
             case Value.Int(long x) when b instanceof Value.Int(long y) -> Long.compare(x, y);
             case Value.Real(double x) when b instanceof Value.Real(double y) -> Double.compare(x, y);
-            case Value.Int _, Value.Real _, Value.Decimal _ -> Numbers.decimal(a).compareTo(Numbers.decimal(b));
+            case Value.Int _, Value.Real _, Value.Decimal _ ->
+                Numbers.decimal(a).compareTo(Numbers.decimal(b));
             case Value.Text(String x) -> Texts.compare(x, Texts.of(b));
             case Value.Bool(boolean x) -> Boolean.compare(x, Operator.truth(b));
             case Value.Date _, Value.Timestamp _ -> Times.timestamp(a).compareTo(Times.timestamp(b));
@@ -53,8 +54,8 @@ public final class Values {
                 String shown = Texts.substring(text, 1, MAX_SHOWN_CHARS);
                 yield "'" + shown.replace("'", "''") + (shown.length() < text.length() ? "...'" : "'");
             }
-            case Value.Decimal(BigDecimal number) when Math.abs((long) number.scale()) > MAX_SHOWN_CHARS ->
-                number.toString();
+            case Value.Decimal(BigDecimal number)
+            when Math.abs((long) number.scale()) > MAX_SHOWN_CHARS -> number.toString();
             case Value.Placeholder placeholder -> "placeholder " + hex(placeholder);
             default -> plain(value);
         };

@@ -44,7 +44,8 @@ public final class Cluster {
         for (String one : network.peers().keySet()) {
             for (String other : network.neighbours(one).tailSet(one)) {
                 if (network.peer(one).link() != null || network.peer(other).link() != null) {
-                    Link link = new Link(List.of(host(one), host(other)), schedule, timing, observer, () -> ++connections);
+                    Link link =
+                            new Link(List.of(host(one), host(other)), schedule, timing, observer, () -> ++connections);
                     host(one).attach(other, link);
                     host(other).attach(one, link);
                 }
@@ -145,7 +146,9 @@ public final class Cluster {
     }
 
     private static boolean atRest(Host host) {
-        return host.running().owesNothing() && host.linksAtRest() && host.engine().status().idle();
+        return host.running().owesNothing()
+                && host.linksAtRest()
+                && host.engine().status().idle();
     }
 
     private List<Long> activity() {

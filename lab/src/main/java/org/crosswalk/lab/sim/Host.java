@@ -71,8 +71,8 @@ public final class Host {
         }
         // Opening a store makes what it finds durable.
         disk.sync();
-        Identity identity =
-                new Identity(name, networkKey, peerKey, hasRun, schedule.random().nextLong());
+        Identity identity = new Identity(
+                name, networkKey, peerKey, hasRun, schedule.random().nextLong());
         Engine engine;
         try {
             engine = new Engine(network, identity, disk);

@@ -94,7 +94,12 @@ final class Link {
 
     private End end(int side, long connection) {
         return new End(
-                hosts.get(side).running(), hosts.get(1 - side).name(), connection, schedule, timing, () -> cutOff[side]);
+                hosts.get(side).running(),
+                hosts.get(1 - side).name(),
+                connection,
+                schedule,
+                timing,
+                () -> cutOff[side]);
     }
 
     private boolean connected() {

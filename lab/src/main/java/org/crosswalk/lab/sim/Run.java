@@ -52,7 +52,8 @@ final class Run {
     }
 
     boolean owesNothing() {
-        return clients.isEmpty() && turns.stream().allMatch(turn -> turn.ready().steps().isEmpty());
+        return clients.isEmpty()
+                && turns.stream().allMatch(turn -> turn.ready().steps().isEmpty());
     }
 
     void input(Consumer<Engine> input) {
@@ -106,11 +107,13 @@ final class Run {
     private void bookTurn(long atMs) {
         if (atMs < nextTurnMs) {
             nextTurnMs = atMs;
-            schedule.at(atMs, () -> act(() -> {
-                if (nextTurnMs == atMs) {
-                    turn();
-                }
-            }));
+            schedule.at(
+                    atMs,
+                    () -> act(() -> {
+                        if (nextTurnMs == atMs) {
+                            turn();
+                        }
+                    }));
         }
     }
 

@@ -61,7 +61,11 @@ public final class Tables {
         for (String table : peer.tables().keySet()) {
             if (!rows(table).equals(read.rows(table))) {
                 throw new AssertionError("%s.%s: the steps add up to %s, but a read gives %s"
-                        .formatted(peer.name(), table, rows(table).values(), read.rows(table).values()));
+                        .formatted(
+                                peer.name(),
+                                table,
+                                rows(table).values(),
+                                read.rows(table).values()));
             }
         }
     }
