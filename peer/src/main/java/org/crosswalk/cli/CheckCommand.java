@@ -2,23 +2,32 @@ package org.crosswalk.cli;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
+import org.crosswalk.definition.Cycles;
 import org.crosswalk.definition.DefinitionException;
 import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.definition.Warnings;
 import org.crosswalk.network.Network;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code crosswalk check}. */
 @Command(name = "check", description = "Validates a network folder, and names the cycles on which the chase may stop.")
 final class CheckCommand implements Callable<Integer> {
+    private static final int MAX_SHOWN = 10;
+
     @Spec
     private CommandSpec spec;
 
     @Parameters(paramLabel = "NETWORK", description = "The folder that holds peers/ and mappings/.")
     private Path folder;
+
+    @Option(names = "--all", description = "List every cycle and warning, not only the first " + MAX_SHOWN + ".")
+    private boolean all;
 
     @Override
     public Integer call() {
@@ -34,7 +43,21 @@ final class CheckCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         out.println(folder + " is valid: " + count(network.peers().size(), "peer") + ", "
                 + count(network.mappings().size(), "mapping") + ".");
+        list(out, Warnings.of(network), "warning", "");
+        list(out, Cycles.of(network), "cycle", " on which the chase may be stopped");
         return 0;
+    }
+
+    private void list(PrintWriter out, List<?> findings, String thing, String description) {
+        if (findings.isEmpty()) {
+            return;
+        }
+        out.println(count(findings.size(), thing) + description + ":");
+        int shown = all ? findings.size() : Math.min(findings.size(), MAX_SHOWN);
+        findings.subList(0, shown).forEach(finding -> out.println("  " + finding));
+        if (shown < findings.size()) {
+            out.println("  and " + (findings.size() - shown) + " more, which --all lists");
+        }
     }
 
     private static String count(int number, String thing) {

@@ -57,7 +57,7 @@ final class Problems {
         if (!all.isEmpty()) {
             throw new DefinitionException(all.stream()
                     .distinct()
-                    .sorted(Comparator.comparing(Problem::file).thenComparing(Problem::line))
+                    .sorted(Comparator.comparing(Problem::file).thenComparingInt(Problem::line))
                     .toList());
         }
     }

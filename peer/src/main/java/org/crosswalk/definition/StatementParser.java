@@ -3,7 +3,6 @@ package org.crosswalk.definition;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ListTokenSource;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -25,12 +24,14 @@ final class StatementParser extends DefinitionParser {
     /** A pair of parentheses costs the parser five rules. */
     private static final int MAX_RULE_DEPTH = 5 * MAX_DEPTH + 20;
 
+    private final SyntaxErrors errors = new SyntaxErrors();
+
     StatementParser() {
         super(new CommonTokenStream(new ListTokenSource(List.of())));
         setInterpreter(new ParserATNSimulator(this, getATN(), ownCache(getATN()), new PredictionContextCache()));
         getInterpreter().setPredictionMode(PredictionMode.SLL);
         removeErrorListeners();
-        setErrorHandler(new BailErrorStrategy());
+        setErrorHandler(errors);
     }
 
     /** ANTLR's usual cache is static, and would stay in every peer's heap for good. */
@@ -46,7 +47,7 @@ final class StatementParser extends DefinitionParser {
             return rule.apply(this);
         } catch (ParseCancellationException e) {
             if (e.getCause() instanceof RecognitionException failure) {
-                throw SyntaxErrors.explain(failure, statement);
+                throw errors.explain(failure, statement);
             }
             throw e;
         }

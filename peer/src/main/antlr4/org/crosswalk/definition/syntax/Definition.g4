@@ -144,6 +144,7 @@ AUTOINCREMENT : 'AUTO' '_'? 'INCREMENT' ;
 TIME_ZONE : 'TIME' SPACE 'ZONE' ;
 
 COLON : ':' ;
+COMMA : ',' ;
 SEMICOLON : ';' ;
 NUMBER : ([0-9]+ ('.' [0-9]*)? | '.' [0-9]+) ('E' [+-]? [0-9]+)? ;
 STRING : '\'' (~'\'' | '\'\'')* '\'' ;
