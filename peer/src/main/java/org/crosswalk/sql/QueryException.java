@@ -27,6 +27,14 @@ public final class QueryException extends RuntimeException {
         this.reason = reason;
     }
 
+    static QueryException invalid(String message) {
+        return new QueryException(Reason.INVALID, message);
+    }
+
+    static QueryException catchingUp() {
+        return new QueryException(Reason.UNAVAILABLE, "the tables are being brought up to date; try again");
+    }
+
     public Reason reason() {
         return reason;
     }

@@ -1,25 +1,54 @@
 package org.crosswalk.sql;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.crosswalk.network.Peer;
 import org.crosswalk.protocol.Step;
 
 /** A peer's visible tables, for SQL. It is opened and closed with the engine, and any thread may call it. */
 public final class Tables implements AutoCloseable {
+    private static final Duration SYNC_DELAY = Duration.ofSeconds(10);
+    private static final Duration TIME_LIMIT = Duration.ofSeconds(30);
+
+    private final Duration timeLimit;
+    private final Backlog backlog;
+    private final Readers readers;
+    private final Follower follower;
+    private final Thread thread;
+
     /**
      * Opens the copy in a folder of its own. Call it before the engine's first turn, with the engine's
      * {@code stepSeries()} and {@code lastStep()}. It does not call the feed itself.
      */
-    public Tables(Path folder, Peer peer, long series, long lastStep, Feed feed) throws IOException {}
+    public Tables(Path folder, Peer peer, long series, long lastStep, Feed feed) throws IOException {
+        this(folder, peer, series, lastStep, feed, SYNC_DELAY, TIME_LIMIT);
+    }
+
+    Tables(Path folder, Peer peer, long series, long lastStep, Feed feed, Duration syncDelay, Duration timeLimit)
+            throws IOException {
+        Path file = Files.createDirectories(folder).resolve("tables.db");
+        this.timeLimit = timeLimit;
+        backlog = new Backlog(lastStep, syncDelay);
+        readers = new Readers(file, peer);
+        follower = new Follower(file, peer, series, feed, backlog, readers);
+        follower.adopt(lastStep);
+        thread = Thread.ofPlatform().name("tables").daemon().start(follower);
+    }
 
     /** Makes these steps, which follow the last ones, visible to every later query. It never waits. */
-    public void publish(List<Step> steps) {}
+    public void publish(List<Step> steps) {
+        if (!steps.isEmpty()) {
+            backlog.publish(steps);
+        }
+    }
 
     /** The copy will not ask for the steps up to this one again, even after a power cut. */
     public long durableStep() {
-        return 0;
+        return follower.durableStep();
     }
 
     /**
@@ -29,9 +58,30 @@ public final class Tables implements AutoCloseable {
      * @throws QueryException if there is no answer
      */
     public void query(List<String> statements, Results results) throws IOException {
-        throw new QueryException(QueryException.Reason.UNAVAILABLE, "queries are not served yet");
+        try {
+            long step = backlog.awaitCurrent(Deadline.after(timeLimit));
+            readers.run(statements, step, Deadline.after(timeLimit), results);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new QueryException(QueryException.Reason.UNAVAILABLE, "the peer is stopping");
+        } catch (SQLException e) {
+            if (Sqlite.isDamage(e)) {
+                backlog.reportDamage();
+                throw QueryException.catchingUp();
+            }
+            throw new QueryException(QueryException.Reason.UNAVAILABLE, "the tables cannot be read: " + Sqlite.reason(e));
+        }
     }
 
+    /** Steps that are not yet applied are left to the next start. */
     @Override
-    public void close() {}
+    public void close() {
+        backlog.close();
+        thread.interrupt();
+        try {
+            thread.join();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
 }

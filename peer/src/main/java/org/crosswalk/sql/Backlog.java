@@ -1,0 +1,157 @@
+package org.crosswalk.sql;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.crosswalk.protocol.Step;
+
+/**
+ * Where the engine, the queries and the {@link Follower} meet: the steps that the copy lacks, and the decision when to
+ * apply them. That is when a query waits, when a group is full, or when they have waited long enough. Nobody does I/O
+ * under its lock.
+ */
+final class Backlog {
+    static final int GROUP_ROWS = 4096;
+
+    /** Past this the steps are dropped, and the follower reads them from the engine instead. */
+    private static final int MAX_ROWS = 4 * GROUP_ROWS;
+
+    /**
+     * A round of work for the follower.
+     *
+     * @param steps the last steps up to {@code upTo}; earlier ones may be missing
+     * @param sync whether it is time to make the copy durable
+     */
+    record Work(long upTo, List<Step> steps, boolean sync, boolean damaged, boolean last) {}
+
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition workDue = lock.newCondition();
+    private final Condition advanced = lock.newCondition();
+    private final long delayNs;
+
+    private List<Step> steps = new ArrayList<>();
+    private int rows;
+    private long published;
+    private long readable = Copy.UNFINISHED;
+    private boolean wanted;
+    private boolean damaged;
+    private boolean closed;
+    private boolean syncPlanned;
+    private long syncAtNs;
+
+    Backlog(long published, Duration delay) {
+        this.published = published;
+        this.delayNs = delay.toNanos();
+    }
+
+    void publish(List<Step> added) {
+        locked(() -> {
+            if (rows > MAX_ROWS) {
+                steps = new ArrayList<>();
+                rows = 0;
+            }
+            for (Step step : added) {
+                steps.add(step);
+                rows += Math.max(1, step.changes().size());
+                published = step.number();
+            }
+            planSync();
+            if (rows >= GROUP_ROWS || readable == Copy.UNFINISHED && lock.hasWaiters(advanced)) {
+                want();
+            }
+        });
+    }
+
+    /** Waits until a new snapshot shows every step published so far, and returns the last of them. */
+    long awaitCurrent(Deadline deadline) throws InterruptedException {
+        lock.lock();
+        try {
+            long target = published;
+            if (readable < target) {
+                want();
+            }
+            while (closed || readable < target) {
+                if (closed || advanced.awaitNanos(deadline.remainingNs()) <= 0) {
+                    throw QueryException.catchingUp();
+                }
+            }
+            return target;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    Work awaitWork() throws InterruptedException {
+        lock.lock();
+        try {
+            while (!wanted && !syncIsDue()) {
+                workDue.awaitNanos(syncPlanned ? syncAtNs - System.nanoTime() : TimeUnit.DAYS.toNanos(1));
+            }
+            Work work = new Work(published, steps, syncIsDue(), damaged, closed);
+            syncPlanned &= !work.sync();
+            steps = new ArrayList<>();
+            rows = 0;
+            wanted = false;
+            damaged = false;
+            return work;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** A new snapshot shows this step, which may be {@link Copy#UNFINISHED}. */
+    void reached(long step) {
+        locked(() -> {
+            readable = step;
+            advanced.signalAll();
+        });
+    }
+
+    /** Asks for a round with a sync after the usual delay, even if no step comes. */
+    void planSync() {
+        locked(() -> {
+            if (!syncPlanned) {
+                syncPlanned = true;
+                syncAtNs = System.nanoTime() + delayNs;
+                workDue.signal();
+            }
+        });
+    }
+
+    void reportDamage() {
+        locked(() -> {
+            damaged = true;
+            readable = Copy.UNFINISHED;
+            want();
+        });
+    }
+
+    void close() {
+        locked(() -> {
+            closed = true;
+            advanced.signalAll();
+            want();
+        });
+    }
+
+    private void want() {
+        wanted = true;
+        workDue.signal();
+    }
+
+    private boolean syncIsDue() {
+        return syncPlanned && System.nanoTime() - syncAtNs >= 0;
+    }
+
+    private void locked(Runnable action) {
+        lock.lock();
+        try {
+            action.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package org.crosswalk.sql;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.value.Value;
+import org.crosswalk.sql.layout.Cells;
+import org.crosswalk.sql.layout.Layout;
+import org.sqlite.SQLiteConfig;
+
+/** The one connection that writes the SQLite file. Rows and the number of their step are committed together. */
+final class Copy implements AutoCloseable {
+    /** The step of a copy that matches no step. */
+    static final long UNFINISHED = -1;
+
+    private final Connection connection;
+    private final Map<String, PreparedStatement> puts = new HashMap<>();
+    private final Map<String, PreparedStatement> removes = new HashMap<>();
+
+    Copy(Path file) throws SQLException {
+        SQLiteConfig config = new SQLiteConfig();
+        config.setJournalMode(SQLiteConfig.JournalMode.WAL);
+        // With a write-ahead log this syncs only at checkpoints. A power cut loses commits, but tears none.
+        config.setSynchronous(SQLiteConfig.SynchronousMode.NORMAL);
+        config.setJournalSizeLimit(8 << 20);
+        config.setGetGeneratedKeys(false);
+        connection = Sqlite.open(file, config, "wal_autocheckpoint = 2000", "cache_size = -2048");
+    }
+
+    /** Removes the file for good: one that came back after a power cut could pass for current. */
+    static void delete(Path file) throws IOException {
+        for (String suffix : List.of("", "-wal", "-shm")) {
+            Files.deleteIfExists(file.resolveSibling(file.getFileName() + suffix));
+        }
+        try (FileChannel folder = FileChannel.open(file.toAbsolutePath().getParent())) {
+            folder.force(true);
+        }
+    }
+
+    /** The step that a snapshot of the copy shows. */
+    static long step(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet row = statement.executeQuery("SELECT step FROM progress")) {
+            return row.next() ? row.getLong(1) : UNFINISHED;
+        }
+    }
+
+    /** The step that it shows, or {@link #UNFINISHED} if it is a copy of something else. */
+    long step(Peer peer, long series) throws SQLException {
+        try (PreparedStatement statement =
+                connection.prepareStatement("SELECT step FROM progress WHERE layout = ? AND series = ?")) {
+            statement.setString(1, Layout.fingerprint(peer));
+            statement.setLong(2, series);
+            ResultSet row = statement.executeQuery();
+            return row.next() ? row.getLong(1) : UNFINISHED;
+        }
+    }
+
+    void createTables(Peer peer, long series) throws SQLException {
+        begin();
+        for (Table table : peer.tables().values()) {
+            Sqlite.execute(connection, Layout.createTable(table));
+        }
+        Sqlite.execute(connection, "CREATE TABLE progress (step, series, layout)");
+        try (PreparedStatement statement = connection.prepareStatement("INSERT INTO progress VALUES (NULL, ?, ?)")) {
+            statement.setLong(1, series);
+            statement.setString(2, Layout.fingerprint(peer));
+            statement.executeUpdate();
+        }
+        commit(UNFINISHED);
+    }
+
+    void createIndexes(Table table) throws SQLException {
+        for (String index : Layout.createIndexes(table)) {
+            Sqlite.execute(connection, index);
+        }
+    }
+
+    void begin() throws SQLException {
+        connection.setAutoCommit(false);
+    }
+
+    void write(List<Step.Change> changes) throws SQLException {
+        for (Step.Change change : changes) {
+            List<Value> row = change.row();
+            Table table = change.table();
+            Map<String, PreparedStatement> prepared = row == null ? removes : puts;
+            PreparedStatement statement = prepared.get(table.name());
+            if (statement == null) {
+                statement = connection.prepareStatement(row == null ? Layout.remove(table) : Layout.put(table));
+                prepared.put(table.name(), statement);
+            }
+            int parameter = 1;
+            for (Value value : row == null ? change.key() : row) {
+                statement.setObject(parameter++, Cells.encode(value));
+            }
+            statement.executeUpdate();
+        }
+    }
+
+    void commit(long step) throws SQLException {
+        Sqlite.execute(connection, "UPDATE progress SET step = " + step);
+        connection.setAutoCommit(true);
+    }
+
+    /** Whether every commit is now on the disk, which a query on an older snapshot can prevent. */
+    boolean checkpoint() throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet row = statement.executeQuery("PRAGMA wal_checkpoint(PASSIVE)")) {
+            return row.next() && row.getInt("busy") == 0 && row.getInt("log") == row.getInt("checkpointed");
+        }
+    }
+
+    /** Rolls back what is not committed. */
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}

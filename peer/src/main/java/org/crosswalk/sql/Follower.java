@@ -1,0 +1,205 @@
+package org.crosswalk.sql;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Step;
+import org.jspecify.annotations.Nullable;
+
+/** The thread that brings the copy up to the published steps, and builds it anew when steps cannot. */
+final class Follower implements Runnable {
+    private static final int PAGE_ROWS = 2000;
+    private static final int PAGE_STEPS = 64;
+
+    private final Path file;
+    private final Peer peer;
+    private final long series;
+    private final Feed feed;
+    private final Backlog backlog;
+    private final Readers readers;
+
+    private @Nullable Copy copy;
+
+    /** The last step that was applied, or {@link Copy#UNFINISHED} if the copy is to be rebuilt. */
+    private long applied = Copy.UNFINISHED;
+
+    /** A rebuild reads rows while they change. The copy matches a step again only from this one on. */
+    private long wholeFrom;
+
+    /** The engine had no step at the start, so empty tables are a right copy of step 0. */
+    private boolean startsEmpty;
+
+    private volatile long durable;
+
+    Follower(Path file, Peer peer, long series, Feed feed, Backlog backlog, Readers readers) {
+        this.file = file;
+        this.peer = peer;
+        this.series = series;
+        this.feed = feed;
+        this.backlog = backlog;
+        this.readers = readers;
+    }
+
+    /**
+     * Keeps the file only if it shows one of the engine's steps. This cannot wait: once the engine has gone on, a copy
+     * of steps that it lost would look like a copy of the new ones.
+     */
+    void adopt(long lastStep) throws IOException {
+        try {
+            if (Files.exists(file)) {
+                applied = copy().step(peer, series);
+            }
+        } catch (SQLException e) {
+            warn("the copy of the tables cannot be read, and will be rebuilt", e);
+        }
+        if (applied == Copy.UNFINISHED || applied > lastStep) {
+            discard();
+            startsEmpty = lastStep == 0;
+        }
+        backlog.reached(applied);
+        if (lastStep > 0) {
+            backlog.planSync();
+        }
+    }
+
+    long durableStep() {
+        return durable;
+    }
+
+    @Override
+    public void run() {
+        try {
+            for (Backlog.Work work = backlog.awaitWork(); !work.last(); work = backlog.awaitWork()) {
+                attempt(work);
+            }
+        } catch (InterruptedException _) {
+            // Only closing interrupts this thread, and the next start catches up.
+        } finally {
+            closeCopy();
+        }
+    }
+
+    private void attempt(Backlog.Work work) throws InterruptedException {
+        try {
+            if (work.damaged() || applied == Copy.UNFINISHED || !catchUp(work)) {
+                rebuild();
+                catchUp(work);
+            }
+            if (work.sync() && applied >= wholeFrom && copy().checkpoint()) {
+                durable = applied;
+            } else if (durable < applied || applied < wholeFrom) {
+                backlog.planSync();
+            }
+        } catch (SQLException | IOException | RuntimeException | OutOfMemoryError e) {
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+            warn("the copy of the tables could not be written, and will be tried again", e);
+            closeCopy();
+            if (e instanceof SQLException failure && Sqlite.isDamage(failure)) {
+                applied = Copy.UNFINISHED;
+                backlog.reached(applied);
+            }
+            backlog.planSync();
+        }
+    }
+
+    /** Returns false if a step that it needs is no longer kept. */
+    private boolean catchUp(Backlog.Work work) throws SQLException {
+        long inMemoryAfter = work.upTo() - work.steps().size();
+        while (applied < inMemoryAfter) {
+            int limit = (int) Math.min(PAGE_STEPS, inMemoryAfter - applied);
+            List<Step> page = feed.steps(applied, limit).orElse(List.of());
+            if (page.isEmpty()) {
+                return false;
+            }
+            apply(page);
+        }
+        if (applied < work.upTo()) {
+            apply(work.steps().subList((int) (applied - inMemoryAfter), work.steps().size()));
+        }
+        return true;
+    }
+
+    private void apply(List<Step> steps) throws SQLException {
+        copy().begin();
+        for (Step step : steps) {
+            copy().write(step.changes());
+        }
+        commit(steps.getLast().number());
+    }
+
+    private void commit(long step) throws SQLException {
+        long shown = step >= wholeFrom ? step : Copy.UNFINISHED;
+        copy().commit(shown);
+        applied = step;
+        backlog.reached(shown);
+    }
+
+    private void rebuild() throws SQLException, IOException, InterruptedException {
+        backlog.reached(Copy.UNFINISHED);
+        readers.pause();
+        try {
+            discard();
+        } finally {
+            readers.resume();
+        }
+        boolean empty = startsEmpty;
+        startsEmpty = false;
+        long from = empty ? 0 : feed.lastStep();
+        copy().createTables(peer, series);
+        for (Table table : peer.tables().values()) {
+            if (!empty) {
+                load(table);
+            }
+            copy().createIndexes(table);
+        }
+        wholeFrom = empty ? 0 : feed.lastStep();
+        copy().begin();
+        commit(from);
+    }
+
+    private void load(Table table) throws SQLException {
+        List<Step.Change> page = feed.rows(table, null, PAGE_ROWS);
+        while (!page.isEmpty()) {
+            copy().begin();
+            copy().write(page);
+            copy().commit(Copy.UNFINISHED);
+            page = feed.rows(table, page.getLast().key(), PAGE_ROWS);
+        }
+    }
+
+    private Copy copy() throws SQLException {
+        if (copy == null) {
+            copy = new Copy(file);
+        }
+        return copy;
+    }
+
+    private void discard() throws IOException {
+        closeCopy();
+        applied = Copy.UNFINISHED;
+        Copy.delete(file);
+    }
+
+    private void closeCopy() {
+        try {
+            readers.closeIdle();
+            if (copy != null) {
+                copy.close();
+            }
+        } catch (SQLException e) {
+            warn("the copy of the tables could not be closed", e);
+        }
+        copy = null;
+    }
+
+    private static void warn(String message, Throwable cause) {
+        System.getLogger(Follower.class.getName()).log(Level.WARNING, message, cause);
+    }
+}

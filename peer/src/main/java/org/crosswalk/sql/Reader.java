@@ -1,0 +1,120 @@
+package org.crosswalk.sql;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import org.crosswalk.network.Peer;
+import org.crosswalk.sql.QueryException.Reason;
+import org.crosswalk.sql.syntax.StatementException;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.ValueException;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteConnection;
+import org.crosswalk.sql.layout.Cells;
+import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.sql.translate.Translation;
+import org.crosswalk.sql.translate.Callbacks;
+import org.sqlite.SQLiteLimits;
+
+/** A read-only connection to the copy, which runs one request at a time within the limits. */
+final class Reader implements AutoCloseable {
+    private static final int MAX_ROWS = 100_000;
+
+    /** For all the answers to one request, which are in the heap until they are sent. */
+    private static final int MAX_ANSWER_BYTES = 64 << 20;
+
+    /** Shared by the places at which a statement keeps a value. Sorts and temporary tables spill to the disk. */
+    private static final int MAX_BUFFERED_BYTES = 256 << 20;
+
+    private final Peer peer;
+    private final SQLiteConnection connection;
+    private final Callbacks callbacks;
+    private long answerBytes;
+
+    Reader(Path file, Peer peer) throws SQLException {
+        SQLiteConfig config = new SQLiteConfig();
+        config.setReadOnly(true);
+        this.peer = peer;
+        connection = Sqlite.open(file, config, "cache_size = -1024", "temp_store = FILE");
+        connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
+        connection.setLimit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH, 8 << 20);
+        callbacks = new Callbacks(connection);
+    }
+
+    /** Answers from a snapshot that shows the given step or a later one. After an exception, close the reader. */
+    void run(List<String> statements, long step, Deadline deadline, Results results) throws SQLException, IOException {
+        answerBytes = 0;
+        connection.setAutoCommit(false);
+        if (Copy.step(connection) < step) {
+            throw QueryException.catchingUp();
+        }
+        for (int i = 0; i < statements.size(); i++) {
+            String which = statements.size() == 1 ? "" : "statement " + (i + 1) + ": ";
+            try {
+                answer(statements.get(i), deadline, results);
+            } catch (QueryException e) {
+                throw new QueryException(e.reason(), which + e.getMessage());
+            } catch (StatementException | ValueException e) {
+                throw QueryException.invalid(which + e.getMessage());
+            } catch (StackOverflowError _) {
+                throw QueryException.invalid(which + "the query is nested too deeply");
+            }
+        }
+        connection.setAutoCommit(true);
+    }
+
+    private void answer(String sql, Deadline deadline, Results results) throws SQLException, IOException {
+        if (deadline.hasPassed()) {
+            throw deadline.exceeded();
+        }
+        Translation query = new Translation(sql, peer);
+        callbacks.serve(query, () -> deadline.hasPassed() || Thread.currentThread().isInterrupted());
+        int maxValueBytes = Math.min(MAX_ANSWER_BYTES, MAX_BUFFERED_BYTES / query.buffers());
+        connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, maxValueBytes);
+        try (Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery(query.sql())) {
+            results.begin(query.columns());
+            copyRows(rows, query.types(), results);
+            results.end();
+            callbacks.rest();
+        } catch (SQLException e) {
+            callbacks.rethrowFailure();
+            switch (Sqlite.code(e)) {
+                case SQLITE_INTERRUPT -> throw deadline.exceeded();
+                case SQLITE_TOOBIG, SQLITE_NOMEM ->
+                    throw new QueryException(Reason.TOO_LARGE, "the query needs too much memory");
+                case SQLITE_ERROR -> throw QueryException.invalid(Sqlite.reason(e));
+                default -> throw e;
+            }
+        }
+    }
+
+    private void copyRows(ResultSet rows, List<SqlType> types, Results results) throws SQLException, IOException {
+        for (int count = 1; rows.next(); count++) {
+            if (count > MAX_ROWS) {
+                throw new QueryException(
+                        Reason.TOO_LARGE, "an answer may have " + MAX_ROWS + " rows; page it with LIMIT and OFFSET");
+            }
+            Value[] row = new Value[types.size()];
+            for (int i = 0; i < row.length; i++) {
+                Object cell = rows.getObject(i + 1);
+                answerBytes += cell instanceof String text ? text.length() + 3 : cell instanceof byte[] ? 50 : 8;
+                if (answerBytes > MAX_ANSWER_BYTES) {
+                    throw new QueryException(
+                            Reason.TOO_LARGE, "the answers may have " + (MAX_ANSWER_BYTES >> 20) + " MiB; ask for less");
+                }
+                row[i] = Cells.decode(cell, types.get(i));
+            }
+            results.row(Arrays.asList(row));
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}

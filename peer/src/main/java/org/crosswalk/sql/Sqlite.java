@@ -1,0 +1,54 @@
+package org.crosswalk.sql;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.jdbc4.JDBC4Connection;
+
+/** The driver calls that the writer and the readers share. */
+final class Sqlite {
+    private Sqlite() {}
+
+    static SQLiteConnection open(Path file, SQLiteConfig config, String... pragmas) throws SQLException {
+        // As a URI, a folder with a question mark in its name is not taken for a list of options.
+        String uri = file.toUri().toASCIIString();
+        SQLiteConnection connection = new JDBC4Connection("jdbc:sqlite:" + uri, uri, config.toProperties());
+        try {
+            for (String pragma : pragmas) {
+                execute(connection, "PRAGMA " + pragma);
+            }
+            return connection;
+        } catch (SQLException e) {
+            connection.close();
+            throw e;
+        }
+    }
+
+    static void execute(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    /** Whether only a new file will help. */
+    static boolean isDamage(Exception failure) {
+        return failure instanceof SQLException e
+                && switch (code(e)) {
+                    case SQLITE_CORRUPT, SQLITE_NOTADB, SQLITE_CANTOPEN -> true;
+                    default -> false;
+                };
+    }
+
+    /** SQLite's own words, which the driver puts in parentheses after a general description. */
+    static String reason(SQLException failure) {
+        return String.valueOf(failure.getMessage()).replaceFirst("^[^(]*\\((.*)\\)$", "$1");
+    }
+
+    static SQLiteErrorCode code(SQLException failure) {
+        return SQLiteErrorCode.getErrorCode(failure.getErrorCode() & 0xff);
+    }
+}

@@ -1,0 +1,102 @@
+package org.crosswalk.sql.syntax;
+
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+import org.antlr.v4.runtime.BailErrorStrategy;
+import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.atn.PredictionMode;
+import org.antlr.v4.runtime.misc.Interval;
+import org.antlr.v4.runtime.misc.ParseCancellationException;
+import org.antlr.v4.runtime.tree.ParseTree;
+
+/** Turns text into trees, and parts of trees back into text. */
+public final class Syntax {
+    /** A tree takes some hundred bytes for each token, in a peer whose heap is small. */
+    private static final int MAX_QUERY_TOKENS = 100_000;
+
+    private static final int MAX_DEPTH = 100;
+    private static final Set<String> NOT_QUERIES = Set.of(
+            "insert update delete replace create drop alter truncate attach detach pragma vacuum begin commit rollback"
+                    .split(" "));
+
+    private Syntax() {}
+
+    /** @throws StatementException unless the text is one query */
+    public static SqlParser.QueryContext query(String text) {
+        return parse(text, MAX_QUERY_TOKENS, SqlParser::onlyQuery).query();
+    }
+
+    /** @throws StatementException unless the text is one statement */
+    public static SqlParser.StatementContext statement(String text) {
+        return parse(text, Integer.MAX_VALUE, SqlParser::onlyStatement).statement();
+    }
+
+    /** This part of the statement, exactly as it was written. */
+    public static String source(ParserRuleContext part) {
+        return part.start.getInputStream().getText(Interval.of(part.start.getStartIndex(), part.stop.getStopIndex()));
+    }
+
+    /** What a name or a string says, without its quotes. */
+    public static String unquoted(ParseTree token) {
+        String text = token.getText();
+        String quote = text.substring(0, 1);
+        return "'\"`".contains(quote) ? text.substring(1, text.length() - 1).replace(quote + quote, quote) : text;
+    }
+
+    public static String name(SqlParser.AliasContext alias) {
+        return unquoted(alias.getChild(alias.getChildCount() - 1));
+    }
+
+    private static <T> T parse(String text, int maxTokens, Function<SqlParser, T> rule) {
+        CommonTokenStream tokens = new CommonTokenStream(new SqlLexer(CharStreams.fromString(text)));
+        checkSize(tokens, maxTokens);
+        tokens.seek(0);
+        SqlParser parser = new SqlParser(tokens);
+        parser.removeErrorListeners();
+        parser.setErrorHandler(new BailErrorStrategy());
+        // No rule needs the context of its caller, and without it prediction is several times as fast.
+        parser.getInterpreter().setPredictionMode(PredictionMode.SLL);
+        try {
+            return rule.apply(parser);
+        } catch (ParseCancellationException e) {
+            Token token = e.getCause() instanceof RecognitionException cause ? cause.getOffendingToken() : tokens.LT(1);
+            throw new StatementException(
+                    "line " + token.getLine() + ", column " + (token.getCharPositionInLine() + 1) + ": " + why(token));
+        }
+    }
+
+    private static void checkSize(CommonTokenStream tokens, int maxTokens) {
+        int depth = 0;
+        for (int count = 0; tokens.LA(1) != Token.EOF; count++, tokens.consume()) {
+            String text = tokens.LT(1).getText();
+            depth += text.equals("(") ? 1 : text.equals(")") ? -1 : 0;
+            if (depth > MAX_DEPTH) {
+                throw new StatementException("parentheses may be nested " + MAX_DEPTH + " deep");
+            }
+            if (count == maxTokens) {
+                throw new StatementException("a query may have " + maxTokens + " words, values and signs");
+            }
+        }
+    }
+
+    private static String why(Token token) {
+        String text = token.getText();
+        if (token.getType() == Token.EOF) {
+            return "the statement ends too early";
+        }
+        if (token.getType() == SqlLexer.UNCLOSED) {
+            return "this quote is never closed";
+        }
+        if (NOT_QUERIES.contains(text.toLowerCase(Locale.ROOT))) {
+            return text.toUpperCase(Locale.ROOT) + " is not allowed here; a query is one SELECT, and cannot write";
+        }
+        String shown = text.length() > 40 ? text.substring(0, 40) + "..." : text;
+        boolean keyword = token.getType() != SqlLexer.WORD && Character.isLetter(text.charAt(0));
+        return "unexpected " + shown + (keyword ? " (as a name, it needs double quotes)" : "");
+    }
+}

@@ -1,0 +1,68 @@
+package org.crosswalk.sql.translate;
+
+import java.util.List;
+import org.antlr.v4.runtime.tree.Trees;
+import org.crosswalk.sql.syntax.SqlParser;
+import org.crosswalk.sql.syntax.Syntax;
+import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.sql.syntax.StatementException;
+import org.jspecify.annotations.Nullable;
+
+/** One query of a WITH, and its definition in SQLite. */
+record Common(Scope.Source source, String sql) {
+    static Common define(SqlParser.CommonContext common, boolean recursive, Queries around) {
+        String name = Syntax.unquoted(common.name());
+        Program program = around.program();
+        SqlParser.QueryContext query = common.query();
+        // Some dialects do without the word RECURSIVE, which is clear enough if the name means nothing else.
+        boolean seesItself = recursive
+                || around.scope().allSources().stream()
+                        .noneMatch(source -> source.name().equalsIgnoreCase(name));
+        if (!(seesItself
+                && query.body() instanceof SqlParser.CompoundContext union
+                && query.common().isEmpty()
+                && query.orderBy() == null
+                && reads(union.body(1), name))) {
+            Relation rows = around.query(query);
+            return of(source(name, common.names(), rows, program), rows.sql());
+        }
+        Relation first = around.body(union.body(0), null);
+        Scope.Source self = source(name, common.names(), first, program);
+        Relation next = new Queries(program, around.scope().withSource(self)).body(union.body(1), null);
+        List<SqlType> types = Queries.commonTypes(List.of(first.terms(), next.terms()));
+        for (int i = 0; i < types.size(); i++) {
+            if (types.get(i).kind() != self.types().get(i).kind()) {
+                throw new StatementException("column " + self.columnNames().get(i) + " of " + name + " becomes "
+                        + types.get(i).kind() + " in the recursive part; CAST it to that in the first part");
+            }
+        }
+        String rest = next.widened(types, program).sql() + around.paging(query.paging());
+        return of(self, first.sql() + Queries.operator(union) + rest);
+    }
+
+    /** The names that a list after an alias gives the columns, or else their own. */
+    static List<String> columnNames(SqlParser.@Nullable NamesContext given, Relation rows) {
+        if (given == null) {
+            return rows.names();
+        }
+        if (given.name().size() != rows.columns().size()) {
+            throw new StatementException(Syntax.source(given) + " names " + given.name().size()
+                    + " columns, but the query has " + rows.columns().size());
+        }
+        return given.name().stream().map(Syntax::unquoted).toList();
+    }
+
+    private static boolean reads(SqlParser.BodyContext body, String name) {
+        return Trees.findAllRuleNodes(body, SqlParser.RULE_table).stream()
+                .anyMatch(table -> Syntax.unquoted(table.getChild(0)).equalsIgnoreCase(name));
+    }
+
+    private static Scope.Source source(
+            String name, SqlParser.@Nullable NamesContext given, Relation rows, Program program) {
+        return new Scope.Source(name, program.freshName(), columnNames(given, rows), rows.types());
+    }
+
+    private static Common of(Scope.Source source, String query) {
+        return new Common(source, source.sql() + " AS (" + query + ")");
+    }
+}

@@ -1,0 +1,148 @@
+package org.crosswalk.sql.translate;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.crosswalk.sql.syntax.SqlParser;
+import org.crosswalk.sql.syntax.Syntax;
+import org.crosswalk.value.Value;
+import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.sql.syntax.StatementException;
+import org.jspecify.annotations.Nullable;
+
+/** Translates the expressions of one scope, and gives each its type. */
+record Expressions(Program program, Scope scope) {
+    /** The operand that is all of this expression, if there is one. */
+    static SqlParser.@Nullable OperandContext bare(SqlParser.ExprContext expr) {
+        return expr instanceof SqlParser.PredicateContext only && only.test() == null ? only.operand() : null;
+    }
+
+    /** The condition of a WHERE, ON or HAVING. */
+    String filter(SqlParser.ExprContext expr) {
+        return new Conditions(this, true).condition(expr).sql();
+    }
+
+    Term term(SqlParser.ExprContext expr) {
+        SqlParser.OperandContext operand = bare(expr);
+        return operand == null ? new Conditions(this, false).condition(expr) : term(operand);
+    }
+
+    List<Term> terms(SqlParser.@Nullable ExprsContext list) {
+        return list == null ? List.of() : list.expr().stream().map(this::term).toList();
+    }
+
+    /** The terms of {@code (a, b)}, or the one term of anything else. */
+    List<Term> row(SqlParser.OperandContext operand) {
+        return operand instanceof SqlParser.TupleContext tuple ? terms(tuple.exprs()) : List.of(term(operand));
+    }
+
+    Term term(SqlParser.OperandContext operand) {
+        Functions functions = new Functions(program);
+        return switch (operand) {
+            case SqlParser.ConstantContext constant -> Term.of(Literals.value(constant.literal()));
+            case SqlParser.ReferenceContext name ->
+                scope.column(name.qualifier == null ? null : Syntax.unquoted(name.qualifier), Syntax.unquoted(name.column));
+            case SqlParser.SignedContext signed
+            when signed.operand() instanceof SqlParser.ConstantContext digits
+                    && digits.literal().NUMBER() != null -> Term.of(Literals.number(signed.getText()));
+            case SqlParser.SignedContext signed ->
+                functions.binary(signed.op.getText(), Term.of(new Value.Int(0)), term(signed.operand()));
+            case SqlParser.BinaryContext binary ->
+                functions.binary(binary.op.getText(), term(binary.operand(0)), term(binary.operand(1)));
+            case SqlParser.CastContext cast ->
+                functions.cast(cast.expr() == null ? term(cast.operand()) : term(cast.expr()), Literals.type(cast.type()));
+            case SqlParser.ExtractContext extract -> functions.extract(extract.name().getText(), term(extract.expr()));
+            case SqlParser.CaseContext choice -> choice(choice);
+            case SqlParser.CallContext call -> new Aggregates(this, call).translate();
+            case SqlParser.ExistsContext exists ->
+                Term.condition("EXISTS (" + query(exists.query()).sql() + ")", List.of());
+            case SqlParser.SubqueryContext subquery -> {
+                Relation rows = query(subquery.query());
+                yield Term.open("(" + rows.sql() + ")", only(rows.terms(), operand).type());
+            }
+            default -> only(terms(((SqlParser.TupleContext) operand).exprs()), operand);
+        };
+    }
+
+    Relation query(SqlParser.QueryContext query) {
+        return new Queries(program, scope).query(query);
+    }
+
+    /** An ORDER BY clause, in which a bare name is first looked for among the result columns. */
+    String orderBy(SqlParser.@Nullable OrderByContext order, List<Scope.Column> results) {
+        if (order == null) {
+            return "";
+        }
+        return order.ordering().stream()
+                .map(ordering -> result(ordering.expr(), results)
+                                .orElseGet(() -> termOrPosition(ordering.expr(), results))
+                                .asKey()
+                        + (ordering.DESC() == null ? "" : " DESC")
+                        + (ordering.NULLS() == null ? "" : ordering.LAST() == null ? " NULLS FIRST" : " NULLS LAST"))
+                .collect(joining(", ", " ORDER BY ", ""));
+    }
+
+    Term termOrPosition(SqlParser.ExprContext key, List<Scope.Column> results) {
+        Term term = term(key);
+        if (results.isEmpty()
+                || !(bare(key) instanceof SqlParser.ConstantContext && term.constant() instanceof Value.Int(long n))) {
+            return term;
+        }
+        if (n < 1 || n > results.size()) {
+            throw new StatementException("there is no result column number " + n);
+        }
+        return results.get((int) n - 1).term();
+    }
+
+    private static Optional<Term> result(SqlParser.ExprContext key, List<Scope.Column> results) {
+        return bare(key) instanceof SqlParser.ReferenceContext name && name.qualifier == null
+                ? Scope.find(results, Syntax.unquoted(name.column)).map(Scope.Column::term)
+                : Optional.empty();
+    }
+
+    private Term choice(SqlParser.CaseContext choice) {
+        List<Term> given = new ArrayList<>();
+        choice.when().forEach(when -> given.add(term(when.expr(1))));
+        given.add(choice.otherwise == null ? Term.of(Value.NULL) : term(choice.otherwise));
+        List<Term> results = program.unify(given);
+        SqlType type = results.getFirst().type();
+        Conditions conditions = new Conditions(this, false);
+        StringBuilder sql = new StringBuilder("CASE");
+        for (int i = 0; i < choice.when().size(); i++) {
+            SqlParser.ExprContext when = choice.when(i).expr(0);
+            Term test = choice.subject == null
+                    ? conditions.condition(when)
+                    : conditions.compare(List.of(term(choice.subject)), "=", List.of(term(when)));
+            sql.append(" WHEN " + test.sql() + " THEN " + results.get(i).sql());
+            if (!test.doubts().isEmpty()) {
+                // Going on to ELSE would turn an unknown grade into a fail. Without an ELSE the result is NULL, or
+                // count(CASE WHEN grade > 5 THEN 1 END) would count it as a pass.
+                String unknown = unknown(Syntax.source(choice), test.doubts()).sql();
+                sql.append(" WHEN " + test.sql() + " IS NULL AND " + unknown + " IS NOT NULL THEN ")
+                        .append(Value.NULL.equals(results.getLast().constant()) ? "NULL" : unknown);
+            }
+        }
+        return Term.open(sql + " ELSE " + results.getLast().sql() + " END", type);
+    }
+
+    /** A placeholder if one of the terms is one, and else NULL. */
+    private Term unknown(String name, List<Term> terms) {
+        return program.call(
+                name,
+                SqlType.ANY,
+                terms,
+                values -> Arrays.stream(values).anyMatch(Value.Placeholder.class::isInstance)
+                        ? Computation.derived(name, values)
+                        : Value.NULL);
+    }
+
+    private static Term only(List<Term> terms, SqlParser.OperandContext where) {
+        if (terms.size() != 1) {
+            throw new StatementException(Syntax.source(where) + " has " + terms.size() + " columns where one belongs");
+        }
+        return terms.getFirst();
+    }
+}

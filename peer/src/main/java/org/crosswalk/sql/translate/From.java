@@ -1,0 +1,80 @@
+package org.crosswalk.sql.translate;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.crosswalk.sql.syntax.SqlParser;
+import org.crosswalk.sql.layout.Layout;
+import org.crosswalk.sql.syntax.Syntax;
+
+/** A FROM clause, translated for SQLite, and the columns that it offers. */
+record From(String sql, List<Scope.Column> columns) {
+    static final From NOTHING = new From("", List.of());
+
+    static From translate(SqlParser.FromContext from, Program program, Scope outer) {
+        From joined = source(from.source(), program, outer);
+        for (SqlParser.JoinContext join : from.join()) {
+            joined = joined.join(join, source(join.source(), program, outer), program, outer);
+        }
+        return joined;
+    }
+
+    private static From source(SqlParser.SourceContext source, Program program, Scope outer) {
+        SqlParser.TableContext table = source.table();
+        if (table != null) {
+            Scope.Source found = outer.source(Syntax.unquoted(table.name()));
+            return named(found, table.alias() == null ? found.name() : Syntax.name(table.alias()), program);
+        }
+        Relation rows = new Queries(program, outer).query(source.query());
+        List<String> names = Common.columnNames(source.names(), rows);
+        String name = source.alias() == null ? "" : Syntax.name(source.alias());
+        return named(new Scope.Source(name, "(" + rows.sql() + ")", names, rows.types()), name, program);
+    }
+
+    private static From named(Scope.Source source, String name, Program program) {
+        String alias = program.freshName();
+        List<Scope.Column> columns = new ArrayList<>();
+        for (int i = 0; i < source.types().size(); i++) {
+            Term term = Term.column(alias + "." + Layout.column(i), source.types().get(i));
+            columns.add(new Scope.Column(name, source.columnNames().get(i), term, false));
+        }
+        return new From(source.sql() + " " + alias, columns);
+    }
+
+    private From join(SqlParser.JoinContext join, From right, Program program, Scope outer) {
+        String both = sql + (join.side == null ? "" : " " + join.side.getText()) + " JOIN " + right.sql;
+        List<Scope.Column> all = new ArrayList<>(columns);
+        all.addAll(right.columns);
+        if (join.expr() != null) {
+            return new From(both + " ON " + new Expressions(program, outer.withColumns(all)).filter(join.expr()), all);
+        }
+        Scope leftScope = new Scope(null, columns, List.of());
+        Scope rightScope = new Scope(null, right.columns, List.of());
+        StringJoiner on = new StringJoiner(" AND ", " ON ", "").setEmptyValue("");
+        List<Scope.Column> merged = new ArrayList<>();
+        for (String name : sharedNames(join, leftScope, rightScope)) {
+            List<Term> pair = program.unify(List.of(leftScope.column(null, name), rightScope.column(null, name)));
+            on.add(pair.getFirst().sql() + " = " + pair.getLast().sql());
+            Term either = join.FULL() != null
+                    ? Term.open("coalesce(" + Term.list(pair) + ")", pair.getFirst().type())
+                    : pair.get(join.RIGHT() == null ? 0 : 1);
+            merged.add(new Scope.Column(name, either));
+            all.replaceAll(column -> column.name().equalsIgnoreCase(name)
+                    ? new Scope.Column(column.table(), column.name(), column.term(), true)
+                    : column);
+        }
+        merged.addAll(all);
+        return new From(both + on, merged);
+    }
+
+    private static List<String> sharedNames(SqlParser.JoinContext join, Scope left, Scope right) {
+        if (join.names() != null) {
+            return join.names().name().stream().map(Syntax::unquoted).toList();
+        }
+        return left.columnsOf(null).stream()
+                .map(Scope.Column::name)
+                .filter(name ->
+                        join.NATURAL() != null && Scope.find(right.columns(), name).isPresent())
+                .toList();
+    }
+}

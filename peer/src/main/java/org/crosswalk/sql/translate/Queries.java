@@ -1,0 +1,103 @@
+package org.crosswalk.sql.translate;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.sql.syntax.SqlParser;
+import org.crosswalk.sql.syntax.Syntax;
+import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.sql.syntax.StatementException;
+import org.jspecify.annotations.Nullable;
+
+/** Translates whole queries: WITH, set operations, VALUES and paging. */
+record Queries(Program program, Scope scope) {
+    Relation query(SqlParser.QueryContext query) {
+        Queries inner = this;
+        StringJoiner with = new StringJoiner(", ", "WITH ", " ").setEmptyValue("");
+        for (SqlParser.CommonContext common : query.common()) {
+            Common defined = Common.define(common, query.RECURSIVE() != null, inner);
+            with.add(defined.sql());
+            inner = new Queries(program, inner.scope.withSource(defined.source()));
+        }
+        Relation rows = inner.body(query.body(), query.orderBy());
+        return new Relation(with + rows.head(), rows.columns(), rows.tail() + paging(query.paging()));
+    }
+
+    Relation body(SqlParser.BodyContext body, SqlParser.@Nullable OrderByContext order) {
+        if (body instanceof SqlParser.SelectContext select) {
+            return new Selects(program, scope).select(select, order);
+        }
+        Relation rows =
+                switch (body) {
+                    case SqlParser.CompoundContext compound -> compound(compound);
+                    case SqlParser.ValuesContext values -> values(values);
+                    default -> query(((SqlParser.NestedContext) body).query()).wrapped(program);
+                };
+        Expressions keys = new Expressions(program, scope.withColumns(rows.columns()));
+        return rows.followedBy(keys.orderBy(order, rows.columns()));
+    }
+
+    String paging(SqlParser.PagingContext paging) {
+        if (paging.limit == null && paging.offset == null) {
+            return "";
+        }
+        return " LIMIT " + count(paging.limit, "LIMIT", -1) + " OFFSET " + count(paging.offset, "OFFSET", 0);
+    }
+
+    static String operator(SqlParser.CompoundContext compound) {
+        if (compound.ALL() != null && compound.UNION() == null) {
+            throw new StatementException("only UNION takes ALL");
+        }
+        return " " + compound.op.getText() + (compound.ALL() == null ? " " : " ALL ");
+    }
+
+    /** The common type of each column of these rows. */
+    static List<SqlType> commonTypes(List<List<Term>> rows) {
+        int width = rows.getFirst().size();
+        for (List<Term> row : rows) {
+            if (row.size() != width) {
+                throw new StatementException(width + " columns are put together with " + row.size());
+            }
+        }
+        return IntStream.range(0, width)
+                .mapToObj(i -> Program.commonType(rows.stream().map(row -> row.get(i)).toList()))
+                .toList();
+    }
+
+    private Relation compound(SqlParser.CompoundContext compound) {
+        Relation left = body(compound.body(0), null);
+        Relation right = body(compound.body(1), null);
+        List<SqlType> types = commonTypes(List.of(left.terms(), right.terms()));
+        String both = left.widened(types, program).sql()
+                + operator(compound)
+                + right.widened(types, program).sql();
+        return Relation.over("(" + both + ")", left.names(), types, program);
+    }
+
+    private Relation values(SqlParser.ValuesContext values) {
+        Expressions expressions = new Expressions(program, scope);
+        List<List<Term>> rows = values.exprs().stream().map(expressions::terms).toList();
+        List<SqlType> types = commonTypes(rows);
+        String list = rows.stream()
+                .map(row -> "(" + Term.list(program.widen(row, types)) + ")")
+                .collect(joining(", "));
+        List<String> names = new ArrayList<>();
+        List<Scope.Column> columns = new ArrayList<>();
+        for (SqlType type : types) {
+            names.add("column" + (names.size() + 1));
+            columns.add(new Scope.Column(names.getLast(), Term.open(names.getLast(), type)));
+        }
+        return new Relation("SELECT ", columns, " FROM (VALUES " + list + ")").wrapped(program);
+    }
+
+    private long count(SqlParser.@Nullable OperandContext count, String clause, long absent) {
+        return count == null
+                ? absent
+                : Literals.whole(new Expressions(program, scope).term(count).constant(), clause);
+    }
+}

@@ -1,0 +1,50 @@
+package org.crosswalk.sql.translate;
+
+import java.util.List;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.sql.layout.Layout;
+import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.sql.syntax.Syntax;
+
+/**
+ * A user's query, written anew for SQLite. Nothing of the user's text remains in it but constants, which is why a query
+ * cannot write or reach a file. It runs on a connection with {@link Callbacks}.
+ */
+public final class Translation {
+    final Program program = new Program();
+    private final Relation query;
+
+    /** Throws a StatementException or a ValueException that says what is wrong with the query. */
+    public Translation(String sql, Peer peer) {
+        List<Scope.Source> tables =
+                peer.tables().values().stream().map(Translation::source).toList();
+        query = new Queries(program, new Scope(null, List.of(), tables)).query(Syntax.query(sql));
+    }
+
+    public String sql() {
+        return query.sql();
+    }
+
+    /** As the user wrote them. */
+    public List<String> columns() {
+        return query.names();
+    }
+
+    public List<SqlType> types() {
+        return query.types();
+    }
+
+    /** At how many places SQLite may keep a long value while the query runs. */
+    public int buffers() {
+        return Math.max(1, program.buffers());
+    }
+
+    private static Scope.Source source(Table table) {
+        return new Scope.Source(
+                table.name(),
+                Layout.name(table),
+                table.columns().stream().map(Table.Column::name).toList(),
+                table.columns().stream().map(column -> SqlType.of(column.type())).toList());
+    }
+}

@@ -1,0 +1,194 @@
+package org.crosswalk.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.crosswalk.sql.FakeEngine.ask;
+import static org.crosswalk.sql.FakeEngine.put;
+import static org.crosswalk.sql.FakeEngine.remove;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class FollowerTest {
+    private static final String NAMES = "SELECT name FROM student ORDER BY id";
+    private static final String COUNT = "SELECT count(*) FROM student";
+    private static final Duration LIMIT = Duration.ofSeconds(30);
+
+    private final FakeEngine engine = new FakeEngine();
+
+    @TempDir
+    private Path folder;
+
+    @Test
+    void aQuerySeesEveryPublishedStepAndNoOther() {
+        try (Tables tables = engine.open(folder.resolve("odd ?name=#%20"))) {
+            assertThat(ask(tables, NAMES)).isEqualTo("[]");
+            tables.publish(engine.step(put("student", 1, "Ada"), put("student", 2, "Bo")));
+            List<Step> later = engine.step(remove("student", 1), put("student", 2, "Bob"));
+            assertThat(ask(tables, NAMES)).isEqualTo("[[\"Ada\"],[\"Bo\"]]");
+            tables.publish(later);
+            assertThat(ask(tables, NAMES)).isEqualTo("[[\"Bob\"]]");
+        }
+    }
+
+    @Test
+    void aRestartCatchesUpFromTheKeptSteps() throws InterruptedException {
+        engine.forgotten = writeDurably(students(1, 3));
+        IntStream.range(4, 200).forEach(id -> engine.step(put("student", id, "late")));
+        try (Tables tables = engine.open(folder)) {
+            assertThat(ask(tables, COUNT)).isEqualTo("[[199]]");
+            assertThat(engine.pagesRead).hasValue(0);
+        }
+    }
+
+    @Test
+    void theFilesOfARunningCopyAreEnoughToGoOn(@TempDir Path image) throws IOException {
+        try (Tables tables = engine.open(folder)) {
+            for (int i = 0; i < 20; i++) {
+                tables.publish(engine.step(students(i * 50, 50)));
+                ask(tables, COUNT);
+            }
+            Files.copy(file(), image.resolve("tables.db"));
+            // A power cut may leave any part of the log.
+            byte[] log = Files.readAllBytes(folder.resolve("tables.db-wal"));
+            Files.write(image.resolve("tables.db-wal"), Arrays.copyOf(log, log.length * 2 / 3));
+        }
+        assertCount(engine.open(image), 1000);
+    }
+
+    @Test
+    void itIsRebuiltIfTheStepsAreGone() throws InterruptedException {
+        writeDurably(students(1, 3));
+        engine.step(remove("student", 1));
+        engine.forgotten = engine.lastStep();
+        assertCount(engine.open(folder), 2);
+    }
+
+    @Test
+    void itIsRebuiltIfItIsMissingOrUnreadable() throws Exception {
+        writeDurably(students(1, 5000));
+        Files.delete(file());
+        assertCount(engine.open(folder), 5000);
+        Files.writeString(file(), "not a database".repeat(100));
+        assertCount(engine.open(folder), 5000);
+    }
+
+    @Test
+    void itIsRebuiltIfAQueryFindsDamage() throws Exception {
+        writeDurably(students(1, 5000));
+        byte[] bytes = Files.readAllBytes(file());
+        Arrays.fill(bytes, bytes.length / 2, bytes.length, (byte) 7);
+        Files.write(file(), bytes);
+        try (Tables tables = engine.open(folder)) {
+            assertThatThrownBy(() -> ask(tables, COUNT)).hasMessageContaining("try again");
+            assertThat(ask(tables, COUNT)).isEqualTo("[[5000]]");
+        }
+    }
+
+    @Test
+    void aCopyThatIsAheadOfTheEngineIsDroppedAtOnce() throws InterruptedException {
+        writeDurably(students(1, 3));
+        FakeEngine afterPowerCut = new FakeEngine();
+        afterPowerCut.open(folder).close();
+        afterPowerCut.step(put("student", 9, "Other"));
+        assertCount(afterPowerCut.open(folder), 1);
+    }
+
+    @Test
+    void itIsRebuiltForAnotherSeriesOrSchema() throws InterruptedException {
+        writeDurably(students(1, 3));
+        FakeEngine other = new FakeEngine();
+        other.step(put("student", 9, "Other"));
+        Peer north = FakeEngine.NORTH;
+        LinkedHashMap<String, Table> fewer = new LinkedHashMap<>(north.tables());
+        fewer.remove("account");
+        assertCount(other.open(folder, new Peer("north", north.api(), null, fewer, north.trust()), 2, LIMIT), 1);
+        try (Tables tables = other.open(folder, north, 2, LIMIT)) {
+            assertThat(ask(tables, COUNT, "SELECT * FROM account")).isEqualTo("[[1]] []");
+        }
+    }
+
+    @Test
+    void aRebuildWhileRowsMoveShowsOnlyWholeSteps() {
+        engine.step(students(100, 5000));
+        try (Tables tables = engine.open(folder)) {
+            // Each step moves a row from a page that is still to be read to one that has been.
+            engine.betweenPages = () -> {
+                long step = engine.lastStep();
+                tables.publish(engine.step(remove("student", 5100 - step), put("student", step, "moved")));
+            };
+            assertThat(ask(tables, COUNT)).isEqualTo("[[5000]]");
+        }
+    }
+
+    @Test
+    void aSlowQueryKeepsItsSnapshotAndHoldsNobodyUp() throws IOException {
+        try (Tables tables = engine.open(folder)) {
+            tables.publish(engine.step(students(0, 1)));
+            List<Value> counts = new ArrayList<>();
+            tables.query(List.of(COUNT, COUNT), new Results() {
+                @Override
+                public void begin(List<String> columns) {}
+
+                @Override
+                public void row(List<Value> row) {
+                    counts.addAll(row);
+                }
+
+                @Override
+                public void end() {
+                    // These are more rows than wait in memory, so some come back through the feed.
+                    List<List<Step>> steps = IntStream.range(0, 40)
+                            .mapToObj(i -> engine.step(students(i * 1000, 1000)))
+                            .toList();
+                    steps.forEach(tables::publish);
+                    assertThat(CompletableFuture.supplyAsync(() -> ask(tables, COUNT)).join()).isEqualTo("[[40000]]");
+                }
+            });
+            assertThat(counts).containsExactly(new Value.Int(1), new Value.Int(1));
+        }
+    }
+
+    /** Nobody asks, so it is the timer that makes the step durable. */
+    private long writeDurably(Step.Change... changes) throws InterruptedException {
+        try (Tables tables = engine.open(folder)) {
+            tables.publish(engine.step(changes));
+            while (tables.durableStep() < engine.lastStep()) {
+                Thread.sleep(10);
+            }
+            return tables.durableStep();
+        }
+    }
+
+    private Path file() {
+        return folder.resolve("tables.db");
+    }
+
+    private static void assertCount(Tables opened, int count) {
+        try (opened) {
+            assertThat(ask(opened, COUNT)).isEqualTo("[[" + count + "]]");
+        }
+    }
+
+    private static Step.Change[] students(int firstId, int count) {
+        return IntStream.range(firstId, firstId + count)
+                .mapToObj(id -> put("student", id, "student " + id))
+                .toArray(Step.Change[]::new);
+    }
+}
