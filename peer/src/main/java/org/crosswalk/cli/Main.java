@@ -18,6 +18,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
         scope = ScopeType.INHERIT,
         subcommands = {
             CheckCommand.class,
+            PeerCommand.class,
+            UpCommand.class,
+            DownCommand.class,
+            WaitCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

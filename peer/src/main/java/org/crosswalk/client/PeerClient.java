@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
@@ -36,6 +37,7 @@ public final class PeerClient {
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
 
     /** An HTTP client has threads of its own, so all the peers of a network share one. */
@@ -78,6 +80,18 @@ public final class PeerClient {
     /** The same client, giving up on an answer after this long. */
     public PeerClient withTimeout(Duration limit) {
         return new PeerClient(http, peer, base, token, limit);
+    }
+
+    /** Whether the peer's process responds and knows the token, whatever its state and however busy its engine. */
+    public boolean answers() {
+        try {
+            get("/v1/health");
+            return true;
+        } catch (ApiException e) {
+            return e.status() != 401 && !e.code().isEmpty();
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     public Status status() throws IOException {

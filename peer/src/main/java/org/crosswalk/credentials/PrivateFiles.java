@@ -49,7 +49,7 @@ public final class PrivateFiles {
         return Objects.requireNonNull(path.toAbsolutePath().getParent());
     }
 
-    private static void sync(Path path) throws IOException {
+    public static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }

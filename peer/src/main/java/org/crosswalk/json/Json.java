@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.StreamWriteFeature;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 
 /** Streaming JSON, strict when read and with plain decimals when written. */
 public final class Json {
@@ -21,6 +22,14 @@ public final class Json {
     }
 
     private Json() {}
+
+    public static void writeStrings(JsonGenerator out, String field, List<String> strings) throws IOException {
+        out.writeArrayFieldStart(field);
+        for (String string : strings) {
+            out.writeString(string);
+        }
+        out.writeEndArray();
+    }
 
     /** The content in UTF-8, on one line. */
     public static byte[] bytes(Content content) {

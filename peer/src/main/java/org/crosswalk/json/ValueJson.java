@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,9 +17,6 @@ import org.crosswalk.value.ValueException;
 public final class ValueJson {
     private static final String PLACEHOLDER = "placeholder";
     private static final Pattern PLACEHOLDER_ID = Pattern.compile("[0-9a-fA-F]{32}");
-
-    /** Rescaling a number such as 1e999999999 would take minutes. */
-    private static final int MAX_EXPONENT = 1000;
 
     private ValueJson() {}
 
@@ -81,8 +77,7 @@ public final class ValueJson {
         }
         return type.fit(
                 switch (type.kind()) {
-                    case INTEGER -> integer(in);
-                    case REAL, DECIMAL -> new Value.Decimal(number(in));
+                    case INTEGER, REAL, DECIMAL -> number(in);
                     case BOOLEAN -> {
                         expect(token.isBoolean(), "true or false");
                         yield new Value.Bool(token == JsonToken.VALUE_TRUE);
@@ -91,32 +86,21 @@ public final class ValueJson {
                 });
     }
 
-    private static Value integer(JsonParser in) throws IOException {
+    private static Value number(JsonParser in) throws IOException {
+        expect(in.currentToken().isNumeric(), "a number");
         if (in.hasToken(JsonToken.VALUE_NUMBER_INT) && in.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
             return new Value.Int(in.getLongValue());
         }
         try {
-            return new Value.Int(number(in).longValueExact());
-        } catch (ArithmeticException _) {
-            throw new ValueException(in.getText() + " is not a whole number of 64 bits");
-        }
-    }
-
-    private static BigDecimal number(JsonParser in) throws IOException {
-        expect(in.currentToken().isNumeric(), "a number");
-        BigDecimal number = in.getDecimalValue();
-        if (number.scale() > MAX_EXPONENT || number.scale() < -MAX_EXPONENT) {
+            return new Value.Decimal(in.getDecimalValue());
+        } catch (NumberFormatException _) {
             throw new ValueException(in.getText() + " is out of range");
         }
-        return number;
     }
 
     private static Value text(JsonParser in) throws IOException {
         expect(in.hasToken(JsonToken.VALUE_STRING), "a string");
-        String text = in.getText();
-        // Half of a surrogate pair has no UTF-8 form, so it would be stored as another character.
-        expect(text.codePoints().noneMatch(c -> Character.getType(c) == Character.SURROGATE), "valid Unicode");
-        return new Value.Text(text);
+        return new Value.Text(in.getText());
     }
 
     private static Value placeholder(JsonParser in) throws IOException {

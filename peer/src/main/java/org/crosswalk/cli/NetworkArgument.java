@@ -1,0 +1,34 @@
+package org.crosswalk.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.crosswalk.client.PeerClient;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Parameters;
+
+/** The first argument of most commands. */
+final class NetworkArgument {
+    @Parameters(index = "0", paramLabel = "NETWORK", description = "The folder that holds peers/ and mappings/.")
+    Path folder;
+
+    private @Nullable Network network;
+
+    Network read() {
+        if (network == null) {
+            network = NetworkReader.read(folder);
+        }
+        return network;
+    }
+
+    /** Fails with a message for the user if there is none of this name. */
+    Peer peer(String name) {
+        return read().peer(name);
+    }
+
+    PeerClient client(String name) throws IOException {
+        return PeerClient.of(folder, peer(name));
+    }
+}

@@ -1,0 +1,71 @@
+package org.crosswalk.client;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
+import org.crosswalk.protocol.Status;
+
+/**
+ * The status of all the peers of a network, asked at once.
+ *
+ * @param busy those that answer, but whose engine was too busy to give its status in time
+ * @param silent those that do not answer
+ */
+public record Sweep(SortedMap<String, Status> statuses, SortedSet<String> busy, SortedSet<String> silent) {
+    private static final Duration CALL_LIMIT = Duration.ofSeconds(3);
+
+    /** Something to do for one peer. */
+    public interface Task<T> {
+        T run(String peer) throws InterruptedException;
+    }
+
+    private record Reading(boolean answers, Optional<Status> status) {}
+
+    public static Sweep of(Path networkFolder, Network network) throws InterruptedException {
+        Sweep sweep = new Sweep(new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
+        each(network.peers().keySet(), name -> read(networkFolder, network.peer(name)))
+                .forEach((name, reading) -> reading.status()
+                        .ifPresentOrElse(
+                                status -> sweep.statuses.put(name, status),
+                                () -> (reading.answers() ? sweep.busy : sweep.silent).add(name)));
+        return sweep;
+    }
+
+    /** Runs the task for all these peers at once. */
+    public static <T> SortedMap<String, T> each(Collection<String> peers, Task<T> task) throws InterruptedException {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            SortedMap<String, Future<T>> tasks = new TreeMap<>();
+            peers.forEach(peer -> tasks.computeIfAbsent(peer, _ -> threads.submit(() -> task.run(peer))));
+            SortedMap<String, T> results = new TreeMap<>();
+            for (var started : tasks.entrySet()) {
+                results.put(started.getKey(), started.getValue().get());
+            }
+            return results;
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e.getCause());
+        }
+    }
+
+    private static Reading read(Path networkFolder, Peer peer) {
+        boolean answers = false;
+        try {
+            PeerClient client = PeerClient.of(networkFolder, peer).withTimeout(CALL_LIMIT);
+            answers = client.answers();
+            return new Reading(answers, answers ? Optional.of(client.status()) : Optional.empty());
+        } catch (IOException _) {
+            return new Reading(answers, Optional.empty());
+        }
+    }
+}

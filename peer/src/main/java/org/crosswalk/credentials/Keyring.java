@@ -1,0 +1,91 @@
+package org.crosswalk.credentials;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.security.MessageDigest;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Set;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+
+/** The credentials that a running peer uses. They can be replaced under it. */
+public final class Keyring {
+    /** What a token allows. */
+    public enum Access {
+        NONE,
+        READ,
+        WRITE
+    }
+
+    private record Loaded(FileTime changedAt, String token, String readToken, SSLContext tls, Set<String> revoked) {}
+
+    private final Credentials credentials;
+    private volatile Loaded loaded;
+
+    public Keyring(Credentials credentials) throws IOException {
+        this.credentials = credentials;
+        this.loaded = load(credentials);
+    }
+
+    /** Reads the files again if one has changed, and returns whether one had. */
+    public boolean refresh() throws IOException {
+        if (changedAt(credentials).equals(loaded.changedAt())) {
+            return false;
+        }
+        loaded = load(credentials);
+        return true;
+    }
+
+    /** How long this takes does not depend on how much of the token is right. */
+    public Access access(String token) {
+        Loaded now = loaded;
+        byte[] given = token.getBytes(UTF_8);
+        if (MessageDigest.isEqual(given, now.token().getBytes(UTF_8))) {
+            return Access.WRITE;
+        }
+        return MessageDigest.isEqual(given, now.readToken().getBytes(UTF_8)) ? Access.READ : Access.NONE;
+    }
+
+    public SSLEngine newTlsEngine(boolean asClient) {
+        SSLEngine engine = loaded.tls().createSSLEngine();
+        engine.setUseClientMode(asClient);
+        engine.setEnabledProtocols(new String[] {Tls.PROTOCOL});
+        return engine;
+    }
+
+    public boolean isRevoked(X509Certificate certificate) {
+        return loaded.revoked().contains(serial(certificate));
+    }
+
+    static String serial(X509Certificate certificate) {
+        return certificate.getSerialNumber().toString(16);
+    }
+
+    private static Loaded load(Credentials credentials) throws IOException {
+        return new Loaded(
+                changedAt(credentials),
+                credentials.token(),
+                credentials.readToken(),
+                Tls.forPeer(credentials),
+                Set.copyOf(Files.readAllLines(credentials.folder().resolve(Credentials.REVOKED))));
+    }
+
+    /** A file that is copied over changes its own time, and one that is moved into place changes the folder's. */
+    private static FileTime changedAt(Credentials credentials) throws IOException {
+        FileTime latest = Files.getLastModifiedTime(credentials.folder());
+        for (String file : List.of(
+                Credentials.TOKEN,
+                Credentials.READ_TOKEN,
+                Credentials.TLS_KEY,
+                Credentials.TLS_CERTIFICATE,
+                Credentials.REVOKED)) {
+            FileTime time = Files.getLastModifiedTime(credentials.folder().resolve(file));
+            latest = time.compareTo(latest) > 0 ? time : latest;
+        }
+        return latest;
+    }
+}

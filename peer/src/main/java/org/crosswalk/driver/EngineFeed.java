@@ -1,0 +1,42 @@
+package org.crosswalk.driver;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.sql.Feed;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Lets the copy of the tables read the engine from its own thread. */
+record EngineFeed(Driver driver) implements Feed {
+    @Override
+    public long lastStep() {
+        return read(Engine::lastStep);
+    }
+
+    @Override
+    public Optional<List<Step>> steps(long after, int limit) {
+        return read(engine -> engine.steps(after, limit));
+    }
+
+    @Override
+    public List<Step.Change> rows(Table table, @Nullable List<Value> afterKey, int limit) {
+        return read(engine -> engine.rows(table, afterKey, limit));
+    }
+
+    private <T> T read(Function<Engine, T> question) {
+        try {
+            return driver.read(question).get();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("the tables are closing");
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("the engine did not answer", e);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package org.crosswalk.driver;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.link.Links;
+import org.crosswalk.network.Peer;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Status;
+import org.crosswalk.rocks.RocksStore;
+import org.crosswalk.sql.Tables;
+import org.jspecify.annotations.Nullable;
+
+/** One opening of a peer's data: the store, the engine on it, its driver and its tables. Any thread may call it. */
+public final class Instance {
+    private static final long HOUSEKEEPING_PATIENCE_MS = 1000;
+
+    private final RocksStore store;
+    private final Links links;
+    private final Steps steps;
+    private final Driver driver;
+    private final Tables tables;
+    private long lastForgotten;
+    private boolean stopped;
+
+    Instance(Peer peer, Engine engine, RocksStore store, Path tablesFolder, Links links, Meters meters)
+            throws IOException {
+        this.store = store;
+        this.links = links;
+        steps = new Steps(engine.stepSeries(), engine.lastStep(), published -> tables().publish(published), meters);
+        driver = new Driver(engine, store, links, steps, meters);
+        tables = new Tables(tablesFolder, peer, engine.stepSeries(), engine.lastStep(), new EngineFeed(driver));
+    }
+
+    void start(Consumer<Throwable> onFailure) {
+        driver.start(onFailure);
+    }
+
+    public Tables tables() {
+        return tables;
+    }
+
+    public Steps steps() {
+        return steps;
+    }
+
+    /** It may be a moment old, but it takes no turn of the engine. */
+    public Status lastStatus() {
+        return driver.lastStatus();
+    }
+
+    /** The question runs on the engine's thread. It is answered once all that it could see is on disk. */
+    public <T> CompletableFuture<T> read(Function<Engine, T> question) {
+        return driver.read(question);
+    }
+
+    CompletableFuture<Outcome> submit(@Nullable String id, List<Edit> edits) {
+        return driver.submit(id, edits);
+    }
+
+    /** Done once the choice is on disk. */
+    public CompletableFuture<Status> setOffline(boolean offline) {
+        if (offline) {
+            links.shut();
+        }
+        driver.tell(engine -> engine.setOffline(offline), HOUSEKEEPING_PATIENCE_MS);
+        return driver.read(Engine::status).whenComplete((_, _) -> alignLinks());
+    }
+
+    /** Opens the links or shuts them, by what the engine last said. */
+    void alignLinks() {
+        synchronized (links) {
+            if (stopped) {
+                return;
+            }
+            if (lastStatus().offline()) {
+                links.shut();
+            } else {
+                links.open(driver);
+            }
+        }
+    }
+
+    /** Lets the engine drop the steps that neither the tables nor a client may still ask for. */
+    void forgetOldSteps() {
+        long upTo = Math.min(steps.lastExpired(), tables.durableStep());
+        if (upTo > lastForgotten) {
+            lastForgotten = upTo;
+            driver.tell(engine -> engine.forgetSteps(upTo), HOUSEKEEPING_PATIENCE_MS);
+        }
+    }
+
+    /** See {@link RocksStore#copyTo}. */
+    synchronized void copyStore(Path folder) {
+        synchronized (links) {
+            if (stopped) {
+                throw new UnavailableException("store_failed", "the store is closed");
+            }
+        }
+        store.copyTo(folder);
+    }
+
+    /** Stops the engine and closes the store. The tables still answer queries, until they are closed too. */
+    void stop(UnavailableException why) throws IOException, InterruptedException {
+        synchronized (links) {
+            if (stopped) {
+                return;
+            }
+            stopped = true;
+            links.shut();
+        }
+        driver.stop(why);
+        steps.end();
+        synchronized (this) {
+            store.close();
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package org.crosswalk.driver;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.crosswalk.credentials.Credentials;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.engine.Identity;
+import org.crosswalk.link.Links;
+import org.crosswalk.network.Network;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.rocks.DataFolder;
+import org.crosswalk.rocks.RocksStore;
+import org.crosswalk.rocks.StoreException;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a peer's {@link Instance} running: when one fails, it opens another as soon as the disk lets it. */
+public final class Keeper {
+    private static final Logger LOG = Logger.getLogger("store");
+
+    private final Network network;
+    private final String name;
+    private final Credentials credentials;
+    private final DataFolder data;
+    private final Links links;
+    private final Meters meters = new Meters();
+    private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+    private volatile Instance instance;
+    private volatile @Nullable UnavailableException failure;
+    private volatile boolean diskFull;
+
+    /** Returns once the first turn is on disk. Someone then has to call {@link #watch} again and again. */
+    public Keeper(Network network, String name, Credentials credentials, DataFolder data, Links links)
+            throws IOException, InterruptedException {
+        this.network = network;
+        this.name = name;
+        this.credentials = credentials;
+        this.data = data;
+        this.links = links;
+        this.instance = open(RocksStore.open(data.store()));
+    }
+
+    public Instance instance() {
+        return instance;
+    }
+
+    public Meters meters() {
+        return meters;
+    }
+
+    public DataFolder data() {
+        return data;
+    }
+
+    /** Why the engine is stopped, or null if it runs. */
+    public @Nullable UnavailableException failure() {
+        return failure;
+    }
+
+    /** Why edits are not taken, or null if they are. */
+    public @Nullable UnavailableException problem() {
+        return diskFull ? noRoom() : failure;
+    }
+
+    public CompletableFuture<Outcome> submit(@Nullable String id, List<Edit> edits) {
+        return diskFull ? CompletableFuture.failedFuture(noRoom()) : instance.submit(id, edits);
+    }
+
+    /** Copies the running store into a new folder on the same disk. */
+    public void copyStore(Path folder) {
+        instance.copyStore(folder);
+    }
+
+    /** Waits up to a second for a failure, and then does what is due. */
+    public void watch() throws IOException, InterruptedException {
+        Throwable problem = failures.poll(1, SECONDS);
+        boolean wasFull = diskFull;
+        diskFull = data.isNearlyFull();
+        if (diskFull != wasFull) {
+            LOG.warning(diskFull ? "the disk is full, so edits are refused" : "the disk has room again");
+        }
+        if (problem != null) {
+            meters.failures.increment();
+            instance.stop(report(problem));
+            failures.clear();
+        } else if (failure == null) {
+            instance.forgetOldSteps();
+        } else if (!diskFull) {
+            reopen();
+        }
+    }
+
+    public void stop() throws IOException, InterruptedException {
+        instance.stop(new UnavailableException("stopping", "the peer is stopping"));
+        instance.tables().close();
+    }
+
+    private static UnavailableException noRoom() {
+        return new UnavailableException(
+                UnavailableException.DISK_FULL, "the peer's disk is full; it takes edits again when there is room");
+    }
+
+    private void reopen() throws InterruptedException {
+        try {
+            RocksStore store = RocksStore.open(data.store());
+            instance.tables().close();
+            instance = open(store);
+            failure = null;
+            LOG.info("the store is open again");
+        } catch (IOException | RuntimeException e) {
+            report(e);
+        }
+    }
+
+    private UnavailableException report(Throwable problem) {
+        boolean ofTheDisk = problem instanceof StoreException || problem instanceof IOException;
+        String message = ofTheDisk ? String.valueOf(problem.getMessage()) : "the engine failed: " + problem;
+        UnavailableException before = failure;
+        if (before == null || !message.equals(before.getMessage())) {
+            LOG.log(Level.SEVERE, message, ofTheDisk ? null : problem);
+        }
+        UnavailableException now = new UnavailableException(ofTheDisk ? "store_failed" : "engine_failed", message);
+        failure = now;
+        return now;
+    }
+
+    /** Takes over the store, and closes it if it cannot be used. */
+    private Instance open(RocksStore store) throws IOException, InterruptedException {
+        Instance opened;
+        try {
+            Identity identity = new Identity(
+                    name,
+                    credentials.networkKey(),
+                    credentials.peerKey(),
+                    credentials.hasRunBefore(),
+                    new SecureRandom().nextLong());
+            opened = new Instance(
+                    network.peer(name), new Engine(network, identity, store), store, data.tables(), links, meters);
+        } catch (IOException | RuntimeException e) {
+            store.close();
+            throw e;
+        }
+        try {
+            takeFirstTurn(opened);
+        } catch (IOException e) {
+            opened.stop(report(e));
+            opened.tables().close();
+            failures.clear();
+            throw e;
+        }
+        opened.alignLinks();
+        return opened;
+    }
+
+    private void takeFirstTurn(Instance opened) throws IOException {
+        CompletableFuture<?> firstTurn = opened.read(Engine::status);
+        opened.start(problem -> {
+            failures.add(problem);
+            firstTurn.completeExceptionally(problem);
+        });
+        try {
+            firstTurn.join();
+        } catch (CompletionException e) {
+            throw new IOException(report(Objects.requireNonNull(e.getCause())).getMessage(), e);
+        }
+        // Neither a client nor a neighbour has heard from this peer yet, so a crash before this loses nothing.
+        if (!credentials.hasRunBefore()) {
+            credentials.markAsRun();
+        }
+    }
+}

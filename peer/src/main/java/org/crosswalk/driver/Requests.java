@@ -1,0 +1,89 @@
+package org.crosswalk.driver;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.crosswalk.engine.Ready;
+import org.crosswalk.protocol.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that an engine has yet to answer. There is a limit to them, past which the peer pushes back. */
+final class Requests {
+    static final int MAX_OPEN = 10_000;
+    static final int MAX_OPEN_EDITS = 200_000;
+
+    private record Commit(int edits, CompletableFuture<Outcome> outcome) {}
+
+    private final Map<Long, Commit> commits = new HashMap<>();
+    private final Set<CompletableFuture<?>> reads = new HashSet<>();
+    private long lastRequest;
+    private int openEdits;
+    private @Nullable UnavailableException failure;
+
+    /** Calls {@code submit} with the request's number, unless the commit is turned away. */
+    synchronized CompletableFuture<Outcome> openCommit(int edits, LongConsumer submit) {
+        if (failure != null) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        if (commits.size() >= MAX_OPEN || openEdits + edits > MAX_OPEN_EDITS) {
+            return CompletableFuture.failedFuture(new UnavailableException(
+                    "overloaded", "too many edits are waiting to be committed; nothing changed, so try again"));
+        }
+        Commit commit = new Commit(edits, new CompletableFuture<>());
+        commits.put(++lastRequest, commit);
+        openEdits += edits;
+        submit.accept(lastRequest);
+        return commit.outcome();
+    }
+
+    void answer(Ready.Answer answer) {
+        Commit commit;
+        synchronized (this) {
+            commit = commits.remove(answer.request());
+            if (commit == null) {
+                return;
+            }
+            openEdits -= commit.edits();
+        }
+        commit.outcome().complete(answer.outcome());
+    }
+
+    /** Hands {@code ask} the future to complete, unless the engine has failed. */
+    synchronized <T> CompletableFuture<T> openRead(Consumer<CompletableFuture<T>> ask) {
+        if (failure != null) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        reads.add(answer);
+        var _ = answer.whenComplete((_, _) -> closeRead(answer));
+        ask.accept(answer);
+        return answer;
+    }
+
+    private synchronized void closeRead(CompletableFuture<?> answer) {
+        reads.remove(answer);
+    }
+
+    void failAll(UnavailableException why) {
+        List<Commit> openCommits;
+        List<CompletableFuture<?>> openReads;
+        synchronized (this) {
+            failure = why;
+            openCommits = new ArrayList<>(commits.values());
+            openReads = new ArrayList<>(reads);
+            commits.clear();
+        }
+        // A write that was not synced may still be found when the store is opened again.
+        UnavailableException inDoubt = new UnavailableException(
+                "outcome_unknown",
+                why.getMessage() + ". The transaction may or may not be committed: send it again with the same id");
+        openCommits.forEach(commit -> commit.outcome().completeExceptionally(inDoubt));
+        openReads.forEach(read -> read.completeExceptionally(why));
+    }
+}

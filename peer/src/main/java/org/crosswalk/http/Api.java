@@ -1,0 +1,80 @@
+package org.crosswalk.http;
+
+import static org.crosswalk.credentials.Keyring.Access.READ;
+import static org.crosswalk.credentials.Keyring.Access.WRITE;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.util.List;
+import org.crosswalk.client.Addresses;
+import org.crosswalk.credentials.Keyring;
+import org.crosswalk.driver.Keeper;
+import org.crosswalk.link.Sockets;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
+import org.jspecify.annotations.Nullable;
+
+/** The API's routes, and the server that offers them. */
+public final class Api {
+    private static final int IDLE_SECONDS = 600;
+    private static final HttpDecoderConfig LIMITS = new HttpDecoderConfig()
+            .setMaxInitialLineLength(64 << 10)
+            .setMaxHeaderSize(64 << 10)
+            .setMaxChunkSize(64 << 10);
+
+    private final Keyring keyring;
+    private final boolean plain;
+    private final Upload.Budget budget = new Upload.Budget();
+    private volatile @Nullable Router router;
+
+    private Api(Keyring keyring, boolean plain) {
+        this.keyring = keyring;
+        this.plain = plain;
+    }
+
+    private static List<Route> routes(Network network, String name, Keeper keeper) {
+        Peer peer = network.peer(name);
+        StateEndpoints state = new StateEndpoints(peer, keeper);
+        return List.of(
+                new Route("POST", "/v1/transactions", WRITE, state.whenReady(new CommitEndpoint(peer, keeper))),
+                new Route("POST", "/v1/query", READ, state.whenReady(new QueryEndpoint(keeper))),
+                new Route("GET", "/v1/changes", READ, state.whenReady(new ChangesEndpoint(peer, keeper))),
+                new Route("GET", "/v1/held", READ, state.whenReady(state::held)),
+                new Route("GET", "/v1/why", READ, state.whenReady(state::why)),
+                new Route("GET", "/v1/status", READ, _ -> state.status()),
+                new Route("GET", "/v1/health", READ, _ -> state.health()),
+                new Route("PUT", "/v1/offline", WRITE, state::offline));
+    }
+
+    /** Takes the address. Clients are turned away until {@link #serve} is called. */
+    public static Api listen(Peer.Address address, Keyring keyring, Sockets sockets) throws IOException {
+        Api api = new Api(keyring, Addresses.isLoopback(address));
+        sockets.listen(address, api::accept);
+        return api;
+    }
+
+    /** Serves the peer's API until the sockets are closed. */
+    public void serve(Network network, String name, Keeper keeper) {
+        router = new Router(routes(network, name, keeper), keyring);
+    }
+
+    private void accept(Channel channel) {
+        Router ready = router;
+        if (ready == null) {
+            channel.close();
+            return;
+        }
+        if (!plain) {
+            channel.pipeline().addLast(new SslHandler(keyring.newTlsEngine(false)));
+        }
+        channel.pipeline()
+                .addLast(
+                        new IdleStateHandler(0, 0, IDLE_SECONDS),
+                        new HttpServerCodec(LIMITS),
+                        new ClientConnection(ready, budget));
+    }
+}

@@ -1,0 +1,87 @@
+package org.crosswalk.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.crosswalk.driver.UnavailableException;
+import org.crosswalk.json.MalformedException;
+import org.crosswalk.rocks.StoreException;
+import org.crosswalk.sql.QueryException;
+import org.crosswalk.value.ValueException;
+
+/** An error as a client sees it. */
+final class ApiError extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private static final Logger LOG = Logger.getLogger("api");
+
+    /** A message may quote the request, which can be megabytes long. */
+    private static final int MAX_MESSAGE_CHARS = 2000;
+
+    private final int status;
+    private final String code;
+
+    ApiError(int status, String code, String message) {
+        super(
+                message.length() > MAX_MESSAGE_CHARS ? message.substring(0, MAX_MESSAGE_CHARS) + "..." : message,
+                null,
+                false,
+                false);
+        this.status = status;
+        this.code = code;
+    }
+
+    static ApiError malformed(String message) {
+        return new ApiError(400, "malformed", message);
+    }
+
+    static ApiError tooLarge(String message) {
+        return new ApiError(413, "too_large", message);
+    }
+
+    static ApiError overloaded() {
+        return new ApiError(503, "overloaded", "the peer has too much to do; nothing changed, so try again");
+    }
+
+    /** What a client is told about any exception. */
+    static ApiError of(Throwable problem) {
+        String message = String.valueOf(problem.getMessage());
+        return switch (problem) {
+            case ApiError error -> error;
+            case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
+            case MalformedException _ -> malformed(message);
+            case StreamConstraintsException limit -> tooLarge(limit.getOriginalMessage());
+            case JsonProcessingException json -> malformed("the request is not valid JSON: " + describe(json));
+            case ValueException _ -> new ApiError(409, "type", message);
+            case QueryException query -> new ApiError(query.reason().status, query.reason().code, message);
+            case RejectedExecutionException _ -> overloaded();
+            case StoreException _ -> new ApiError(503, "store_failed", message);
+            case UnavailableException later ->
+                new ApiError(later.code().equals(UnavailableException.DISK_FULL) ? 507 : 503, later.code(), message);
+            default -> {
+                LOG.log(Level.SEVERE, "a request failed", problem);
+                yield new ApiError(500, "internal", "the peer failed to answer; its log says why");
+            }
+        };
+    }
+
+    private static String describe(JsonProcessingException problem) {
+        String cause =
+                problem.getOriginalMessage().replaceFirst("(?s) \\((for \\w+|start marker) (starting )?at \\[.*", "");
+        var place = problem.getLocation();
+        return place == null ? cause : cause + " (line " + place.getLineNr() + ", column " + place.getColumnNr() + ")";
+    }
+
+    Reply.Body reply() {
+        return Reply.json(status, out -> {
+            out.writeStartObject();
+            out.writeObjectFieldStart("error");
+            out.writeStringField("code", code);
+            out.writeStringField("message", getMessage());
+            out.writeEndObject();
+            out.writeEndObject();
+        });
+    }
+}

@@ -1,0 +1,180 @@
+package org.crosswalk.http;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one client's requests, one at a time. A request is judged by its head before any of its body is kept. */
+final class ClientConnection extends ChannelInboundHandlerAdapter {
+    /** Many clients read no answer until they have sent all, so the body of a refused request is read and dropped. */
+    private static final long MAX_DROPPED_BYTES = 4L * Upload.MAX_BYTES;
+
+    private record Admitted(HttpRequest head, QueryStringDecoder uri, Route route) {}
+
+    private final Router router;
+    private final Upload upload;
+
+    /** What a client sent without waiting for the last answer. */
+    private final Deque<HttpObject> parked = new ArrayDeque<>();
+
+    private @Nullable Admitted receiving;
+    private boolean answering;
+    private boolean keepAlive;
+    private long droppedBytes;
+
+    ClientConnection(Router router, Upload.Budget budget) {
+        this.router = router;
+        this.upload = new Upload(budget);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        parked.add((HttpObject) message);
+        proceed(context);
+    }
+
+    private void proceed(ChannelHandlerContext context) {
+        while (!answering && !parked.isEmpty()) {
+            HttpObject part = parked.remove();
+            try {
+                take(context, part);
+            } catch (ApiError error) {
+                receiving = null;
+                send(context, error.reply());
+            } finally {
+                ReferenceCountUtil.release(part);
+            }
+        }
+        context.channel().config().setAutoRead(parked.isEmpty());
+    }
+
+    private void take(ChannelHandlerContext context, HttpObject part) {
+        if (part.decoderResult().isFailure()) {
+            keepAlive = false;
+            throw part.decoderResult().cause() instanceof TooLongFrameException
+                    ? ApiError.tooLarge("the request's address or headers are too long")
+                    : ApiError.malformed("the request is not valid HTTP");
+        }
+        if (part instanceof HttpRequest head) {
+            begin(context, head);
+        }
+        if (part instanceof HttpContent content) {
+            Admitted request = receiving;
+            if (request == null) {
+                droppedBytes += content.content().readableBytes();
+                if (droppedBytes > MAX_DROPPED_BYTES) {
+                    context.close();
+                }
+                return;
+            }
+            upload.add(content.content());
+            if (content instanceof LastHttpContent) {
+                receiving = null;
+                answer(context, request);
+            }
+        }
+    }
+
+    private void begin(ChannelHandlerContext context, HttpRequest head) {
+        // A client that waits for leave to send its body may or may not send it once refused.
+        boolean waits = HttpUtil.is100ContinueExpected(head);
+        keepAlive = HttpUtil.isKeepAlive(head) && !waits;
+        droppedBytes = 0;
+        QueryStringDecoder uri = new QueryStringDecoder(head.uri());
+        Route route = router.admit(head, uri.rawPath());
+        try {
+            var _ = uri.parameters();
+        } catch (IllegalArgumentException _) {
+            throw ApiError.malformed("the request's address has a bad % escape");
+        }
+        upload.expect(HttpUtil.getContentLength(head, 0L));
+        receiving = new Admitted(head, uri, route);
+        keepAlive = HttpUtil.isKeepAlive(head);
+        if (waits) {
+            context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private void answer(ChannelHandlerContext context, Admitted request) {
+        CompletableFuture<? extends Reply> reply;
+        try {
+            reply = request.route()
+                    .endpoint()
+                    .answer(new Request(request.uri(), request.head().headers(), upload.take()));
+        } catch (IOException | RuntimeException e) {
+            throw ApiError.of(e);
+        }
+        answering = true;
+        var _ = reply.whenCompleteAsync(
+                (result, problem) -> {
+                    answering = false;
+                    send(
+                            context,
+                            problem == null ? result : ApiError.of(problem).reply());
+                },
+                context.executor());
+    }
+
+    /** The next request waits until this answer has left, so a client that does not read cannot pile answers up. */
+    private void send(ChannelHandlerContext context, Reply reply) {
+        upload.release();
+        switch (reply) {
+            case Reply.Body body -> {
+                FullHttpResponse response = body.toResponse();
+                HttpUtil.setKeepAlive(response, keepAlive);
+                answering = true;
+                context.writeAndFlush(response).addListener(sent -> {
+                    if (sent.isSuccess() && keepAlive) {
+                        answering = false;
+                        proceed(context);
+                    } else {
+                        context.close();
+                    }
+                });
+            }
+            case Reply.Stream stream -> {
+                if (context.channel().isActive()) {
+                    context.pipeline().replace(this, null, stream.handler());
+                }
+            }
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && !(answering && context.channel().isWritable())) {
+            context.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
+        context.close();
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        if (!answering) {
+            upload.release();
+        }
+        parked.forEach(ReferenceCountUtil::release);
+        parked.clear();
+    }
+}

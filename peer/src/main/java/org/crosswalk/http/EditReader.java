@@ -1,0 +1,111 @@
+package org.crosswalk.http;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.json.MalformedException;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.Value;
+
+/** Reads one edit of a transaction. Its fields may come in any order. */
+final class EditReader {
+    private static final String OPS = "insert, upsert, update or delete";
+
+    private EditReader() {}
+
+    /** The parser stands on the start of the edit. */
+    static Edit read(JsonParser in, Peer peer) throws IOException {
+        if (!in.hasToken(JsonToken.START_OBJECT)) {
+            throw new MalformedException("an edit must be an object");
+        }
+        String op = null;
+        Table table = null;
+        Map<String, Map<Integer, Value>> parts = new HashMap<>();
+        Map<String, TokenBuffer> beforeTable = new HashMap<>();
+        for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
+            in.nextToken();
+            switch (field) {
+                case "op" -> op = text(in, field);
+                case "table" -> table = RowReader.table(peer, text(in, field));
+                case "row", "key", "set" -> {
+                    if (table == null) {
+                        beforeTable.put(field, TokenBuffer.asCopyOfValue(in));
+                    } else {
+                        parts.put(field, RowReader.cells(in, table));
+                    }
+                }
+                default -> throw new MalformedException("unknown field '" + field + "'");
+            }
+        }
+        if (op == null || table == null) {
+            throw new MalformedException(op == null ? "'op' is missing; it is " + OPS : "'table' is missing");
+        }
+        for (Map.Entry<String, TokenBuffer> part : beforeTable.entrySet()) {
+            try (JsonParser again = part.getValue().asParserOnFirstToken()) {
+                parts.put(part.getKey(), RowReader.cells(again, table));
+            }
+        }
+        return edit(op, table, parts);
+    }
+
+    static String text(JsonParser in, String field) throws IOException {
+        if (!in.hasToken(JsonToken.VALUE_STRING)) {
+            throw new MalformedException("'" + field + "' must be a string");
+        }
+        return in.getText();
+    }
+
+    private static Edit edit(String op, Table table, Map<String, Map<Integer, Value>> parts) {
+        List<String> expected = switch (op) {
+            case "insert", "upsert" -> List.of("row");
+            case "update" -> List.of("key", "set");
+            case "delete" -> List.of("key");
+            default -> throw new MalformedException("unknown op '" + op + "'; it is " + OPS);
+        };
+        if (!parts.keySet().equals(Set.copyOf(expected))) {
+            throw new MalformedException(
+                    op + " takes '" + String.join("' and '", expected) + "' beside 'op' and 'table', and nothing else");
+        }
+        Map<Integer, Value> first = parts.getOrDefault(expected.getFirst(), Map.of());
+        Map<Integer, Value> last = parts.getOrDefault(expected.getLast(), Map.of());
+        return switch (op) {
+            case "insert" -> new Edit.Insert(table, row(table, first));
+            case "upsert" -> new Edit.Upsert(table, row(table, first));
+            case "update" -> new Edit.Update(table, RowReader.key(table, first), changes(table, last));
+            default -> new Edit.Delete(table, RowReader.key(table, first));
+        };
+    }
+
+    private static Map<Integer, Value> row(Table table, Map<Integer, Value> cells) {
+        for (int position : table.key()) {
+            if (!cells.containsKey(position) && table.columns().get(position).defaultValue() instanceof Value.Null) {
+                throw new MalformedException("the row needs its key column " + RowReader.name(table, position));
+            }
+        }
+        return withoutNullKey(table, cells);
+    }
+
+    private static Map<Integer, Value> changes(Table table, Map<Integer, Value> cells) {
+        if (cells.isEmpty()) {
+            throw new MalformedException("'set' names no column");
+        }
+        return withoutNullKey(table, cells);
+    }
+
+    private static Map<Integer, Value> withoutNullKey(Table table, Map<Integer, Value> cells) {
+        for (int position : table.key()) {
+            if (cells.get(position) instanceof Value.Null) {
+                throw new ApiError(
+                        409, "not_null", RowReader.name(table, position) + " is part of the key and cannot be NULL");
+            }
+        }
+        return cells;
+    }
+}

@@ -1,0 +1,42 @@
+package org.crosswalk.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
+import org.crosswalk.credentials.Keyring;
+import org.crosswalk.credentials.Keyring.Access;
+
+/** Finds a request's route and checks its token, from its head alone. */
+record Router(List<Route> routes, Keyring keyring) {
+    private static final String BEARER = "Bearer ";
+
+    Route admit(HttpRequest request, String path) {
+        String method = request.method().name();
+        String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        Access access = header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? keyring.access(header.substring(BEARER.length()).strip())
+                : Access.NONE;
+        Route found = null;
+        for (Route route : routes) {
+            if (found == null && route.matches(path) && route.method().equals(method)) {
+                found = route;
+            }
+        }
+        if (found != null && access.compareTo(found.needs()) >= 0) {
+            return found;
+        }
+        if (access == Access.NONE) {
+            throw new ApiError(401, "unauthorized", "send this peer's token as 'Authorization: Bearer TOKEN'");
+        }
+        if (found != null) {
+            throw new ApiError(403, "read_only", "this token may only read");
+        }
+        List<String> methods = routes.stream()
+                .filter(route -> route.matches(path))
+                .map(Route::method)
+                .toList();
+        throw methods.isEmpty()
+                ? new ApiError(404, "not_found", "there is no " + path)
+                : new ApiError(405, "method_not_allowed", path + " takes " + String.join(" or ", methods));
+    }
+}

@@ -1,0 +1,84 @@
+package org.crosswalk.http;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.crosswalk.json.MalformedException;
+import org.crosswalk.json.ValueJson;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.ValueException;
+
+/** Reads the JSON objects that give a row's cells by column name. Names ignore letter case. */
+final class RowReader {
+    private RowReader() {}
+
+    static Table table(Peer peer, String name) {
+        Table table = peer.tables().get(name.toLowerCase(Locale.ROOT));
+        if (table == null) {
+            throw new MalformedException(peer.name() + " has no table '" + name + "'; it has "
+                    + String.join(", ", peer.tables().keySet()));
+        }
+        return table;
+    }
+
+    /** The parser stands on the start of the object, and ends on its end. */
+    static Map<Integer, Value> cells(JsonParser in, Table table) throws IOException {
+        if (!in.hasToken(JsonToken.START_OBJECT)) {
+            throw new MalformedException("expected an object with columns of " + table.name());
+        }
+        Map<Integer, Value> cells = new TreeMap<>();
+        for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+            int position = table.position(name);
+            if (position < 0) {
+                throw new MalformedException(table.name() + " has no column '" + name + "'; it has "
+                        + String.join(
+                                ", ",
+                                table.columns().stream().map(Table.Column::name).toList()));
+            }
+            in.nextToken();
+            if (cells.put(position, value(in, table, position)) != null) {
+                throw new MalformedException(name(table, position) + " is given twice");
+            }
+        }
+        return cells;
+    }
+
+    /** The key that these cells are: all of its columns, and no other. */
+    static List<Value> key(Table table, Map<Integer, Value> cells) {
+        List<Value> key = new ArrayList<>();
+        for (int position : table.key()) {
+            Value value = cells.getOrDefault(position, Value.NULL);
+            if (value instanceof Value.Null) {
+                throw new MalformedException("the key needs a value for " + name(table, position));
+            }
+            key.add(value);
+        }
+        for (int position : cells.keySet()) {
+            if (!table.key().contains(position)) {
+                throw new MalformedException(name(table, position) + " is not part of the key");
+            }
+        }
+        return List.copyOf(key);
+    }
+
+    static String name(Table table, int position) {
+        return table.name() + "." + table.columns().get(position).name();
+    }
+
+    private static Value value(JsonParser in, Table table, int position) throws IOException {
+        try {
+            return ValueJson.read(in, table.columns().get(position).type());
+        } catch (MalformedException e) {
+            throw new MalformedException(name(table, position) + ": " + e.getMessage());
+        } catch (ValueException e) {
+            throw new ValueException(name(table, position) + ": " + e.getMessage());
+        }
+    }
+}

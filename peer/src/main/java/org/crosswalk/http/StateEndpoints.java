@@ -1,0 +1,133 @@
+package org.crosswalk.http;
+
+import com.fasterxml.jackson.core.JsonParser;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.crosswalk.driver.Instance;
+import org.crosswalk.driver.Keeper;
+import org.crosswalk.driver.UnavailableException;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.json.Json;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Status;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.ValueException;
+import org.jspecify.annotations.Nullable;
+
+/** The small endpoints that ask the engine about its state, or set it. */
+record StateEndpoints(Peer peer, Keeper keeper) {
+    private static final int DEFAULT_PAGE = 1000;
+    private static final int MAX_PAGE = 10_000;
+
+    /** The same endpoint, except that it answers 503 while the peer recovers its data. */
+    Route.Endpoint whenReady(Route.Endpoint endpoint) {
+        return request -> {
+            requireReady();
+            return endpoint.answer(request);
+        };
+    }
+
+    private void requireReady() {
+        Status status = keeper.instance().lastStatus();
+        if (status.state().equals("recovering")) {
+            String waits =
+                    status.waitingFor().isEmpty() ? "" : ", and waits for " + String.join(", ", status.waitingFor());
+            throw new UnavailableException("recovering", peer.name() + " is recovering its data" + waits);
+        }
+    }
+
+    CompletableFuture<Reply> status() {
+        Instance instance = keeper.instance();
+        return instance.read(Engine::status).handle((status, failure) -> {
+            UnavailableException problem = keeper.problem();
+            return Reply.json(
+                    200,
+                    out -> Answers.status(
+                            out,
+                            failure == null ? status : instance.lastStatus(),
+                            failure != null,
+                            problem == null ? null : problem.getMessage()));
+        });
+    }
+
+    /** It takes no turn of the engine, so it answers at once however busy the peer is. */
+    CompletableFuture<Reply> health() {
+        UnavailableException problem = keeper.problem();
+        if (problem != null) {
+            throw new ApiError(503, problem.code(), String.valueOf(problem.getMessage()));
+        }
+        requireReady();
+        return CompletableFuture.completedFuture(flag("healthy", true));
+    }
+
+    CompletableFuture<Reply> held(Request request) {
+        request.allowParameters("limit", "after");
+        String after = request.parameter("after");
+        String asked = request.parameter("limit");
+        if (asked != null && !asked.matches("0*[1-9][0-9]{0,17}")) {
+            throw ApiError.malformed("'limit' must be a positive whole number");
+        }
+        int limit = asked == null ? DEFAULT_PAGE : (int) Math.min(MAX_PAGE, Long.parseLong(asked));
+        return keeper.instance()
+                .read(engine -> page(engine, after, limit + 1))
+                .thenApply(holds -> Reply.json(
+                        200,
+                        out -> Answers.held(
+                                out, holds.subList(0, Math.min(limit, holds.size())), holds.size() > limit)));
+    }
+
+    private static List<Hold> page(Engine engine, @Nullable String after, int limit) {
+        try {
+            return engine.held(after, limit);
+        } catch (IllegalArgumentException _) {
+            throw ApiError.malformed("'after' must be the 'next' of an earlier page");
+        }
+    }
+
+    CompletableFuture<Reply> why(Request request) throws IOException {
+        request.allowParameters("table", "key");
+        Table table = RowReader.table(peer, request.requiredParameter("table"));
+        List<Value> key = key(table, request.requiredParameter("key"));
+        return keeper.instance()
+                .read(engine -> engine.why(table, key))
+                .thenApply(explanation -> Reply.json(200, out -> Answers.why(out, table, key, explanation)));
+    }
+
+    private static List<Value> key(Table table, String json) throws IOException {
+        try (JsonParser in = Json.FACTORY.createParser(json)) {
+            in.nextToken();
+            List<Value> key = RowReader.key(table, RowReader.cells(in, table));
+            if (in.nextToken() != null) {
+                throw ApiError.malformed("there is more after the key's closing brace");
+            }
+            return key;
+        } catch (ValueException e) {
+            throw ApiError.malformed(String.valueOf(e.getMessage()));
+        }
+    }
+
+    CompletableFuture<Reply> offline(Request request) throws IOException {
+        boolean offline = request.onlyField("offline", in -> {
+            if (in.currentToken() == null || !in.currentToken().isBoolean()) {
+                throw ApiError.malformed("'offline' must be true or false");
+            }
+            return in.getBooleanValue();
+        });
+        // A peer that is offline cannot finish recovering, so it may always come online.
+        if (offline) {
+            requireReady();
+        }
+        return keeper.instance().setOffline(offline).thenApply(_ -> flag("offline", offline));
+    }
+
+    private static Reply flag(String name, boolean value) {
+        return Reply.json(200, out -> {
+            out.writeStartObject();
+            out.writeBooleanField(name, value);
+            out.writeEndObject();
+        });
+    }
+}

@@ -1,0 +1,73 @@
+package org.crosswalk.http;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.crosswalk.json.Json;
+import org.crosswalk.json.MalformedException;
+import org.crosswalk.network.Peer;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.ValueException;
+import org.jspecify.annotations.Nullable;
+
+/** The body of a commit, read in one pass and with no tree in between. */
+record Transaction(@Nullable String id, List<Edit> edits) {
+    static final int MAX_EDITS = 100_000;
+    static final int MAX_ID_CHARS = 1000;
+
+    static Transaction read(byte[] body, Peer peer) throws IOException {
+        String id = null;
+        List<Edit> edits = List.of();
+        try (JsonParser in = Json.FACTORY.createParser(body)) {
+            if (in.nextToken() != JsonToken.START_OBJECT) {
+                throw new MalformedException("the body must be a JSON object with 'edits'");
+            }
+            for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
+                in.nextToken();
+                switch (field) {
+                    case "id" -> id = in.hasToken(JsonToken.VALUE_NULL) ? null : id(in);
+                    case "edits" -> edits = edits(in, peer);
+                    default ->
+                        throw new MalformedException("unknown field '" + field + "'; the fields are 'id' and 'edits'");
+                }
+            }
+            if (in.nextToken() != null) {
+                throw new MalformedException("there is more after the transaction's closing brace");
+            }
+        }
+        if (edits.isEmpty()) {
+            throw new MalformedException("a transaction needs 'edits', with at least one edit");
+        }
+        return new Transaction(id, edits);
+    }
+
+    private static String id(JsonParser in) throws IOException {
+        String id = EditReader.text(in, "id");
+        if (id.isEmpty() || id.length() > MAX_ID_CHARS) {
+            throw new MalformedException("'id' must have 1 to " + MAX_ID_CHARS + " characters");
+        }
+        return id;
+    }
+
+    private static List<Edit> edits(JsonParser in, Peer peer) throws IOException {
+        if (!in.hasToken(JsonToken.START_ARRAY)) {
+            throw new MalformedException("'edits' must be an array");
+        }
+        List<Edit> edits = new ArrayList<>();
+        while (in.nextToken() != JsonToken.END_ARRAY) {
+            if (edits.size() == MAX_EDITS) {
+                throw ApiError.tooLarge("a transaction may have up to " + MAX_EDITS + " edits");
+            }
+            try {
+                edits.add(EditReader.read(in, peer));
+            } catch (MalformedException e) {
+                throw new MalformedException("edits[" + edits.size() + "]: " + e.getMessage());
+            } catch (ValueException e) {
+                throw new ValueException("edits[" + edits.size() + "]: " + e.getMessage());
+            }
+        }
+        return edits;
+    }
+}

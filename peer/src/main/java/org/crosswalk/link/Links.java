@@ -1,0 +1,207 @@
+package org.crosswalk.link;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.security.cert.X509Certificate;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.logging.Logger;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.crosswalk.credentials.Keyring;
+import org.crosswalk.credentials.Tls;
+import org.crosswalk.engine.Ready;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one connection to each neighbour that can be reached. Any thread may call the public methods; all state
+ * belongs to the event loop. Time is counted in ticks, so a process that was paused finds that none has passed.
+ */
+public final class Links {
+    private static final Logger LOG = Logger.getLogger("link");
+    private static final long TICK_MS = 500;
+    private static final int MAX_HANDSHAKES = 1024;
+
+    private final Sockets sockets;
+    private final Keyring keyring;
+    private final Map<String, Neighbour> neighbours = new HashMap<>();
+    private final Set<Connection> connections = new LinkedHashSet<>();
+
+    /** Null while the links are shut. */
+    private @Nullable Receiver receiver;
+
+    private long lastConnection;
+    private long tick;
+    private long tickedAtNs = System.nanoTime();
+    private String strangerProblem = "";
+
+    private Links(Sockets sockets, Keyring keyring) {
+        this.sockets = sockets;
+        this.keyring = keyring;
+    }
+
+    /** Listens, if the peer has a link address. The links start shut, and end with the sockets. */
+    public static Links start(Network network, String name, Keyring keyring, Sockets sockets) throws IOException {
+        Links links = new Links(sockets, keyring);
+        Peer self = network.peer(name);
+        for (String neighbour : network.neighbours(name)) {
+            links.neighbours.put(neighbour, new Neighbour(self, network.peer(neighbour)));
+        }
+        if (self.link() != null) {
+            sockets.listen(self.link(), channel -> links.attach(channel, null));
+        }
+        var _ = sockets.loop().scheduleWithFixedDelay(links::tick, TICK_MS, TICK_MS, MILLISECONDS);
+        return links;
+    }
+
+    /** Lets connections in and out. Any that were made for another receiver are closed first. */
+    public void open(Receiver to) {
+        sockets.run(() -> {
+            if (receiver != to) {
+                closeAll();
+                receiver = to;
+                neighbours.values().forEach(Neighbour::dialAtOnce);
+                dialThoseDue();
+            }
+        });
+    }
+
+    /** Closes every connection, and lets none in or out. */
+    public void shut() {
+        sockets.run(() -> {
+            closeAll();
+            receiver = null;
+        });
+    }
+
+    /** A frame for a connection that has closed is dropped. */
+    public void send(List<Ready.Frame> frames) {
+        sockets.run(() -> {
+            Set<Connection> written = new LinkedHashSet<>();
+            for (Ready.Frame frame : frames) {
+                Connection connection = find(frame.neighbour(), frame.connection());
+                if (connection != null) {
+                    connection.send(frame.bytes());
+                    written.add(connection);
+                }
+            }
+            written.forEach(Connection::flush);
+        });
+    }
+
+    public void hangUp(String neighbour, long number, String reason) {
+        sockets.run(() -> {
+            Connection connection = find(neighbour, number);
+            if (connection != null) {
+                connection.close(reason);
+            }
+        });
+    }
+
+    private @Nullable Connection find(String name, long number) {
+        Neighbour neighbour = neighbours.get(name);
+        Connection connection = neighbour == null ? null : neighbour.connection;
+        return connection != null && connection.number == number ? connection : null;
+    }
+
+    private void closeAll() {
+        List.copyOf(connections).forEach(connection -> connection.close("this peer has shut its links"));
+    }
+
+    private void tick() {
+        long nowNs = System.nanoTime();
+        boolean onTime = NANOSECONDS.toMillis(nowNs - tickedAtNs) < TICK_MS * 3 / 2;
+        tickedAtNs = nowNs;
+        tick++;
+        for (Connection connection : List.copyOf(connections)) {
+            X509Certificate certificate = connection.certificate();
+            if (certificate != null && keyring.isRevoked(certificate)) {
+                connection.close("its certificate is revoked");
+            } else {
+                connection.tick(onTime);
+            }
+        }
+        dialThoseDue();
+    }
+
+    private void dialThoseDue() {
+        for (Neighbour neighbour : neighbours.values()) {
+            if (receiver != null && neighbour.address != null && neighbour.isDue(tick)) {
+                neighbour.dialStarted();
+                sockets.dial(neighbour.address, channel -> attach(channel, neighbour), () -> neighbour.dialEnded(tick));
+            }
+        }
+    }
+
+    private void attach(Channel channel, @Nullable Neighbour dialled) {
+        if (receiver == null || (dialled == null && connections.size() >= neighbours.size() + MAX_HANDSHAKES)) {
+            channel.close();
+            return;
+        }
+        SSLEngine engine = keyring.newTlsEngine(dialled != null);
+        engine.setNeedClientAuth(true);
+        Connection connection = new Connection(this, ++lastConnection, channel, engine, dialled);
+        connections.add(connection);
+        connection.install();
+    }
+
+    Neighbour identify(X509Certificate certificate, @Nullable Neighbour dialled) throws SSLPeerUnverifiedException {
+        String name = Tls.peerName(certificate);
+        Neighbour found = neighbours.get(name);
+        if (keyring.isRevoked(certificate)) {
+            throw new SSLPeerUnverifiedException("the certificate of " + name + " is revoked");
+        }
+        if (dialled != null && found != dialled) {
+            throw new SSLPeerUnverifiedException(name + " answers at its address");
+        }
+        if (found == null) {
+            throw new SSLPeerUnverifiedException(name + " is not a neighbour");
+        }
+        return found;
+    }
+
+    void adopt(Neighbour neighbour, Connection connection) {
+        if (neighbour.connection != null) {
+            neighbour.connection.close("a new connection replaces this one");
+        }
+        neighbour.connection = connection;
+        neighbour.problem = "";
+        LOG.info("connected to " + neighbour.name);
+        if (receiver != null) {
+            receiver.connected(neighbour.name, connection.number);
+        }
+    }
+
+    void received(Neighbour neighbour, Connection connection, byte[] frame) {
+        if (receiver != null) {
+            receiver.received(neighbour.name, connection.number, frame);
+        }
+    }
+
+    void closed(@Nullable Neighbour neighbour, Connection connection, String reason) {
+        connections.remove(connection);
+        if (neighbour == null) {
+            if (!reason.isEmpty() && !reason.equals(strangerProblem)) {
+                strangerProblem = reason;
+                LOG.warning("a link was not accepted: " + reason);
+            }
+        } else if (neighbour.connection == connection) {
+            neighbour.connection = null;
+            LOG.info("disconnected from " + neighbour.name + ": " + reason);
+            if (receiver != null) {
+                receiver.disconnected(neighbour.name, connection.number);
+            }
+        } else if (!reason.isEmpty() && !reason.equals(neighbour.problem)) {
+            neighbour.problem = reason;
+            LOG.info("no link to " + neighbour.name + ": " + reason);
+        }
+    }
+}

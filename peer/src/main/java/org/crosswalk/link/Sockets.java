@@ -1,0 +1,106 @@
+package org.crosswalk.link;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.crosswalk.network.Peer;
+
+/** The one event loop on which a peer's links and its API run. */
+public final class Sockets implements AutoCloseable {
+    /** After a cut, a new attempt connects sooner than the kernel's next retry of an old one would. */
+    private static final int CONNECT_TIMEOUT_MS = 2500;
+
+    private final EventLoopGroup group =
+            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("sockets", true), NioIoHandler.newFactory());
+    private final EventLoop loop = group.next();
+
+    /** Looking up a name blocks, so it stays off the event loop. */
+    private final ExecutorService resolver =
+            Executors.newThreadPerTaskExecutor(Thread.ofVirtual().factory());
+
+    public EventLoop loop() {
+        return loop;
+    }
+
+    /** Runs the task on the event loop after those given before, or not at all once this is closed. */
+    public void run(Runnable task) {
+        try {
+            loop.execute(task);
+        } catch (RejectedExecutionException _) {
+            // Every socket is closed by now, so the task has nothing left to act on.
+        }
+    }
+
+    public void listen(Peer.Address address, Consumer<Channel> accepted) throws IOException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(group)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(initializer(accepted))
+                .bind(new InetSocketAddress(address.host(), address.port()))
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException("cannot listen on " + address.host() + ":" + address.port() + ": "
+                    + bound.cause().getMessage());
+        }
+    }
+
+    /** Calls {@code connected} if the attempt succeeds, and {@code ended} once it has failed or its channel has closed. */
+    void dial(Peer.Address address, Consumer<Channel> connected, Runnable ended) {
+        resolver.execute(() -> {
+            InetSocketAddress remote = new InetSocketAddress(address.host(), address.port());
+            run(remote.isUnresolved() ? ended : () -> connect(remote, connected, ended));
+        });
+    }
+
+    private void connect(InetSocketAddress remote, Consumer<Channel> connected, Runnable ended) {
+        ChannelFuture attempt = new Bootstrap()
+                .group(group)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .handler(initializer(_ -> {}))
+                .connect(remote);
+        attempt.addListener(_ -> {
+            if (attempt.isSuccess()) {
+                attempt.channel().closeFuture().addListener(_ -> ended.run());
+                connected.accept(attempt.channel());
+            } else {
+                ended.run();
+            }
+        });
+    }
+
+    private static ChannelInitializer<Channel> initializer(Consumer<Channel> action) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                action.accept(channel);
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 2, SECONDS).awaitUninterruptibly();
+        resolver.shutdownNow();
+    }
+}

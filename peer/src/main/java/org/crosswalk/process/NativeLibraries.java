@@ -1,0 +1,75 @@
+package org.crosswalk.process;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.JarURLConnection;
+import java.net.URL;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.jar.JarEntry;
+import org.crosswalk.credentials.PrivateFiles;
+import org.rocksdb.RocksDB;
+import org.rocksdb.util.Environment;
+import org.sqlite.util.LibraryLoaderUtil;
+
+/**
+ * Loads the native code of RocksDB and SQLite from one copy in the user's cache. Left to themselves they unpack a copy
+ * for each process, which no other can share in memory, and which stays behind when the process is killed.
+ */
+public final class NativeLibraries {
+    private static boolean loaded;
+
+    private NativeLibraries() {}
+
+    public static synchronized void load() throws IOException {
+        if (loaded) {
+            return;
+        }
+        // RocksDB looks in a folder for another name than the one that it has in its jar.
+        Path rocks = unpack(
+                "/" + Environment.getJniLibraryFileName("rocksdb"), Environment.getJniLibraryFileName("rocksdbjni"));
+        RocksDB.loadLibrary(List.of(rocks.toString()));
+        String sqlite = LibraryLoaderUtil.getNativeLibName();
+        Path folder = unpack(LibraryLoaderUtil.getNativeLibResourcePath() + "/" + sqlite, sqlite);
+        System.setProperty("org.sqlite.lib.path", folder.toString());
+        loaded = true;
+    }
+
+    /** Returns the folder that holds the resource under this name. The folder's name changes with the content. */
+    private static Path unpack(String resource, String name) throws IOException {
+        URL url = NativeLibraries.class.getResource(resource);
+        if (url == null) {
+            throw new IOException("this platform is not supported: there is no " + resource + " for it");
+        }
+        JarEntry entry = ((JarURLConnection) url.openConnection()).getJarEntry();
+        Path folder = Installation.cache().resolve("native-" + Long.toHexString(entry.getCrc()));
+        Path file = folder.resolve(name);
+        if (isWhole(file, entry)) {
+            return folder;
+        }
+        try (FileChannel lock =
+                FileChannel.open(PrivateFiles.createFolder(folder).resolve("lock"), CREATE, WRITE)) {
+            lock.lock();
+            if (!isWhole(file, entry)) {
+                Path draft = folder.resolve("draft");
+                try (InputStream in = url.openStream()) {
+                    Files.copy(in, draft, StandardCopyOption.REPLACE_EXISTING);
+                }
+                PrivateFiles.sync(draft);
+                Files.move(draft, file, ATOMIC_MOVE);
+            }
+        }
+        return folder;
+    }
+
+    private static boolean isWhole(Path file, JarEntry entry) throws IOException {
+        return Files.exists(file) && Files.size(file) == entry.getSize();
+    }
+}

@@ -1,0 +1,109 @@
+package org.crosswalk.process;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import org.crosswalk.client.PeerClient;
+import org.crosswalk.client.Sweep;
+import org.crosswalk.credentials.Issuer;
+import org.crosswalk.network.Network;
+
+/** Starts peers in the background, a few at a time, and waits until they answer. */
+public final class Starter {
+    private static final Duration START_LIMIT = Duration.ofMinutes(2);
+    private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    /** How it went for one peer. */
+    public sealed interface Result {
+        record Started() implements Result {}
+
+        /** {@code elsewhere} if it was not started from this data folder. */
+        record AlreadyRunning(boolean elsewhere) implements Result {}
+
+        record Failed(String why) implements Result {}
+    }
+
+    private final Path networkFolder;
+    private final Network network;
+    private final Path folder;
+
+    /** More JVMs than cores would all start slowly, and the links between them would time out. */
+    private final Semaphore slots =
+            new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors()));
+
+    public Starter(Path networkFolder, Network network, Path dataFolder) throws IOException {
+        if (Files.isRegularFile(dataFolder)) {
+            throw new IOException(dataFolder + " is a file, not a folder");
+        }
+        this.networkFolder = networkFolder;
+        this.network = network;
+        this.folder = Files.createDirectories(dataFolder).toRealPath();
+    }
+
+    public SortedMap<String, Result> start(Collection<String> peers) throws IOException, InterruptedException {
+        new Issuer(networkFolder, network).ensure(peers);
+        List<String> jvmOptions = Installation.peerOptions();
+        try (FileChannel lock = FileChannel.open(folder.resolve(".up-lock"), CREATE, WRITE)) {
+            lock.lock();
+            return Sweep.each(peers, name -> {
+                slots.acquire();
+                try {
+                    return start(new Background(folder, name), jvmOptions);
+                } catch (IOException e) {
+                    return new Result.Failed(String.valueOf(e.getMessage()));
+                } finally {
+                    slots.release();
+                }
+            });
+        }
+    }
+
+    private Result start(Background peer, List<String> jvmOptions) throws IOException, InterruptedException {
+        PeerClient client =
+                PeerClient.of(networkFolder, network.peer(peer.name())).withTimeout(CALL_LIMIT);
+        ProcessHandle running = peer.process().orElse(null);
+        if (running != null && awaitAnswer(peer, client, () -> peer.is(running))) {
+            return new Result.AlreadyRunning(false);
+        }
+        if (client.answers()) {
+            return new Result.AlreadyRunning(true);
+        }
+        long logged = peer.logSize();
+        Process process = peer.start(networkFolder, jvmOptions);
+        if (awaitAnswer(peer, client, process::isAlive)) {
+            return new Result.Started();
+        }
+        Files.deleteIfExists(peer.pidFile());
+        String why = peer.lastWords(logged);
+        return new Result.Failed(
+                (why.isEmpty() ? "it ended with code " + process.exitValue() : why) + " (see " + peer.log() + ")");
+    }
+
+    /** Returns false if the process ends first. */
+    private static boolean awaitAnswer(Background peer, PeerClient client, BooleanSupplier alive)
+            throws IOException, InterruptedException {
+        long deadlineNs = System.nanoTime() + START_LIMIT.toNanos();
+        while (alive.getAsBoolean()) {
+            if (client.answers()) {
+                return true;
+            }
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new IOException(
+                        "it runs, but has not answered in " + START_LIMIT.toSeconds() + " s (see " + peer.log() + ")");
+            }
+            Thread.sleep(POLL);
+        }
+        return false;
+    }
+}

@@ -1,0 +1,28 @@
+package org.crosswalk.rocks;
+
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** The store cannot go on. It has to be closed, and may then be opened again. */
+public final class StoreException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    StoreException(String message, @Nullable Exception cause) {
+        super(message, cause);
+    }
+
+    static StoreException of(RocksDBException cause) {
+        Status status = cause.getStatus();
+        return status != null && status.getCode() == Status.Code.Corruption
+                ? damaged(String.valueOf(cause.getMessage()))
+                : new StoreException("the store failed: " + cause.getMessage(), cause);
+    }
+
+    static StoreException damaged(String detail) {
+        return new StoreException(
+                "the store is damaged (" + detail + "). Stop the peer, move its data folder away and start it again,"
+                        + " on a backup if there is one; it then recovers from its neighbours",
+                null);
+    }
+}

@@ -1,0 +1,62 @@
+package org.crosswalk.rocks;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.WALRecoveryMode;
+
+/** RocksDB's options, for a peer that shares its machine with a hundred others. Memory is taken only as it is used. */
+final class Tuning implements AutoCloseable {
+    private static final long MIB = 1 << 20;
+    private static final long CACHE_BYTES = Long.getLong("crosswalk.cacheMiB", 32) * MIB;
+    private static final long MEMTABLE_BYTES = Long.getLong("crosswalk.memtableMiB", 16) * MIB;
+
+    private final Cache cache = new LRUCache(CACHE_BYTES, 1, false, 0.5);
+    private final BloomFilter filter = new BloomFilter(10);
+
+    final Options options = new Options()
+            .setCreateIfMissing(true)
+            .setParanoidChecks(true)
+            .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+            .setWriteBufferSize(MEMTABLE_BYTES)
+            .setMaxWriteBufferNumber(3)
+            .setArenaBlockSize(MIB / 4)
+            .setAllowConcurrentMemtableWrite(false)
+            // Many reads are misses, which this filter answers without a walk through the memtable.
+            .setMemtableWholeKeyFiltering(true)
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMaxBytesForLevelBase(4 * MEMTABLE_BYTES)
+            .setTargetFileSizeBase(MEMTABLE_BYTES)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setMaxBackgroundJobs(2)
+            .setMaxFileOpeningThreads(1)
+            // Space reserved ahead for each log would add up to gigabytes on a machine full of peers.
+            .setAllowFAllocate(false)
+            .setMaxManifestFileSize(8 * MIB)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setMaxLogFileSize(MIB)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0)
+            .setTableFormatConfig(new BlockBasedTableConfig()
+                    .setBlockCache(cache)
+                    .setFilterPolicy(filter)
+                    // Indexes and filters are cached piece by piece, so that memory does not grow with the data.
+                    .setCacheIndexAndFilterBlocks(true)
+                    .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                    .setPinL0FilterAndIndexBlocksInCache(true)
+                    .setIndexType(IndexType.kTwoLevelIndexSearch)
+                    .setPartitionFilters(true));
+
+    @Override
+    public void close() {
+        options.close();
+        filter.close();
+        cache.close();
+    }
+}
