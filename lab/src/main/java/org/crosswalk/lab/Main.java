@@ -1,5 +1,6 @@
 package org.crosswalk.lab;
 
+import org.crosswalk.lab.scenario.ScenarioCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -12,6 +13,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             CommandLine.HelpCommand.class,
+            ScenarioCommand.class,
         })
 public final class Main {
     private Main() {}

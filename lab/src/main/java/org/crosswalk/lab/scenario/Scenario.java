@@ -1,0 +1,86 @@
+package org.crosswalk.lab.scenario;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.network.Network;
+
+/** One scenario file. A failure is an {@link AssertionError} that names the line, what it expected and what there was. */
+public final class Scenario {
+    private final Path file;
+    private final Setting setting = new Setting();
+    private final List<Sentence> plot = new ArrayList<>();
+
+    public Scenario(Path file) throws IOException {
+        this.file = file;
+        Phrases opening = setting.phrases();
+        for (Sentence sentence : Sentence.readAll(Files.readAllLines(file))) {
+            Optional<Phrases.Deed> deed = plot.isEmpty() ? opening.understand(sentence) : Optional.empty();
+            if (deed.isPresent()) {
+                deed.get().run();
+            } else {
+                plot.add(sentence);
+            }
+        }
+    }
+
+    /** The file itself, or the scenarios in a folder. */
+    public static List<Path> filesIn(Path path) throws IOException {
+        try (Stream<Path> files = Files.walk(path)) {
+            return files.filter(file -> file.toString().endsWith(".scenario"))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    public boolean runsOn(Mode mode) {
+        return setting.runsOn(mode);
+    }
+
+    public void playInVirtualTime(long firstSeed, int seeds) throws IOException {
+        Network network = NetworkReader.read(setting.files(new AtomicInteger(7000)::incrementAndGet));
+        for (long seed = firstSeed; seed < firstSeed + seeds; seed++) {
+            History history = new History();
+            play(network, new EngineBackend(network, seed, history), history, "seed " + seed);
+        }
+    }
+
+    private void play(Network network, Backend backend, History history, String where) throws IOException {
+        Story story = new Story(network);
+        Phrases phrases = new Phrases();
+        Actions.teach(phrases, backend, story);
+        new StateExpectations(phrases, backend, story).teach();
+        new HistoryExpectations(phrases, backend, story, history).teach();
+        List<Phrases.Deed> deeds = plot.stream()
+                .map(sentence -> phrases.understand(sentence)
+                        .orElseThrow(() -> new IllegalArgumentException(
+                                "%s:%d: no such sentence: %s".formatted(file, sentence.line(), sentence.head()))))
+                .toList();
+        Sentence current = new Sentence(1, "the peers start", "");
+        try {
+            backend.befall(setting.peersThatStart(), Backend.Event.START);
+            backend.onceSettled(() -> {});
+            for (int i = 0; i < plot.size(); i++) {
+                current = plot.get(i);
+                deeds.get(i).run();
+                history.requireNoFault();
+            }
+        } catch (AssertionError | RuntimeException | IOException e) {
+            throw new AssertionError(
+                    "%s:%d (%s): %s\n%s"
+                            .formatted(
+                                    file,
+                                    current.line(),
+                                    where,
+                                    current.head(),
+                                    e instanceof AssertionError ? e.getMessage() : e),
+                    e);
+        }
+    }
+}
