@@ -22,6 +22,14 @@ import picocli.CommandLine.UnmatchedArgumentException;
             UpCommand.class,
             DownCommand.class,
             WaitCommand.class,
+            StatusCommand.class,
+            HeldCommand.class,
+            OfflineCommand.class,
+            OnlineCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
+            BundleCommand.class,
+            RevokeCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -10,16 +10,12 @@ import org.crosswalk.rocks.DataFolder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code crosswalk peer}. */
 @Command(name = "peer", description = "Runs one peer in the foreground.")
 final class PeerCommand implements Callable<Integer> {
     @Mixin
-    private NetworkArgument network;
-
-    @Parameters(index = "1", paramLabel = "PEER", description = "The peer's name.")
-    private String name;
+    private PeerArguments arguments;
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "The peer's own data folder.")
     private Path data;
@@ -27,10 +23,10 @@ final class PeerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Logs.start();
-        Path inside = data.resolve(network.peer(name).name());
+        Path inside = data.resolve(arguments.name());
         // Given the folder that was given to `up`, starting on an empty disk beside the real data would help nobody.
         Path own = !DataFolder.isOne(data) && DataFolder.isOne(inside) ? inside : data;
-        RunningPeer peer = RunningPeer.start(network.folder, network.read(), name, own);
+        RunningPeer peer = RunningPeer.start(arguments.network.folder, arguments.network.read(), arguments.name(), own);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> close(peer), "shutdown"));
         return peer.awaitEnd() ? 0 : 1;
     }

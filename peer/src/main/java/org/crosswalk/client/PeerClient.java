@@ -128,6 +128,11 @@ public final class PeerClient {
         return open(lastEventId == null ? request : request.header("Last-Event-ID", lastEventId));
     }
 
+    /** A zip file of the peer's data as it is now. */
+    public InputStream backup() throws IOException {
+        return open(request("/v1/backup"));
+    }
+
     public JsonNode get(String path) throws IOException {
         return JSON.readTree(open(request(path)));
     }

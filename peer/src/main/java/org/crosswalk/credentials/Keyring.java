@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.security.MessageDigest;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLContext;
@@ -21,7 +22,15 @@ public final class Keyring {
         WRITE
     }
 
-    private record Loaded(FileTime changedAt, String token, String readToken, SSLContext tls, Set<String> revoked) {}
+    private record Loaded(
+            List<FileTime> changedAt, String token, String readToken, SSLContext tls, Set<String> revoked) {}
+
+    private static final List<String> REPLACEABLE = List.of(
+            Credentials.TOKEN,
+            Credentials.READ_TOKEN,
+            Credentials.TLS_KEY,
+            Credentials.TLS_CERTIFICATE,
+            Credentials.REVOKED);
 
     private final Credentials credentials;
     private volatile Loaded loaded;
@@ -74,18 +83,11 @@ public final class Keyring {
                 Set.copyOf(Files.readAllLines(credentials.folder().resolve(Credentials.REVOKED))));
     }
 
-    /** A file that is copied over changes its own time, and one that is moved into place changes the folder's. */
-    private static FileTime changedAt(Credentials credentials) throws IOException {
-        FileTime latest = Files.getLastModifiedTime(credentials.folder());
-        for (String file : List.of(
-                Credentials.TOKEN,
-                Credentials.READ_TOKEN,
-                Credentials.TLS_KEY,
-                Credentials.TLS_CERTIFICATE,
-                Credentials.REVOKED)) {
-            FileTime time = Files.getLastModifiedTime(credentials.folder().resolve(file));
-            latest = time.compareTo(latest) > 0 ? time : latest;
+    private static List<FileTime> changedAt(Credentials credentials) throws IOException {
+        List<FileTime> times = new ArrayList<>();
+        for (String file : REPLACEABLE) {
+            times.add(Files.getLastModifiedTime(credentials.folder().resolve(file)));
         }
-        return latest;
+        return times;
     }
 }

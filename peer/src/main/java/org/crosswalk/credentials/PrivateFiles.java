@@ -7,12 +7,18 @@ import static java.nio.file.attribute.PosixFilePermissions.fromString;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 
 /** Files that only their owner can read, and that a crash leaves whole or absent. */
 public final class PrivateFiles {
+    /** Writes into an empty file. */
+    public interface Content {
+        void fill(Path draft) throws IOException;
+    }
+
     private PrivateFiles() {}
 
     public static Path createFolder(Path folder) throws IOException {
@@ -20,9 +26,18 @@ public final class PrivateFiles {
     }
 
     public static void write(Path file, String content) throws IOException {
+        write(file, draft -> Files.writeString(draft, content));
+    }
+
+    /** The file is replaced only if {@code content} returns. */
+    public static void write(Path file, Content content) throws IOException {
+        if (!Files.isDirectory(parent(file))) {
+            throw new NoSuchFileException(parent(file).toString());
+        }
         Path draft = Files.createTempFile(parent(file), ".draft", "");
         try {
-            sync(Files.writeString(draft, content));
+            content.fill(draft);
+            sync(draft);
             publish(draft, file);
         } finally {
             Files.deleteIfExists(draft);

@@ -2,10 +2,8 @@ package org.crosswalk.driver;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -21,7 +19,7 @@ final class Requests {
     private record Commit(int edits, CompletableFuture<Outcome> outcome) {}
 
     private final Map<Long, Commit> commits = new HashMap<>();
-    private final Set<CompletableFuture<?>> reads = new HashSet<>();
+    private final Map<Long, CompletableFuture<?>> reads = new HashMap<>();
     private long lastRequest;
     private int openEdits;
     private @Nullable UnavailableException failure;
@@ -60,14 +58,15 @@ final class Requests {
             return CompletableFuture.failedFuture(failure);
         }
         CompletableFuture<T> answer = new CompletableFuture<>();
-        reads.add(answer);
-        var _ = answer.whenComplete((_, _) -> closeRead(answer));
+        long request = ++lastRequest;
+        reads.put(request, answer);
+        var _ = answer.whenComplete((_, _) -> closeRead(request));
         ask.accept(answer);
         return answer;
     }
 
-    private synchronized void closeRead(CompletableFuture<?> answer) {
-        reads.remove(answer);
+    private synchronized void closeRead(long request) {
+        reads.remove(request);
     }
 
     void failAll(UnavailableException why) {
@@ -76,7 +75,7 @@ final class Requests {
         synchronized (this) {
             failure = why;
             openCommits = new ArrayList<>(commits.values());
-            openReads = new ArrayList<>(reads);
+            openReads = new ArrayList<>(reads.values());
             commits.clear();
         }
         // A write that was not synced may still be found when the store is opened again.

@@ -1,5 +1,6 @@
 package org.crosswalk.http;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.crosswalk.credentials.Keyring.Access.READ;
 import static org.crosswalk.credentials.Keyring.Access.WRITE;
 
@@ -47,6 +48,8 @@ public final class Api {
                 new Route("GET", "/v1/why", READ, state.whenReady(state::why)),
                 new Route("GET", "/v1/status", READ, _ -> state.status()),
                 new Route("GET", "/v1/health", READ, _ -> state.health()),
+                new Route("GET", "/metrics", READ, _ -> completedFuture(MetricsEndpoint.answer(keeper))),
+                new Route("GET", "/v1/backup", WRITE, state.whenReady(new BackupEndpoint(keeper))),
                 new Route("PUT", "/v1/offline", WRITE, state::offline));
     }
 
@@ -65,7 +68,7 @@ public final class Api {
     private void accept(Channel channel) {
         Router ready = router;
         if (ready == null) {
-            channel.close();
+            var _ = channel.close();
             return;
         }
         if (!plain) {

@@ -6,17 +6,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.crosswalk.driver.Instance;
 import org.crosswalk.driver.Steps;
@@ -27,7 +22,7 @@ import org.crosswalk.protocol.Step;
  * One client's stream of changes. While the client keeps up, it is sent the steps as they are published. Nothing is
  * queued for one that does not: it gets the steps from the store when it has room for them.
  */
-final class ChangeStream extends SimpleChannelInboundHandler<Object> implements Steps.Follower {
+final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.Follower {
     private static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(256 << 10, 1 << 20);
     private static final byte[] END_OF_EVENT = "\n\n".getBytes(US_ASCII);
     private static final int CHANGES_A_FETCH = 5000;
@@ -35,15 +30,13 @@ final class ChangeStream extends SimpleChannelInboundHandler<Object> implements 
 
     private final Instance instance;
     private final Set<String> tables;
-
-    @SuppressWarnings("NullAway.Init")
-    private Channel channel;
-
+    private final Channel channel;
     private long lastSent;
     private boolean fetching;
     private int stepsAFetch = 1;
 
-    ChangeStream(Instance instance, long after, Set<String> tables) {
+    private ChangeStream(Channel channel, Instance instance, long after, Set<String> tables) {
+        this.channel = channel;
         this.instance = instance;
         this.lastSent = after;
         this.tables = tables;
@@ -53,17 +46,17 @@ final class ChangeStream extends SimpleChannelInboundHandler<Object> implements 
         return Long.toHexString(instance.steps().series()) + "-" + step;
     }
 
-    @Override
-    public void handlerAdded(ChannelHandlerContext context) {
-        channel = context.channel();
-        channel.config().setWriteBufferWaterMark(BUFFER).setAutoRead(true);
-        HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-        head.headers()
-                .set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream")
-                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-                .set("Last-Event-ID", eventId(instance, lastSent));
-        HttpUtil.setTransferEncodingChunked(head, true);
-        channel.writeAndFlush(head);
+    /** The stream of the steps after this one. Its head says where it starts, so that it can be resumed from the first moment. */
+    static Reply reply(Instance instance, long after, Set<String> tables) {
+        return new Reply.Stream(
+                "text/event-stream",
+                Map.of("Last-Event-ID", eventId(instance, after)),
+                channel -> new ChangeStream(channel, instance, after, tables).start());
+    }
+
+    private void start() {
+        channel.config().setWriteBufferWaterMark(BUFFER);
+        channel.pipeline().addFirst(this);
         instance.steps().follow(this);
         channel.closeFuture().addListener(_ -> instance.steps().unfollow(this));
         catchUp();
@@ -83,6 +76,7 @@ final class ChangeStream extends SimpleChannelInboundHandler<Object> implements 
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         // This may be called from inside a write, before the step that is being written counts as sent.
         context.executor().execute(this::catchUp);
+        context.fireChannelWritabilityChanged();
     }
 
     private void send(List<Step> steps) {
@@ -105,7 +99,7 @@ final class ChangeStream extends SimpleChannelInboundHandler<Object> implements 
         if (!changes.isEmpty()) {
             byte[] start = ("id: " + eventId(instance, step.number()) + "\ndata: ").getBytes(US_ASCII);
             byte[] data = Json.bytes(out -> Answers.event(out, step.transactions(), changes));
-            channel.write(
+            var _ = channel.write(
                     new DefaultHttpContent(Unpooled.wrappedBuffer(start, data, END_OF_EVENT)), channel.voidPromise());
         }
     }
@@ -134,15 +128,5 @@ final class ChangeStream extends SimpleChannelInboundHandler<Object> implements 
         send(steps);
         fetching = false;
         catchUp();
-    }
-
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, Object message) {
-        // The answer never ends, so a further request on this connection has no turn.
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
-        context.close();
     }
 }

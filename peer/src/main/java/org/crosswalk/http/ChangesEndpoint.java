@@ -32,7 +32,7 @@ record ChangesEndpoint(Peer peer, Keeper keeper) implements Route.Endpoint {
         String lastId = request.headers().get("Last-Event-ID", "");
         if (lastId.isEmpty()) {
             return CompletableFuture.completedFuture(
-                    new Reply.Stream(new ChangeStream(instance, instance.steps().last(), tables)));
+                    ChangeStream.reply(instance, instance.steps().last(), tables));
         }
         Matcher id = EVENT_ID.matcher(lastId);
         long after = id.matches() ? Long.parseLong(id.group(1)) : -1;
@@ -41,7 +41,7 @@ record ChangesEndpoint(Peer peer, Keeper keeper) implements Route.Endpoint {
         }
         return instance.read(engine -> after == engine.lastStep()
                         || (after < engine.lastStep() && engine.steps(after, 1).isPresent()))
-                .thenApply(kept -> kept ? new Reply.Stream(new ChangeStream(instance, after, tables)) : gone().reply());
+                .thenApply(kept -> kept ? ChangeStream.reply(instance, after, tables) : gone().reply());
     }
 
     private static ApiError gone() {

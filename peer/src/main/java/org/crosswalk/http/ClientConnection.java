@@ -80,7 +80,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             if (request == null) {
                 droppedBytes += content.content().readableBytes();
                 if (droppedBytes > MAX_DROPPED_BYTES) {
-                    context.close();
+                    var _ = context.close();
                 }
                 return;
             }
@@ -108,7 +108,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         receiving = new Admitted(head, uri, route);
         keepAlive = HttpUtil.isKeepAlive(head);
         if (waits) {
-            context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            var _ = context.writeAndFlush(
+                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
     }
 
@@ -145,14 +146,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                         answering = false;
                         proceed(context);
                     } else {
-                        context.close();
+                        var _ = context.close();
                     }
                 });
             }
             case Reply.Stream stream -> {
-                if (context.channel().isActive()) {
-                    context.pipeline().replace(this, null, stream.handler());
-                }
+                answering = true;
+                var _ = context.writeAndFlush(stream.head());
+                stream.writer().accept(context.channel());
             }
         }
     }
@@ -160,13 +161,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent && !(answering && context.channel().isWritable())) {
-            context.close();
+            var _ = context.close();
         }
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
-        context.close();
+        var _ = context.close();
     }
 
     @Override

@@ -2,13 +2,17 @@ package org.crosswalk.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandler;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.crosswalk.json.Json;
 
 /** What an endpoint answers. */
@@ -32,8 +36,19 @@ sealed interface Reply {
         }
     }
 
-    /** The handler takes the connection over, and writes the whole response itself. */
-    record Stream(ChannelHandler handler) implements Reply {}
+    /** A response of unknown length. Once its head is sent, {@code writer} has the connection, on the event loop. */
+    record Stream(String contentType, Map<String, String> headers, Consumer<Channel> writer) implements Reply {
+        HttpResponse head() {
+            HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+            head.headers()
+                    .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+                    .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+            headers.forEach(head.headers()::set);
+            HttpUtil.setTransferEncodingChunked(head, true);
+            HttpUtil.setKeepAlive(head, false);
+            return head;
+        }
+    }
 
     static Body json(int status, Json.Content content) {
         return new Body(status, JSON, Unpooled.wrappedBuffer(Json.bytes(content)), Map.of());

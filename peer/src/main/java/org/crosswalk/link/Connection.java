@@ -153,8 +153,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 .buffer(HEADER_BYTES)
                 .writeInt(1 + body.readableBytes())
                 .writeByte(kind);
-        channel.write(header, channel.voidPromise());
-        channel.write(body, channel.voidPromise());
+        var _ = channel.write(header, channel.voidPromise());
+        var _ = channel.write(body, channel.voidPromise());
     }
 
     @Override
@@ -174,7 +174,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             links.closed(neighbour, this, reason);
             // Closing below TLS drops what is still unsent, and does not wait for the other end.
             ChannelHandlerContext belowTls = channel.pipeline().context(tls);
-            (belowTls == null ? channel : belowTls).close();
+            var _ = (belowTls == null ? channel : belowTls).close();
         }
     }
 }

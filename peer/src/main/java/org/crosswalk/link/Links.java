@@ -65,7 +65,7 @@ public final class Links {
     /** Lets connections in and out. Any that were made for another receiver are closed first. */
     public void open(Receiver to) {
         sockets.run(() -> {
-            if (receiver != to) {
+            if (!to.equals(receiver)) {
                 closeAll();
                 receiver = to;
                 neighbours.values().forEach(Neighbour::dialAtOnce);
@@ -143,7 +143,7 @@ public final class Links {
 
     private void attach(Channel channel, @Nullable Neighbour dialled) {
         if (receiver == null || (dialled == null && connections.size() >= neighbours.size() + MAX_HANDSHAKES)) {
-            channel.close();
+            var _ = channel.close();
             return;
         }
         SSLEngine engine = keyring.newTlsEngine(dialled != null);

@@ -4,17 +4,19 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Properties;
 import org.crosswalk.credentials.PrivateFiles;
 
 /** One peer's data folder, locked for as long as this is open. A label in it gives its format and the peer's name. */
 public final class DataFolder implements AutoCloseable {
-    private static final String LABEL = "crosswalk-data";
+    static final String LABEL = "crosswalk-data";
     private static final String FORMAT = "1";
 
     private final Path path;
@@ -48,7 +50,9 @@ public final class DataFolder implements AutoCloseable {
             } else {
                 PrivateFiles.write(path.resolve(LABEL), "format=" + FORMAT + "\npeer=" + peer + "\n");
             }
-            return new DataFolder(path, lock);
+            DataFolder folder = new DataFolder(path, lock);
+            folder.emptyScratch();
+            return folder;
         } catch (IOException e) {
             lock.close();
             throw e;
@@ -63,19 +67,24 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    /** Fails unless the folder holds this peer's data, in a format that this version reads. */
-    public static void checkLabel(Path path, String peer) throws IOException {
-        Properties label = new Properties();
-        try (var in = Files.newInputStream(path.resolve(LABEL))) {
-            label.load(in);
+    private static void checkLabel(Path path, String peer) throws IOException {
+        try (InputStream label = Files.newInputStream(path.resolve(LABEL))) {
+            String owner = peerOf(label, path);
+            if (!owner.equals(peer)) {
+                throw new IOException(path + " holds the data of " + owner + ", not of " + peer);
+            }
         }
-        if (!FORMAT.equals(label.getProperty("format"))) {
-            throw new IOException(path + " has data format " + label.getProperty("format")
+    }
+
+    /** Reads a label, and fails unless this version knows its format. */
+    static String peerOf(InputStream label, Path source) throws IOException {
+        Properties fields = new Properties();
+        fields.load(label);
+        if (!FORMAT.equals(fields.getProperty("format"))) {
+            throw new IOException(source + " has data format " + fields.getProperty("format", "unknown")
                     + ", and this version of Crosswalk reads format " + FORMAT);
         }
-        if (!peer.equals(label.getProperty("peer"))) {
-            throw new IOException(path + " holds the data of " + label.getProperty("peer") + ", not of " + peer);
-        }
+        return fields.getProperty("peer", "");
     }
 
     public Path path() {
@@ -89,6 +98,21 @@ public final class DataFolder implements AutoCloseable {
     /** The copy of the tables that serves queries, which can be made again from the store. */
     public Path tables() {
         return path.resolve("tables");
+    }
+
+    /** Removes the folder in which a store is put together for a backup or from one, and returns its path. */
+    public Path emptyScratch() throws IOException {
+        Path scratch = path.resolve("scratch");
+        // RocksDB builds a copy under the second name.
+        for (Path folder : List.of(scratch, path.resolve("scratch.tmp"))) {
+            if (Files.exists(folder)) {
+                for (Path file : Backups.files(folder)) {
+                    Files.delete(file);
+                }
+                Files.delete(folder);
+            }
+        }
+        return scratch;
     }
 
     public long freeBytes() throws IOException {

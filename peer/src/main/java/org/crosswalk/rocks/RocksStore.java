@@ -52,7 +52,7 @@ public final class RocksStore implements Store, AutoCloseable {
         }
         if (store.db.getLatestSequenceNumber() < synced) {
             store.close();
-            throw StoreException.damaged("its log has lost writes that were synced");
+            throw StoreException.damaged(new IOException("its log has lost writes that were synced"));
         }
         return store;
     }

@@ -1,6 +1,5 @@
 package org.crosswalk.rocks;
 
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -8,21 +7,22 @@ import org.rocksdb.Status;
 public final class StoreException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    StoreException(String message, @Nullable Exception cause) {
+    StoreException(String message, Exception cause) {
         super(message, cause);
     }
 
     static StoreException of(RocksDBException cause) {
         Status status = cause.getStatus();
         return status != null && status.getCode() == Status.Code.Corruption
-                ? damaged(String.valueOf(cause.getMessage()))
+                ? damaged(cause)
                 : new StoreException("the store failed: " + cause.getMessage(), cause);
     }
 
-    static StoreException damaged(String detail) {
+    static StoreException damaged(Exception cause) {
         return new StoreException(
-                "the store is damaged (" + detail + "). Stop the peer, move its data folder away and start it again,"
+                "the store is damaged (" + cause.getMessage()
+                        + "). Stop the peer, move its data folder away and start it again,"
                         + " on a backup if there is one; it then recovers from its neighbours",
-                null);
+                cause);
     }
 }

@@ -1,0 +1,40 @@
+package org.crosswalk.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.crosswalk.process.NativeLibraries;
+import org.crosswalk.rocks.Backups;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code crosswalk restore}. */
+@Command(name = "restore", description = "Makes a peer's data folder from a backup.")
+final class RestoreCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(index = "0", paramLabel = "FILE", description = "A file that 'backup' made.")
+    private Path file;
+
+    @Option(
+            names = "--data",
+            required = true,
+            paramLabel = "DIR",
+            description = "The peer's own data folder, which must hold no data.")
+    private Path data;
+
+    @Override
+    public Integer call() throws IOException {
+        NativeLibraries.load();
+        Backups.restore(file, data);
+        spec.commandLine()
+                .getOut()
+                .println("Restored " + Backups.peerOf(file) + " into " + data
+                        + ". Once started, it gets what is newer from its neighbours.");
+        return 0;
+    }
+}

@@ -1,0 +1,67 @@
+package org.crosswalk.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.crosswalk.client.Sweep;
+import org.crosswalk.protocol.Status;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** {@code crosswalk status}. */
+@Command(name = "status", description = "Shows the state of every peer in one table, and fails unless all are ready.")
+final class StatusCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private NetworkArgument network;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Sweep sweep = Sweep.of(network.folder, network.read());
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("peer", "state", "links", "backlog", "held", "placeholders", "on one disk", "notes"));
+        for (String peer : network.read().peers().keySet()) {
+            Status status = sweep.statuses().get(peer);
+            rows.add(status != null ? row(status) : List.of(peer, sweep.busy().contains(peer) ? "busy" : "no answer"));
+        }
+        Columns.print(rows, spec.commandLine().getOut());
+        boolean allReady = sweep.silent().isEmpty()
+                && sweep.statuses().values().stream()
+                        .allMatch(status -> status.state().equals("ready"));
+        return allReady ? 0 : 1;
+    }
+
+    private static List<String> row(Status status) {
+        List<String> down = status.links().stream()
+                .filter(link -> !link.connected())
+                .map(Status.Link::peer)
+                .toList();
+        List<String> notes = new ArrayList<>();
+        note(notes, "waits for", status.waitingFor());
+        note(notes, "no link to", status.offline() ? List.of() : down);
+        note(notes, "chase stopped at", status.stopped());
+        return List.of(
+                status.peer(),
+                status.offline() ? status.state() + ", offline" : status.state(),
+                (status.links().size() - down.size()) + "/" + status.links().size(),
+                Long.toString(
+                        status.links().stream().mapToLong(Status.Link::backlog).sum()),
+                Long.toString(status.held()),
+                Long.toString(status.placeholders()),
+                Long.toString(status.onOneDisk()),
+                String.join("; ", notes));
+    }
+
+    /** A hub may have a hundred neighbours, and a row has one line. */
+    private static void note(List<String> notes, String what, List<String> names) {
+        if (!names.isEmpty()) {
+            int shown = Math.min(4, names.size());
+            String more = shown < names.size() ? " and " + (names.size() - shown) + " more" : "";
+            notes.add(what + " " + String.join(", ", names.subList(0, shown)) + more);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package org.crosswalk.rocks;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
+import org.crosswalk.credentials.PrivateFiles;
+
+/** A backup is a zip file of a data folder's label and a copy of its store. The tables are made again from those. */
+public final class Backups {
+    private static final String STORE = "store/";
+    private static final Pattern STORE_FILE = Pattern.compile(STORE + "\\w[\\w.-]*");
+
+    private Backups() {}
+
+    /** Writes the backup, and closes the stream only if it is whole. */
+    public static void write(DataFolder data, Path storeCopy, OutputStream to) throws IOException {
+        ZipOutputStream zip = new ZipOutputStream(to);
+        // The store's files are compressed already.
+        zip.setLevel(Deflater.NO_COMPRESSION);
+        zip.putNextEntry(new ZipEntry(DataFolder.LABEL));
+        Files.copy(data.path().resolve(DataFolder.LABEL), zip);
+        for (Path file : files(storeCopy)) {
+            zip.putNextEntry(new ZipEntry(STORE + file.getFileName()));
+            Files.copy(file, zip);
+        }
+        zip.close();
+    }
+
+    /** Returns the name of the peer whose data a backup holds. It fails for a file that was cut short. */
+    public static String peerOf(Path backup) throws IOException {
+        try (ZipFile zip = new ZipFile(backup.toFile())) {
+            ZipEntry label = zip.getEntry(DataFolder.LABEL);
+            if (label == null || zip.getEntry(STORE + "CURRENT") == null) {
+                throw new ZipException("it holds no store");
+            }
+            return DataFolder.peerOf(zip.getInputStream(label), backup);
+        } catch (ZipException e) {
+            throw notABackup(backup, e);
+        }
+    }
+
+    /** Fills a data folder that has no store. The store appears only once all of it has passed its checksums. */
+    public static void restore(Path backup, Path folder) throws IOException {
+        try (DataFolder data = DataFolder.open(folder, peerOf(backup))) {
+            if (Files.exists(data.store())) {
+                throw new IOException(folder + " holds data, which may be newer than the backup; move it away first");
+            }
+            Path draft = data.emptyScratch();
+            try {
+                unpack(backup, Files.createDirectory(draft));
+                try (RocksStore store = RocksStore.open(draft)) {
+                    store.verify();
+                }
+                Files.move(draft, data.store(), ATOMIC_MOVE);
+                PrivateFiles.sync(folder);
+            } catch (ZipException | StoreException e) {
+                throw notABackup(backup, e);
+            } finally {
+                data.emptyScratch();
+            }
+        }
+    }
+
+    private static void unpack(Path backup, Path folder) throws IOException {
+        try (ZipFile zip = new ZipFile(backup.toFile())) {
+            for (ZipEntry entry : Collections.list(zip.entries())) {
+                if (STORE_FILE.matcher(entry.getName()).matches()) {
+                    Path file = folder.resolve(entry.getName().substring(STORE.length()));
+                    CRC32 checksum = new CRC32();
+                    try (InputStream in = new CheckedInputStream(zip.getInputStream(entry), checksum)) {
+                        Files.copy(in, file);
+                    }
+                    if (checksum.getValue() != entry.getCrc()) {
+                        throw new ZipException(entry.getName() + " is damaged");
+                    }
+                    PrivateFiles.sync(file);
+                }
+            }
+        }
+    }
+
+    static List<Path> files(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.sorted().toList();
+        }
+    }
+
+    private static IOException notABackup(Path backup, Exception cause) {
+        return new IOException(
+                backup + " is not a whole backup: "
+                        + Objects.requireNonNullElse(cause.getCause(), cause).getMessage(),
+                cause);
+    }
+}
