@@ -62,7 +62,7 @@ final class Atoms {
             return null;
         }
         if (peer.isEmpty()) {
-            peer = name;
+            peer = name.intern();
         } else if (!peer.equals(name)) {
             problems.add(new Mistake(
                     tree, "the " + side + " of a mapping is on one peer, but this names " + peer + " and " + name));

@@ -45,7 +45,7 @@ final class ColumnReader {
                 .value(tree);
         // Dumps write DEFAULT '0' for a number, and DEFAULT 0 for a boolean.
         boolean spelledOtherwise = value.isQuotedConstant()
-                || (type.kind() == Kind.BOOLEAN && List.of("0", "1").contains(Words.source(tree)));
+                || (type.kind() == Kind.BOOLEAN && List.of("0", "1").contains(Words.excerpt(tree)));
         if (spelledOtherwise && (type.kind().isNumeric() || type.kind() == Kind.BOOLEAN)) {
             Kind kind = type.kind().isNumeric() ? Kind.DECIMAL : Kind.BOOLEAN;
             value = new Typed(new Cast(value.expression(), Type.of(kind)), kind, tree);
@@ -57,7 +57,7 @@ final class ColumnReader {
     private static Mistake notConstant(DefinitionParser.ValueContext tree, String column) {
         return new Mistake(
                 tree,
-                "the DEFAULT of column " + column + " must be a constant, and " + Words.source(tree)
+                "the DEFAULT of column " + column + " must be a constant, and " + Words.excerpt(tree)
                         + " is not: peers that computed different values could not converge");
     }
 }

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import org.crosswalk.definition.syntax.DefinitionParser;
 import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Table;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Operator;
 import org.crosswalk.value.Type;
@@ -47,8 +46,9 @@ final class MappingReader {
         tree.bodyItem().stream()
                 .filter(item -> item.expression() != null)
                 .forEach(item -> problems.attempt(() -> reader.condition(reader.expressions.read(item.expression()))));
-        List<Mapping.Atom> headAtoms = reader.atoms(head, reader::headTerm);
-        head.forEach(reader::checkKey);
+        HeadReader headReader = new HeadReader(reader.variables, reader.expressions);
+        List<Mapping.Atom> headAtoms = reader.atoms(head, headReader::term);
+        head.forEach(atom -> headReader.checkKey(atom, problems));
         return new Mapping(
                 Words.spelling(tree.label()),
                 source.peer(),
@@ -116,53 +116,12 @@ final class MappingReader {
         if (type.kind() == Kind.DECIMAL && Values.compare(fitted, constant.constant(Type.of(Kind.DECIMAL))) != 0) {
             throw new Mistake(
                     constant.source(),
-                    Words.source(constant.source()) + " matches no row, since " + column + " is " + type);
+                    Words.excerpt(constant.source()) + " matches no row, since " + column + " is " + type);
         }
         return fitted;
     }
 
     private void condition(Typed condition) {
         conditions.add(condition.expect(Kind.BOOLEAN));
-    }
-
-    private void headTerm(Atoms.Term term, List<Mapping.Term> terms) {
-        var name = Variables.alone(term.value());
-        Table.Column column = term.column();
-        if (name != null && !variables.isBound(name)) {
-            Type type = column == null ? null : column.type();
-            terms.add(new Mapping.Term(term.position(), variables.standIn(name, term.label(), type, true)));
-            return;
-        }
-        Typed value = name != null ? variables.carried(name) : expressions.read(term.value());
-        if (column != null) {
-            value.expectToFit(column.type(), term.label());
-            terms.add(new Mapping.Term(
-                    term.position(),
-                    value.isConstant() ? new Expression.Literal(value.constant(column.type())) : value.expression()));
-        }
-    }
-
-    private void checkKey(Atoms.Found atom) {
-        Table table = atom.table();
-        // A misspelt column, which has been reported, may be the very one that is missing.
-        if (table == null || atom.terms().stream().anyMatch(term -> term.column() == null)) {
-            return;
-        }
-        for (int position : table.key()) {
-            Table.Column column = table.columns().get(position);
-            var given = atom.terms().stream()
-                    .filter(term -> term.position() == position)
-                    .findFirst();
-            boolean isNull =
-                    given.isPresent() && Words.source(given.get().value()).equalsIgnoreCase("null");
-            if (isNull || (given.isEmpty() && !column.defaultValue().isReal())) {
-                problems.add(new Mistake(
-                        atom.tree(),
-                        "the head can never fill the key of " + Words.name(atom.tree().peer) + "." + table.name()
-                                + ": column " + column.name() + (isNull ? " is NULL" : " is left out")
-                                + ". Give it a value, or a fresh variable to invent one, as in " + column.name()
-                                + ": new_" + column.name()));
-            }
-        }
     }
 }

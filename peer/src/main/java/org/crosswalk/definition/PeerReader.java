@@ -12,6 +12,7 @@ import org.crosswalk.network.Peer;
 import org.crosswalk.network.Trust;
 import org.tomlj.Toml;
 import org.tomlj.TomlParseError;
+import org.tomlj.TomlParseOptions;
 import org.tomlj.TomlParseResult;
 
 /** Reads the peer.toml files of one network, in which no address may be used twice. */
@@ -27,7 +28,7 @@ final class PeerReader {
     }
 
     Optional<Peer> read(String name, String text, Schema schema, Problems problems) {
-        TomlParseResult toml = Toml.parse(text);
+        TomlParseResult toml = Toml.parse(text, TomlParseOptions.defaults().withoutSource());
         for (TomlParseError error : toml.errors()) {
             problems.add(new Mistake(error.position().line(), "syntax error: " + error.getMessage()));
         }

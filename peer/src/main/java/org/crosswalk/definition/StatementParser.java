@@ -21,8 +21,8 @@ final class StatementParser extends DefinitionParser {
     /** How deep an expression may be. Parsing, checking and evaluating all recurse. */
     static final int MAX_DEPTH = 100;
 
-    /** A pair of parentheses costs the parser five rules. */
-    private static final int MAX_RULE_DEPTH = 5 * MAX_DEPTH + 20;
+    /** A level costs the parser at most six rules, which is what a CASE takes. */
+    private static final int MAX_RULE_DEPTH = 6 * MAX_DEPTH + 20;
 
     private final SyntaxErrors errors = new SyntaxErrors();
 
@@ -55,18 +55,21 @@ final class StatementParser extends DefinitionParser {
 
     @Override
     public void enterRule(ParserRuleContext rule, int state, int ruleIndex) {
-        if (rule.depth() > MAX_RULE_DEPTH) {
-            throw tooDeep(getCurrentToken());
-        }
+        checkDepth(rule);
         super.enterRule(rule, state, ruleIndex);
     }
 
     @Override
     public void enterRecursionRule(ParserRuleContext rule, int state, int ruleIndex, int precedence) {
-        if (rule.depth() > MAX_RULE_DEPTH) {
+        checkDepth(rule);
+        super.enterRecursionRule(rule, state, ruleIndex, precedence);
+    }
+
+    /** Each level takes a token, so the start of a statement needs no counting. */
+    private void checkDepth(ParserRuleContext rule) {
+        if (getInputStream().index() > MAX_DEPTH && rule.depth() > MAX_RULE_DEPTH) {
             throw tooDeep(getCurrentToken());
         }
-        super.enterRecursionRule(rule, state, ruleIndex, precedence);
     }
 
     static Mistake tooDeep(Token where) {

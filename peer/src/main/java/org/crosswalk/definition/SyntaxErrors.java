@@ -2,6 +2,7 @@ package org.crosswalk.definition;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.NoViableAltException;
 import org.antlr.v4.runtime.Parser;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Stops the parser at its first failure, and puts that into words. */
 final class SyntaxErrors extends BailErrorStrategy {
     private static final int MAX_LISTED = 6;
+
+    /** Clauses of other databases that would change what a column means. */
+    private static final List<String> UNSUPPORTED = List.of("COLLATE", "GENERATED", "IDENTITY", "UNSIGNED");
 
     private record Choice(Token before, int state, ParserRuleContext rule) {}
 
@@ -36,6 +40,9 @@ final class SyntaxErrors extends BailErrorStrategy {
         int line = (atEnd ? statement.getLast() : found).getLine();
         if (found.getType() == DefinitionParser.OPEN_COMMENT || found.getText().equals("'")) {
             return new Mistake(line, "syntax error: " + found.getText() + " is opened and never closed");
+        }
+        if (UNSUPPORTED.contains(found.getText().toUpperCase(Locale.ROOT))) {
+            return new Mistake(line, found.getText() + " is not supported; leave that clause out");
         }
         String cause = "syntax error: unexpected " + (atEnd ? "end of the statement" : shown(found));
         int position = atEnd ? statement.size() : statement.indexOf(found);

@@ -118,6 +118,6 @@ record Typed(Expression expression, @Nullable Kind kind, ParserRuleContext sourc
     }
 
     private Mistake mismatch(String need) {
-        return new Mistake(source, "type mismatch: " + Words.source(source) + " is " + kind + ", but " + need);
+        return new Mistake(source, "type mismatch: " + Words.excerpt(source) + " is " + kind + ", but " + need);
     }
 }

@@ -6,11 +6,10 @@ import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.misc.Interval;
 import org.crosswalk.definition.syntax.DefinitionParser;
-import org.crosswalk.value.Cast;
-import org.crosswalk.value.Expression;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.ValueException;
+import org.crosswalk.value.Values;
 
 /** What single words stand for: names and literals. */
 final class Words {
@@ -20,13 +19,14 @@ final class Words {
 
     /** Without its quotes, in lower case. */
     static String name(ParserRuleContext name) {
-        return spelling(name).toLowerCase(Locale.ROOT).intern();
+        return spelling(name).toLowerCase(Locale.ROOT);
     }
 
     /** Without its quotes, as it was written. */
     static String spelling(ParserRuleContext name) {
         String text = unquoted(name.getStart());
-        if (text.length() > MAX_NAME_LENGTH || text.chars().anyMatch(Character::isISOControl)) {
+        boolean quoted = name.getStart().getType() == DefinitionParser.QUOTED;
+        if (text.length() > MAX_NAME_LENGTH || (quoted && text.chars().anyMatch(Character::isISOControl))) {
             throw new Mistake(name, "a name may have " + MAX_NAME_LENGTH + " characters, and no control characters");
         }
         return text;
@@ -52,6 +52,12 @@ final class Words {
         return clause.getStart().getInputStream().getText(span).replaceAll("\\s+", " ");
     }
 
+    /** The start of a clause, for a message. */
+    static String excerpt(ParserRuleContext clause) {
+        String text = source(clause);
+        return text.length() > 80 ? text.substring(0, 80) + "..." : text;
+    }
+
     static Value literal(Token token) {
         return switch (token.getType()) {
             case DefinitionParser.NUMBER -> number(token.getText());
@@ -67,14 +73,9 @@ final class Words {
      * @throws ValueException if it has too many digits
      */
     private static Value number(String text) {
-        Value bounded = new Cast(new Expression.Literal(new Value.Text(text)), Type.of(Type.Kind.DECIMAL))
-                .evaluate(new Value[0]);
-        BigDecimal number = new BigDecimal(text);
+        BigDecimal number = Values.number(text).value();
         boolean whole = text.chars().allMatch(Character::isDigit)
                 && number.unscaledValue().bitLength() < Long.SIZE;
-        if (whole) {
-            return new Value.Int(number.longValueExact());
-        }
-        return number.scale() < 0 ? bounded : new Value.Decimal(number);
+        return whole ? new Value.Int(number.longValueExact()) : new Value.Decimal(number);
     }
 }

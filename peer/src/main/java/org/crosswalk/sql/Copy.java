@@ -15,9 +15,9 @@ import java.util.Map;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
 import org.crosswalk.sql.layout.Cells;
 import org.crosswalk.sql.layout.Layout;
+import org.crosswalk.value.Value;
 import org.sqlite.SQLiteConfig;
 
 /** The one connection that writes the SQLite file. Rows and the number of their step are committed together. */

@@ -121,7 +121,8 @@ final class Follower implements Runnable {
             apply(page);
         }
         if (applied < work.upTo()) {
-            apply(work.steps().subList((int) (applied - inMemoryAfter), work.steps().size()));
+            apply(work.steps()
+                    .subList((int) (applied - inMemoryAfter), work.steps().size()));
         }
         return true;
     }

@@ -9,15 +9,15 @@ import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.network.Peer;
 import org.crosswalk.sql.QueryException.Reason;
+import org.crosswalk.sql.layout.Cells;
+import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.StatementException;
+import org.crosswalk.sql.translate.Callbacks;
+import org.crosswalk.sql.translate.Translation;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.ValueException;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
-import org.crosswalk.sql.layout.Cells;
-import org.crosswalk.sql.layout.SqlType;
-import org.crosswalk.sql.translate.Translation;
-import org.crosswalk.sql.translate.Callbacks;
 import org.sqlite.SQLiteLimits;
 
 /** A read-only connection to the copy, which runs one request at a time within the limits. */
@@ -72,7 +72,8 @@ final class Reader implements AutoCloseable {
             throw deadline.exceeded();
         }
         Translation query = new Translation(sql, peer);
-        callbacks.serve(query, () -> deadline.hasPassed() || Thread.currentThread().isInterrupted());
+        callbacks.serve(
+                query, () -> deadline.hasPassed() || Thread.currentThread().isInterrupted());
         int maxValueBytes = Math.min(MAX_ANSWER_BYTES, MAX_BUFFERED_BYTES / query.buffers());
         connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, maxValueBytes);
         try (Statement statement = connection.createStatement();
@@ -105,7 +106,8 @@ final class Reader implements AutoCloseable {
                 answerBytes += cell instanceof String text ? text.length() + 3 : cell instanceof byte[] ? 50 : 8;
                 if (answerBytes > MAX_ANSWER_BYTES) {
                     throw new QueryException(
-                            Reason.TOO_LARGE, "the answers may have " + (MAX_ANSWER_BYTES >> 20) + " MiB; ask for less");
+                            Reason.TOO_LARGE,
+                            "the answers may have " + (MAX_ANSWER_BYTES >> 20) + " MiB; ask for less");
                 }
                 row[i] = Cells.decode(cell, types.get(i));
             }

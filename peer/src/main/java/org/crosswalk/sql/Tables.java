@@ -69,7 +69,8 @@ public final class Tables implements AutoCloseable {
                 backlog.reportDamage();
                 throw QueryException.catchingUp();
             }
-            throw new QueryException(QueryException.Reason.UNAVAILABLE, "the tables cannot be read: " + Sqlite.reason(e));
+            throw new QueryException(
+                    QueryException.Reason.UNAVAILABLE, "the tables cannot be read: " + Sqlite.reason(e));
         }
     }
 

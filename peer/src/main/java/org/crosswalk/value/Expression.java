@@ -1,6 +1,8 @@
 package org.crosswalk.value;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A term of a mapping or a CHECK. In a mapping a slot is a variable; in a CHECK it is a column's position. */
 public sealed interface Expression permits Expression.Literal, Expression.Variable, Call, Case, Cast, Junction {
@@ -17,10 +19,11 @@ public sealed interface Expression permits Expression.Literal, Expression.Variab
 
     /** The slots that it reads, each once, from left to right. */
     default List<Integer> slots() {
-        return operands().stream()
-                .flatMap(operand -> operand.slots().stream())
-                .distinct()
-                .toList();
+        Set<Integer> slots = new LinkedHashSet<>();
+        for (Expression operand : operands()) {
+            slots.addAll(operand.slots());
+        }
+        return List.copyOf(slots);
     }
 
     record Literal(Value value) implements Expression {

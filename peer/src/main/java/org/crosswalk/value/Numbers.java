@@ -43,7 +43,7 @@ final class Numbers {
         return new Value.Real(number + 0.0);
     }
 
-    static Value parse(String text) {
+    static Value.Decimal parse(String text) {
         // Parsing takes quadratic time, so the length is checked first.
         if (text.length() > 2 * Type.MAX_DIGITS + 2) {
             throw tooManyDigits();

@@ -95,6 +95,15 @@ public final class Values {
                 HexFormat.fromHexDigitsToLong(hex, 0, 16), HexFormat.fromHexDigitsToLong(hex, 16, 32));
     }
 
+    /**
+     * The exact decimal that a text such as {@code 8.50} or {@code 1e3} spells.
+     *
+     * @throws ValueException if it spells none, or one of more than {@link Type#MAX_DIGITS} digits
+     */
+    public static Value.Decimal number(String text) {
+        return Numbers.parse(text);
+    }
+
     static boolean comparable(Value a, Value b) {
         return family(a) == family(b);
     }

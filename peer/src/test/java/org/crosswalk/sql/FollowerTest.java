@@ -158,7 +158,9 @@ class FollowerTest {
                             .mapToObj(i -> engine.step(students(i * 1000, 1000)))
                             .toList();
                     steps.forEach(tables::publish);
-                    assertThat(CompletableFuture.supplyAsync(() -> ask(tables, COUNT)).join()).isEqualTo("[[40000]]");
+                    assertThat(CompletableFuture.supplyAsync(() -> ask(tables, COUNT))
+                                    .join())
+                            .isEqualTo("[[40000]]");
                 }
             });
             assertThat(counts).containsExactly(new Value.Int(1), new Value.Int(1));

@@ -71,7 +71,8 @@ class QueryTest {
                 .filter(line -> !line.isBlank() && !line.startsWith("#"))
                 .toList();
         return IntStream.range(0, lines.size() / 2)
-                .mapToObj(i -> DynamicTest.dynamicTest(lines.get(2 * i), () -> check(lines.get(2 * i), lines.get(2 * i + 1))));
+                .mapToObj(i ->
+                        DynamicTest.dynamicTest(lines.get(2 * i), () -> check(lines.get(2 * i), lines.get(2 * i + 1))));
     }
 
     @ParameterizedTest
@@ -101,29 +102,36 @@ class QueryTest {
     @Test
     void anAnswerMayHaveAHundredThousandRowsAndNoMore() {
         assertThat(ask(tables, COUNTING + "SELECT i FROM n LIMIT 100000")).endsWith("[100000]]");
-        assertThat(failure(tables, COUNTING + "SELECT i FROM n LIMIT 100001").reason()).isEqualTo(Reason.TOO_LARGE);
+        assertThat(failure(tables, COUNTING + "SELECT i FROM n LIMIT 100001").reason())
+                .isEqualTo(Reason.TOO_LARGE);
     }
 
     @Test
     void memoryIsBounded() {
         String text = "'" + "x".repeat(100_000) + "'";
         assertThat(failure(tables, COUNTING + "SELECT " + text + " FROM n")).hasMessageContaining("64 MiB");
-        assertThat(failure(tables, COUNTING + "SELECT length(group_concat(" + text + ")) FROM (SELECT i FROM n LIMIT 900)"))
+        assertThat(failure(
+                        tables,
+                        COUNTING + "SELECT length(group_concat(" + text + ")) FROM (SELECT i FROM n LIMIT 900)"))
                 .hasMessageContaining("too much memory");
     }
 
     @Test
     void hugeStatementsAreRefused() {
-        assertThat(failure(tables, "SELECT " + "(".repeat(200) + "1" + ")".repeat(200))).hasMessageContaining("nested");
-        assertThat(failure(tables, "SELECT " + "NOT ".repeat(50_000) + "1").reason()).isEqualTo(Reason.INVALID);
+        assertThat(failure(tables, "SELECT " + "(".repeat(200) + "1" + ")".repeat(200)))
+                .hasMessageContaining("nested");
+        assertThat(failure(tables, "SELECT " + "NOT ".repeat(50_000) + "1").reason())
+                .isEqualTo(Reason.INVALID);
         assertThat(failure(tables, "SELECT 1" + ",1".repeat(50_000))).hasMessageContaining("100000 words");
-        assertThat(ask(tables, "SELECT count(*) FROM student WHERE id IN (1" + ",2".repeat(40_000) + ")")).isEqualTo("[[2]]");
+        assertThat(ask(tables, "SELECT count(*) FROM student WHERE id IN (1" + ",2".repeat(40_000) + ")"))
+                .isEqualTo("[[2]]");
     }
 
     @Test
     void aQueryIsStoppedAtTheTimeLimit(@TempDir Path other) {
         try (Tables hasty = new FakeEngine().open(other, FakeEngine.NORTH, 1, Duration.ofSeconds(2))) {
-            assertThat(failure(hasty, COUNTING + "SELECT count(*) FROM n").reason()).isEqualTo(Reason.TOO_SLOW);
+            assertThat(failure(hasty, COUNTING + "SELECT count(*) FROM n").reason())
+                    .isEqualTo(Reason.TOO_SLOW);
             assertThat(ask(hasty, "SELECT 1")).isEqualTo("[[1]]");
         }
     }

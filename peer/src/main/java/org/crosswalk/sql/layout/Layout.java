@@ -72,7 +72,8 @@ public final class Layout {
     }
 
     public static String put(Table table) {
-        return "REPLACE INTO " + name(table) + " VALUES (?" + ",?".repeat(table.columns().size() - 1) + ")";
+        return "REPLACE INTO " + name(table) + " VALUES (?"
+                + ",?".repeat(table.columns().size() - 1) + ")";
     }
 
     public static String remove(Table table) {

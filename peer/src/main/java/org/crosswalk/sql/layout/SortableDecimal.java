@@ -1,8 +1,8 @@
 package org.crosswalk.sql.layout;
 
 import java.math.BigDecimal;
-import org.crosswalk.value.ValueException;
 import java.math.BigInteger;
+import org.crosswalk.value.ValueException;
 
 /**
  * Spells a decimal as text that sorts as the numbers do, and is the same for equal numbers of any scale. One character

@@ -1,9 +1,9 @@
 package org.crosswalk.sql.layout;
 
+import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Type.Kind;
 import org.crosswalk.value.Value;
-import org.crosswalk.sql.syntax.StatementException;
 import org.jspecify.annotations.Nullable;
 
 /**

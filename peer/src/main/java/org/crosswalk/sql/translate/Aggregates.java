@@ -7,13 +7,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.crosswalk.sql.layout.SortableDecimal;
+import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.SqlParser;
+import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.sql.syntax.Syntax;
 import org.crosswalk.value.Type.Kind;
 import org.crosswalk.value.Value;
-import org.crosswalk.sql.layout.SortableDecimal;
-import org.crosswalk.sql.layout.SqlType;
-import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.value.Values;
 
 /** Translates one call of an aggregate or a window function, and hands any other call to {@link Functions}. */
@@ -26,11 +26,16 @@ record Aggregates(Expressions expressions, SqlParser.CallContext call) {
             case "sum/1" -> sum(functions().number(arguments.getFirst()).orNull());
             case "avg/1" -> average(functions().number(arguments.getFirst()).orNull());
             // Placeholders sort last, so the least value is one only if all are. SQLite can then use an index.
-            case "min/1" -> Term.open(apply(name, arguments), arguments.getFirst().type()).orNull();
+            case "min/1" ->
+                Term.open(apply(name, arguments), arguments.getFirst().type()).orNull();
             case "max/1" ->
-                Term.known(apply(name, List.of(arguments.getFirst().orNull())), arguments.getFirst().type());
+                Term.known(
+                        apply(name, List.of(arguments.getFirst().orNull())),
+                        arguments.getFirst().type());
             case "group_concat/1", "group_concat/2", "string_agg/2" ->
-                concatenate(arguments.stream().map(term -> functions().text(term).orNull()).toList());
+                concatenate(arguments.stream()
+                        .map(term -> functions().text(term).orNull())
+                        .toList());
             case "row_number/0", "rank/0", "dense_rank/0" -> Term.known(apply(name, arguments), SqlType.INTEGER);
             case "first_value/1", "last_value/1", "lag/1", "lag/2", "lag/3", "lead/1", "lead/2", "lead/3" ->
                 otherRow(name, arguments);
@@ -52,10 +57,16 @@ record Aggregates(Expressions expressions, SqlParser.CallContext call) {
             return Term.known(apply(Callbacks.SUM, List.of(number)), number.type());
         }
         // The driver crashes on a window function of ours whose first frame is empty, so SQLite gathers the frame.
-        return expressions.program().strict("frame sum", number.type(), List.of(concatenate(List.of(number))), frame ->
-                new Value.Decimal(Arrays.stream(Values.plain(frame[0]).split(","))
-                        .map(cell -> SortableDecimal.decode(cell, 0))
-                        .reduce(BigDecimal.ZERO, BigDecimal::add)));
+        return expressions
+                .program()
+                .strict(
+                        "frame sum",
+                        number.type(),
+                        List.of(concatenate(List.of(number))),
+                        frame -> new Value.Decimal(
+                                Arrays.stream(Values.plain(frame[0]).split(","))
+                                        .map(cell -> SortableDecimal.decode(cell, 0))
+                                        .reduce(BigDecimal.ZERO, BigDecimal::add)));
     }
 
     private Term average(Term number) {

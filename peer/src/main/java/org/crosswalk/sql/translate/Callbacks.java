@@ -4,12 +4,12 @@ import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.function.BooleanSupplier;
+import org.crosswalk.sql.layout.Cells;
+import org.crosswalk.sql.layout.SortableDecimal;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.Function;
 import org.sqlite.ProgressHandler;
-import org.crosswalk.sql.layout.Cells;
-import org.crosswalk.sql.layout.SortableDecimal;
 import org.sqlite.core.Codes;
 
 /** What SQLite calls while a statement runs on one connection: computations, the exact sum, and the time limit. */
@@ -62,7 +62,8 @@ public final class Callbacks {
                 Computation computation = program.computation(value_int(0));
                 Value[] arguments = new Value[computation.parameters().size()];
                 for (int i = 0; i < arguments.length; i++) {
-                    arguments[i] = Cells.decode(argument(i + 1), computation.parameters().get(i));
+                    arguments[i] = Cells.decode(
+                            argument(i + 1), computation.parameters().get(i));
                 }
                 switch (Cells.encode(computation.body().apply(arguments))) {
                     case null -> result();

@@ -2,10 +2,10 @@ package org.crosswalk.sql.translate;
 
 import java.util.List;
 import org.antlr.v4.runtime.tree.Trees;
-import org.crosswalk.sql.syntax.SqlParser;
-import org.crosswalk.sql.syntax.Syntax;
 import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.StatementException;
+import org.crosswalk.sql.syntax.Syntax;
 import org.jspecify.annotations.Nullable;
 
 /** One query of a WITH, and its definition in SQLite. */
@@ -46,8 +46,9 @@ record Common(Scope.Source source, String sql) {
             return rows.names();
         }
         if (given.name().size() != rows.columns().size()) {
-            throw new StatementException(Syntax.source(given) + " names " + given.name().size()
-                    + " columns, but the query has " + rows.columns().size());
+            throw new StatementException(
+                    Syntax.source(given) + " names " + given.name().size() + " columns, but the query has "
+                            + rows.columns().size());
         }
         return given.name().stream().map(Syntax::unquoted).toList();
     }

@@ -5,8 +5,8 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 import java.util.function.Function;
-import org.crosswalk.value.Value;
 import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 
 /** A function that SQLite calls back for, because its own is inexact or would take a placeholder for a value. */

@@ -6,10 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.crosswalk.sql.syntax.SqlParser;
-import org.crosswalk.sql.syntax.Syntax;
 import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.StatementException;
+import org.crosswalk.sql.syntax.Syntax;
 import org.crosswalk.value.Value;
 
 /**
@@ -42,14 +42,16 @@ record Conditions(Expressions expressions, boolean filtering) {
         String guarded = row(orNull(left)) + " " + operator + " " + row(orNull(right));
         // The plain comparison adds nothing to the meaning, but it is what an index can answer.
         boolean indexable = filtering
-                && (left.getFirst().form() == Term.Form.COLUMN || right.getFirst().form() == Term.Form.COLUMN);
+                && (left.getFirst().form() == Term.Form.COLUMN
+                        || right.getFirst().form() == Term.Form.COLUMN);
         return Term.condition(indexable ? plain + " AND " + guarded : guarded, all);
     }
 
     private Term predicate(SqlParser.PredicateContext predicate) {
         SqlParser.OperandContext subject = predicate.operand();
         if (predicate.test() == null) {
-            return subject instanceof SqlParser.TupleContext tuple && tuple.exprs().expr().size() == 1
+            return subject instanceof SqlParser.TupleContext tuple
+                            && tuple.exprs().expr().size() == 1
                     ? condition(tuple.exprs().expr(0))
                     : truth(expressions.term(subject), subject);
         }
@@ -72,7 +74,10 @@ record Conditions(Expressions expressions, boolean filtering) {
             case SqlParser.InListContext in -> inList(expressions.row(operand), in);
             case SqlParser.LikeContext like -> like(expressions.term(operand), like);
             case SqlParser.IsContext is ->
-                compare(expressions.row(operand), is.DISTINCT() == null ? "IS" : "IS NOT", expressions.row(is.operand()));
+                compare(
+                        expressions.row(operand),
+                        is.DISTINCT() == null ? "IS" : "IS NOT",
+                        expressions.row(is.operand()));
             default -> Term.condition("typeof(" + expressions.term(operand).sql() + ") = 'blob'", List.of());
         };
     }
@@ -86,7 +91,9 @@ record Conditions(Expressions expressions, boolean filtering) {
 
     private Term inList(List<Term> subject, SqlParser.InListContext in) {
         List<List<Term>> rows = new ArrayList<>(List.of(subject));
-        for (SqlParser.ExprContext item : in.exprs() == null ? List.<SqlParser.ExprContext>of() : in.exprs().expr()) {
+        for (SqlParser.ExprContext item : in.exprs() == null
+                ? List.<SqlParser.ExprContext>of()
+                : in.exprs().expr()) {
             SqlParser.OperandContext bare = Expressions.bare(item);
             rows.add(bare == null ? List.of(expressions.term(item)) : expressions.row(bare));
         }
@@ -114,7 +121,8 @@ record Conditions(Expressions expressions, boolean filtering) {
                         SqlType.TEXT,
                         List.of(sides.getLast()),
                         pattern -> new Value.Text(glob(((Value.Text) pattern[0]).value(), escape)));
-        return Term.condition(sides.getFirst().orNull().sql() + " GLOB " + glob.orNull().sql(), sides);
+        return Term.condition(
+                sides.getFirst().orNull().sql() + " GLOB " + glob.orNull().sql(), sides);
     }
 
     /** SQLite's LIKE ignores the case of some letters, and its GLOB of none. */

@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.SqlParser;
+import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.sql.syntax.Syntax;
 import org.crosswalk.value.Value;
-import org.crosswalk.sql.layout.SqlType;
-import org.crosswalk.sql.syntax.StatementException;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the expressions of one scope, and gives each its type. */
@@ -44,7 +44,8 @@ record Expressions(Program program, Scope scope) {
         return switch (operand) {
             case SqlParser.ConstantContext constant -> Term.of(Literals.value(constant.literal()));
             case SqlParser.ReferenceContext name ->
-                scope.column(name.qualifier == null ? null : Syntax.unquoted(name.qualifier), Syntax.unquoted(name.column));
+                scope.column(
+                        name.qualifier == null ? null : Syntax.unquoted(name.qualifier), Syntax.unquoted(name.column));
             case SqlParser.SignedContext signed
             when signed.operand() instanceof SqlParser.ConstantContext digits
                     && digits.literal().NUMBER() != null -> Term.of(Literals.number(signed.getText()));
@@ -53,15 +54,18 @@ record Expressions(Program program, Scope scope) {
             case SqlParser.BinaryContext binary ->
                 functions.binary(binary.op.getText(), term(binary.operand(0)), term(binary.operand(1)));
             case SqlParser.CastContext cast ->
-                functions.cast(cast.expr() == null ? term(cast.operand()) : term(cast.expr()), Literals.type(cast.type()));
-            case SqlParser.ExtractContext extract -> functions.extract(extract.name().getText(), term(extract.expr()));
+                functions.cast(
+                        cast.expr() == null ? term(cast.operand()) : term(cast.expr()), Literals.type(cast.type()));
+            case SqlParser.ExtractContext extract ->
+                functions.extract(extract.name().getText(), term(extract.expr()));
             case SqlParser.CaseContext choice -> choice(choice);
             case SqlParser.CallContext call -> new Aggregates(this, call).translate();
             case SqlParser.ExistsContext exists ->
                 Term.condition("EXISTS (" + query(exists.query()).sql() + ")", List.of());
             case SqlParser.SubqueryContext subquery -> {
                 Relation rows = query(subquery.query());
-                yield Term.open("(" + rows.sql() + ")", only(rows.terms(), operand).type());
+                yield Term.open(
+                        "(" + rows.sql() + ")", only(rows.terms(), operand).type());
             }
             default -> only(terms(((SqlParser.TupleContext) operand).exprs()), operand);
         };

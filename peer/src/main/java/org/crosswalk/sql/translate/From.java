@@ -3,8 +3,8 @@ package org.crosswalk.sql.translate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
-import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.layout.Layout;
+import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.Syntax;
 
 /** A FROM clause, translated for SQLite, and the columns that it offers. */
@@ -35,7 +35,8 @@ record From(String sql, List<Scope.Column> columns) {
         String alias = program.freshName();
         List<Scope.Column> columns = new ArrayList<>();
         for (int i = 0; i < source.types().size(); i++) {
-            Term term = Term.column(alias + "." + Layout.column(i), source.types().get(i));
+            Term term =
+                    Term.column(alias + "." + Layout.column(i), source.types().get(i));
             columns.add(new Scope.Column(name, source.columnNames().get(i), term, false));
         }
         return new From(source.sql() + " " + alias, columns);
@@ -56,7 +57,8 @@ record From(String sql, List<Scope.Column> columns) {
             List<Term> pair = program.unify(List.of(leftScope.column(null, name), rightScope.column(null, name)));
             on.add(pair.getFirst().sql() + " = " + pair.getLast().sql());
             Term either = join.FULL() != null
-                    ? Term.open("coalesce(" + Term.list(pair) + ")", pair.getFirst().type())
+                    ? Term.open(
+                            "coalesce(" + Term.list(pair) + ")", pair.getFirst().type())
                     : pair.get(join.RIGHT() == null ? 0 : 1);
             merged.add(new Scope.Column(name, either));
             all.replaceAll(column -> column.name().equalsIgnoreCase(name)
@@ -73,8 +75,8 @@ record From(String sql, List<Scope.Column> columns) {
         }
         return left.columnsOf(null).stream()
                 .map(Scope.Column::name)
-                .filter(name ->
-                        join.NATURAL() != null && Scope.find(right.columns(), name).isPresent())
+                .filter(name -> join.NATURAL() != null
+                        && Scope.find(right.columns(), name).isPresent())
                 .toList();
     }
 }

@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.crosswalk.sql.layout.Cells;
+import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.value.Call;
 import org.crosswalk.value.Cast;
 import org.crosswalk.value.Expression;
@@ -18,9 +21,6 @@ import org.crosswalk.value.Operator;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Type.Kind;
 import org.crosswalk.value.Value;
-import org.crosswalk.sql.layout.Cells;
-import org.crosswalk.sql.layout.SqlType;
-import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.value.Values;
 
 /** The operators and the functions of single rows. Those that mappings have too are computed by the same code. */
@@ -43,8 +43,12 @@ record Functions(Program program) {
             case "+" -> operator(Operator.ADD, type, both);
             case "-" -> operator(Operator.SUBTRACT, type, both);
             case "*" ->
-                operator(Operator.MULTIPLY, decimal ? SqlType.decimal(a.type().scale() + b.type().scale()) : type, both);
-            case "/" -> operator(Operator.DIVIDE, decimal ? SqlType.decimal(a.type().scale()) : type, both);
+                operator(
+                        Operator.MULTIPLY,
+                        decimal ? SqlType.decimal(a.type().scale() + b.type().scale()) : type,
+                        both);
+            case "/" ->
+                operator(Operator.DIVIDE, decimal ? SqlType.decimal(a.type().scale()) : type, both);
             default -> operator(Operator.REMAINDER, type, both);
         };
     }
@@ -90,23 +94,27 @@ record Functions(Program program) {
 
     Term number(Term term) {
         if (!term.type().isNumber()) {
-            throw new StatementException("a number is needed, not " + term.type().kind() + "; CAST it");
+            throw new StatementException(
+                    "a number is needed, not " + term.type().kind() + "; CAST it");
         }
         return program.widen(term, term.type().with(SqlType.INTEGER));
     }
 
     Term extract(String part, Term time) {
-        ChronoField field =
-                switch (part.toLowerCase(Locale.ROOT)) {
-                    case "year" -> ChronoField.YEAR;
-                    case "month" -> ChronoField.MONTH_OF_YEAR;
-                    case "day" -> ChronoField.DAY_OF_MONTH;
-                    case "hour" -> ChronoField.HOUR_OF_DAY;
-                    case "minute" -> ChronoField.MINUTE_OF_HOUR;
-                    case "second" -> ChronoField.SECOND_OF_MINUTE;
-                    default -> throw new StatementException("EXTRACT knows YEAR, MONTH, DAY, HOUR, MINUTE and SECOND");
-                };
-        return program.strict(field.name(), SqlType.INTEGER, List.of(time), x -> new Value.Int(time(x[0]).get(field)));
+        ChronoField field = switch (part.toLowerCase(Locale.ROOT)) {
+            case "year" -> ChronoField.YEAR;
+            case "month" -> ChronoField.MONTH_OF_YEAR;
+            case "day" -> ChronoField.DAY_OF_MONTH;
+            case "hour" -> ChronoField.HOUR_OF_DAY;
+            case "minute" -> ChronoField.MINUTE_OF_HOUR;
+            case "second" -> ChronoField.SECOND_OF_MINUTE;
+            default -> throw new StatementException("EXTRACT knows YEAR, MONTH, DAY, HOUR, MINUTE and SECOND");
+        };
+        return program.strict(
+                field.name(),
+                SqlType.INTEGER,
+                List.of(time),
+                x -> new Value.Int(time(x[0]).get(field)));
     }
 
     private Term days(String sign, Term date, Term other) {
@@ -120,7 +128,8 @@ record Functions(Program program) {
         Term days = cast(binary(sign, Term.of(new Value.Int(0)), other), Type.of(Kind.INTEGER));
         return program.strict("later", SqlType.DATE, List.of(date, days), x -> {
             // Any step that the clamp shortens still leaves the years that a DATE can keep.
-            LocalDate later = time(x[0]).toLocalDate().plusDays(Math.clamp(((Value.Int) x[1]).value(), -4_000_000, 4_000_000));
+            LocalDate later =
+                    time(x[0]).toLocalDate().plusDays(Math.clamp(((Value.Int) x[1]).value(), -4_000_000, 4_000_000));
             return Type.of(Kind.DATE).fit(new Value.Date(later));
         });
     }
@@ -129,7 +138,8 @@ record Functions(Program program) {
         SqlType type = arguments.getFirst().type();
         long digits = arguments.size() > 1 && arguments.getLast().constant() instanceof Value.Int(long n) ? n : 0;
         boolean decimal = type.kind() == Kind.DECIMAL;
-        return operator(Operator.ROUND, decimal ? SqlType.decimal(Math.clamp(digits, 0, Type.MAX_DIGITS)) : type, arguments);
+        return operator(
+                Operator.ROUND, decimal ? SqlType.decimal(Math.clamp(digits, 0, Type.MAX_DIGITS)) : type, arguments);
     }
 
     private Term whole(List<Term> arguments, RoundingMode mode) {

@@ -5,8 +5,10 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
+import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.SqlLexer;
 import org.crosswalk.sql.syntax.SqlParser;
+import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.sql.syntax.Syntax;
 import org.crosswalk.value.Cast;
 import org.crosswalk.value.Expression;
@@ -14,8 +16,6 @@ import org.crosswalk.value.Type;
 import org.crosswalk.value.Type.Kind;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
-import org.crosswalk.sql.layout.SqlType;
-import org.crosswalk.sql.syntax.StatementException;
 import org.jspecify.annotations.Nullable;
 
 /** The constants and type names in a statement. */
@@ -43,23 +43,23 @@ public final class Literals {
         return switch (other.kind()) {
             case null -> SqlType.TEXT;
             case INTEGER, DECIMAL -> SqlType.of(number(Values.plain(cast(value, Kind.DECIMAL))));
-            case DATE -> Values.compare(cast(value, Kind.DATE), cast(value, Kind.TIMESTAMP)) == 0 ? other : SqlType.TIMESTAMP;
+            case DATE ->
+                Values.compare(cast(value, Kind.DATE), cast(value, Kind.TIMESTAMP)) == 0 ? other : SqlType.TIMESTAMP;
             case REAL, TEXT, BOOLEAN, TIMESTAMP -> other;
         };
     }
 
     static Type type(SqlParser.TypeContext type) {
-        Kind kind =
-                switch (type.name().getText().toLowerCase(Locale.ROOT)) {
-                    case "integer", "int", "bigint", "smallint" -> Kind.INTEGER;
-                    case "real", "float", "double" -> Kind.REAL;
-                    case "decimal", "numeric" -> Kind.DECIMAL;
-                    case "text", "varchar", "char", "character" -> Kind.TEXT;
-                    case "boolean", "bool" -> Kind.BOOLEAN;
-                    case "date" -> Kind.DATE;
-                    case "timestamp", "datetime" -> Kind.TIMESTAMP;
-                    default -> throw new StatementException("there is no type " + Syntax.source(type));
-                };
+        Kind kind = switch (type.name().getText().toLowerCase(Locale.ROOT)) {
+            case "integer", "int", "bigint", "smallint" -> Kind.INTEGER;
+            case "real", "float", "double" -> Kind.REAL;
+            case "decimal", "numeric" -> Kind.DECIMAL;
+            case "text", "varchar", "char", "character" -> Kind.TEXT;
+            case "boolean", "bool" -> Kind.BOOLEAN;
+            case "date" -> Kind.DATE;
+            case "timestamp", "datetime" -> Kind.TIMESTAMP;
+            default -> throw new StatementException("there is no type " + Syntax.source(type));
+        };
         List<Integer> sizes = type.NUMBER().stream()
                 .map(size -> (int) Math.min(whole(number(size.getText()), "a size"), Integer.MAX_VALUE))
                 .toList();

@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.value.Cast;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Type.Kind;
 import org.crosswalk.value.Value;
-import org.crosswalk.sql.layout.SqlType;
 import org.jspecify.annotations.Nullable;
 
 /** What the translation of one statement gathers beside its text: fresh names, and the computations that it calls. */

@@ -6,11 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.sql.syntax.SqlParser;
-import org.crosswalk.sql.syntax.Syntax;
 import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.StatementException;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +29,11 @@ record Queries(Program program, Scope scope) {
         if (body instanceof SqlParser.SelectContext select) {
             return new Selects(program, scope).select(select, order);
         }
-        Relation rows =
-                switch (body) {
-                    case SqlParser.CompoundContext compound -> compound(compound);
-                    case SqlParser.ValuesContext values -> values(values);
-                    default -> query(((SqlParser.NestedContext) body).query()).wrapped(program);
-                };
+        Relation rows = switch (body) {
+            case SqlParser.CompoundContext compound -> compound(compound);
+            case SqlParser.ValuesContext values -> values(values);
+            default -> query(((SqlParser.NestedContext) body).query()).wrapped(program);
+        };
         Expressions keys = new Expressions(program, scope.withColumns(rows.columns()));
         return rows.followedBy(keys.orderBy(order, rows.columns()));
     }
@@ -65,7 +61,8 @@ record Queries(Program program, Scope scope) {
             }
         }
         return IntStream.range(0, width)
-                .mapToObj(i -> Program.commonType(rows.stream().map(row -> row.get(i)).toList()))
+                .mapToObj(i ->
+                        Program.commonType(rows.stream().map(row -> row.get(i)).toList()))
                 .toList();
     }
 

@@ -2,9 +2,9 @@ package org.crosswalk.sql.translate;
 
 import java.util.List;
 import java.util.StringJoiner;
-import org.crosswalk.sql.layout.SqlType;
-import org.crosswalk.sql.layout.Layout;
 import java.util.stream.IntStream;
+import org.crosswalk.sql.layout.Layout;
+import org.crosswalk.sql.layout.SqlType;
 
 /**
  * A query, translated for SQLite. Its result columns stay apart from the rest of the text, because a UNION or an IN may
@@ -18,7 +18,8 @@ record Relation(String head, List<Scope.Column> columns, String tail) {
     static Relation over(String source, List<String> names, List<SqlType> types, Program program) {
         String alias = program.freshName();
         List<Scope.Column> columns = IntStream.range(0, names.size())
-                .mapToObj(i -> new Scope.Column(names.get(i), Term.column(alias + "." + Layout.column(i), types.get(i))))
+                .mapToObj(
+                        i -> new Scope.Column(names.get(i), Term.column(alias + "." + Layout.column(i), types.get(i))))
                 .toList();
         return new Relation("SELECT ", columns, " FROM " + source + " " + alias);
     }

@@ -54,7 +54,8 @@ record Scope(@Nullable Scope outer, List<Column> columns, List<Source> sources) 
     /** What {@code table.*}, or a bare {@code *}, stands for. */
     List<Column> columnsOf(@Nullable String table) {
         return columns.stream()
-                .filter(column -> table == null ? !column.merged() : column.table().equalsIgnoreCase(table))
+                .filter(column ->
+                        table == null ? !column.merged() : column.table().equalsIgnoreCase(table))
                 .toList();
     }
 
@@ -63,7 +64,8 @@ record Scope(@Nullable Scope outer, List<Column> columns, List<Source> sources) 
         return all.stream()
                 .filter(source -> source.name().equalsIgnoreCase(name))
                 .findFirst()
-                .orElseThrow(() -> unknown("table", name, all.stream().map(Source::name).toList()));
+                .orElseThrow(() ->
+                        unknown("table", name, all.stream().map(Source::name).toList()));
     }
 
     /** The innermost come first. */
@@ -87,7 +89,7 @@ record Scope(@Nullable Scope outer, List<Column> columns, List<Source> sources) 
 
     static StatementException unknown(String what, String name, List<String> known) {
         List<String> shown = known.stream().distinct().limit(50).toList();
-        return new StatementException(
-                "there is no " + what + " " + name + (shown.isEmpty() ? "" : "; there are " + String.join(", ", shown)));
+        return new StatementException("there is no " + what + " " + name
+                + (shown.isEmpty() ? "" : "; there are " + String.join(", ", shown)));
     }
 }

@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.sql.syntax.SqlParser;
-import org.crosswalk.sql.syntax.Syntax;
 import org.crosswalk.sql.syntax.StatementException;
+import org.crosswalk.sql.syntax.Syntax;
 import org.jspecify.annotations.Nullable;
 
 /** Translates one SELECT with its clauses. */

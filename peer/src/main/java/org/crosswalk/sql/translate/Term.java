@@ -3,10 +3,10 @@ package org.crosswalk.sql.translate;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
-import org.crosswalk.value.Value;
 import org.crosswalk.sql.layout.Cells;
 import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.StatementException;
+import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,8 @@ record Term(String sql, SqlType type, Form form, @Nullable Value constant, List<
     }
 
     static Term condition(String sql, List<Term> doubts) {
-        List<Term> open = doubts.stream().filter(Term::mayBePlaceholder).distinct().toList();
+        List<Term> open =
+                doubts.stream().filter(Term::mayBePlaceholder).distinct().toList();
         return new Term("(" + sql + ")", SqlType.BOOLEAN, Form.KNOWN, null, open);
     }
 

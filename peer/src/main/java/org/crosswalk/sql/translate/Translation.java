@@ -45,6 +45,8 @@ public final class Translation {
                 table.name(),
                 Layout.name(table),
                 table.columns().stream().map(Table.Column::name).toList(),
-                table.columns().stream().map(column -> SqlType.of(column.type())).toList());
+                table.columns().stream()
+                        .map(column -> SqlType.of(column.type()))
+                        .toList());
     }
 }

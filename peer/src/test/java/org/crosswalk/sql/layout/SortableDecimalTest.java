@@ -15,9 +15,11 @@ class SortableDecimalTest {
         Random random = new Random(1);
         for (int i = 0; i < 50_000; i++) {
             BigDecimal a = number(random);
-            BigDecimal b = random.nextBoolean() ? number(random) : a.add(number(random).movePointLeft(40));
+            BigDecimal b =
+                    random.nextBoolean() ? number(random) : a.add(number(random).movePointLeft(40));
             int order = Arrays.compareUnsigned(
-                    SortableDecimal.encode(a).getBytes(UTF_8), SortableDecimal.encode(b).getBytes(UTF_8));
+                    SortableDecimal.encode(a).getBytes(UTF_8),
+                    SortableDecimal.encode(b).getBytes(UTF_8));
             assertThat(Integer.signum(order)).as("%s and %s", a, b).isEqualTo(a.compareTo(b));
             assertThat(SortableDecimal.decode(SortableDecimal.encode(b), 0)).isEqualByComparingTo(b);
         }

@@ -1,0 +1,86 @@
+package org.crosswalk;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The core does no I/O and has no clock, threads or chance of its own, which is why a seed can replay it. */
+class ArchitectureTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("org.crosswalk");
+
+    private static final String[] CORE = Stream.of(
+                    "value", "network", "protocol", "log", "exchange", "completion", "admission", "engine")
+            .map(name -> "org.crosswalk." + name + "..")
+            .toArray(String[]::new);
+
+    private static final String OUTSIDE_WORLD = String.join(
+            "|",
+            "(java\\.(net|sql|nio\\.file|nio\\.channels)|javax\\.(net|sql)|io\\.netty|org\\.(rocksdb|sqlite))\\..*",
+            "(org\\.(antlr|tomlj)|net\\.sf\\.jsqlparser|picocli)\\..*",
+            "java\\.io\\.(File.*|RandomAccessFile|Console|PrintStream)",
+            "java\\.lang\\.(Thread|Process|ProcessBuilder)",
+            "java\\.time\\.(Clock|InstantSource)",
+            "java\\.util\\.(Timer|concurrent\\.(.*Executor.*|ForkJoin.*|CompletableFuture|ThreadLocalRandom))");
+
+    private static final String CLOCK_OR_CHANCE = String.join(
+            "|",
+            "java\\.lang\\.System\\.(currentTimeMillis|nanoTime|getenv)\\(.*",
+            "java\\.time\\.\\w+\\.now\\(.*",
+            "java\\.lang\\.Math\\.random\\(\\)",
+            "java\\.util\\.UUID\\.randomUUID\\(\\)",
+            "java\\.(util|security)\\.\\w*Random\\.<init>\\(\\)",
+            ".*\\.parallel(Stream)?\\(\\)");
+
+    @Test
+    void packagesFormNoCycles() {
+        slices().matching("org.crosswalk.(**)").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    @Test
+    void theCoreKnowsOnlyItselfAndTheStoreInterface() {
+        classes()
+                .that()
+                .resideInAnyPackage(CORE)
+                .should()
+                .onlyDependOnClassesThat(DescribedPredicate.describe(
+                        "are in the core, are part of Store, or are no part of Crosswalk",
+                        type -> !type.getName().startsWith("org.crosswalk.")
+                                || type.getName().matches("org\\.crosswalk\\.store\\.Store(\\$.*)?")
+                                || Stream.of(CORE)
+                                        .anyMatch(core -> type.getName().startsWith(core.replace("..", ".")))))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theCoreDoesNoIoAndStartsNoThread() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(CORE)
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(OUTSIDE_WORLD)
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theCoreReadsNoClockAndDrawsNoLots() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(CORE)
+                .should()
+                .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
+                        "the target is a clock or a source of chance",
+                        access -> access.getTarget().getFullName().matches(CLOCK_OR_CHANCE)))
+                .check(PRODUCT);
+    }
+}
