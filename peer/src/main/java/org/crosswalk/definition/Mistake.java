@@ -38,7 +38,7 @@ final class Mistake extends RuntimeException {
     /** The known name that a slip of about one letter in three would explain. */
     static @Nullable String nearest(String name, Collection<String> known) {
         var near = new DamerauLevenshteinDistance(Math.clamp((name.length() + 1) / 3, 1, 4));
-        Comparator<String> byDistance = Comparator.comparing(candidate -> distance(near, name, candidate));
+        Comparator<String> byDistance = Comparator.comparingInt(candidate -> distance(near, name, candidate));
         return known.stream()
                 .filter(candidate -> distance(near, name, candidate) >= 0)
                 .min(byDistance.thenComparing(Comparator.naturalOrder()))

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -27,7 +27,7 @@ import org.crosswalk.network.Peer;
 public final class NetworkReader {
     private static final Pattern PEER_NAME = Pattern.compile("[a-z][a-z0-9_]*");
 
-    private final SortedSet<String> files = new TreeSet<>();
+    private final Set<String> files = new TreeSet<>();
     private final UnaryOperator<String> contents;
     private final Problems problems;
     private final Statements statements = new Statements();
@@ -84,8 +84,8 @@ public final class NetworkReader {
         return new Network(Collections.unmodifiableSortedMap(peers), mappings);
     }
 
-    private SortedSet<String> peerNames() {
-        SortedSet<String> names = new TreeSet<>();
+    private Set<String> peerNames() {
+        Set<String> names = new TreeSet<>();
         for (String file : files) {
             String[] parts = file.split("/", -1);
             if (parts.length > 2
@@ -108,7 +108,7 @@ public final class NetworkReader {
     }
 
     /** Peers with the same text share one schema, unless it has mistakes, which each file reports for itself. */
-    private Map<String, Schema> schemas(SortedSet<String> names) {
+    private Map<String, Schema> schemas(Set<String> names) {
         Map<String, Schema> schemas = new TreeMap<>();
         Map<String, Schema> byText = new HashMap<>();
         for (String name : names) {

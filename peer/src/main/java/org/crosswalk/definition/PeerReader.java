@@ -5,7 +5,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.crosswalk.network.Peer;
@@ -41,10 +40,11 @@ final class PeerReader {
         for (String key : new String[] {"api", "link"}) {
             file.with(key, String.class, EXAMPLE, value -> addresses.put(key, address(value, key, file)));
         }
-        AtomicReference<Trust> trust = new AtomicReference<>(TrustReader.NEUTRAL);
-        file.withSection("trust", section -> trust.set(new TrustReader(name, schema, peers).read(section)));
+        Trust trust = file.section("trust")
+                .map(new TrustReader(name, schema, peers)::read)
+                .orElse(TrustReader.NEUTRAL);
         return Optional.ofNullable(addresses.get("api"))
-                .map(api -> new Peer(name, api, addresses.get("link"), schema.tables(), trust.get()));
+                .map(api -> new Peer(name, api, addresses.get("link"), schema.tables(), trust));
     }
 
     private Peer.Address address(String text, String key, TomlSection file) {

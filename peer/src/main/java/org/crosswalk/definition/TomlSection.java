@@ -1,6 +1,7 @@
 package org.crosswalk.definition;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.tomlj.TomlArray;
@@ -27,18 +28,26 @@ record TomlSection(TomlTable table, String title, Problems problems) {
         }
     }
 
-    /** Passes on the key's value if there is one. {@code wanted} describes the type to someone who gave another. */
-    <T> void with(String key, Class<T> type, String wanted, Consumer<T> reader) {
+    /** The key's value, if it has one of this type. {@code wanted} describes the type to someone who gave another. */
+    private <T> Optional<T> value(String key, Class<T> type, String wanted) {
         Object value = table.get(List.of(key));
-        if (type.isInstance(value)) {
-            problems.attempt(() -> reader.accept(type.cast(value)));
-        } else if (value != null) {
+        if (value != null && !type.isInstance(value)) {
             problems.add(new Mistake(line(key), path(key) + " must be " + wanted));
+            return Optional.empty();
         }
+        return Optional.ofNullable(type.cast(value));
+    }
+
+    <T> void with(String key, Class<T> type, String wanted, Consumer<T> reader) {
+        value(key, type, wanted).ifPresent(value -> problems.attempt(() -> reader.accept(value)));
+    }
+
+    Optional<TomlSection> section(String key) {
+        return value(key, TomlTable.class, "a table").map(inner -> new TomlSection(inner, path(key), problems));
     }
 
     void withSection(String key, Consumer<TomlSection> reader) {
-        with(key, TomlTable.class, "a table", inner -> reader.accept(new TomlSection(inner, path(key), problems)));
+        section(key).ifPresent(inner -> problems.attempt(() -> reader.accept(inner)));
     }
 
     void withEachName(String key, Consumer<String> reader) {
