@@ -1,5 +1,6 @@
 package org.crosswalk.lab;
 
+import org.crosswalk.lab.faults.FaultsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -14,6 +15,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             CommandLine.HelpCommand.class,
             ScenarioCommand.class,
+            FaultsCommand.class,
         })
 public final class Main {
     private Main() {}

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.network.Network;
 
 /** One scenario file. A failure is an {@link AssertionError} that names the line, what it expected and what there was. */
@@ -48,6 +49,13 @@ public final class Scenario {
         for (long seed = firstSeed; seed < firstSeed + seeds; seed++) {
             History history = new History();
             play(network, new EngineBackend(network, seed, history), history, "seed " + seed);
+        }
+    }
+
+    public void playOnProcesses() throws IOException {
+        History history = new History();
+        try (ProcessBackend backend = new ProcessBackend(setting.files(Fleet::freePort), history)) {
+            play(backend.network(), backend, history, "on processes");
         }
     }
 

@@ -49,7 +49,11 @@ public final class ScenarioCommand implements Callable<Integer> {
 
     private boolean play(Scenario scenario, Path file) throws IOException {
         try {
-            scenario.playInVirtualTime(firstSeed, seeds);
+            if (processes) {
+                scenario.playOnProcesses();
+            } else {
+                scenario.playInVirtualTime(firstSeed, seeds);
+            }
             System.out.println("ok   " + file);
             return true;
         } catch (AssertionError | RuntimeException e) {

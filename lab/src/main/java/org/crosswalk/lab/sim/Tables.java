@@ -39,6 +39,12 @@ public final class Tables {
         return peer;
     }
 
+    public Tables copy() {
+        Tables copy = new Tables(peer);
+        rows.forEach((table, byKey) -> copy.rows.put(table, new LinkedHashMap<>(byKey)));
+        return copy;
+    }
+
     /** A table's rows by key. */
     public Map<List<Value>, List<Value>> rows(String table) {
         return Collections.unmodifiableMap(rows.getOrDefault(table, Map.of()));

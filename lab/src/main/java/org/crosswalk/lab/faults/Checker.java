@@ -1,0 +1,39 @@
+package org.crosswalk.lab.faults;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Holds the record of a run against one promise, a peer at a time. */
+interface Checker {
+    /** A broken state tends to last for many views, and the first few complaints say it all. */
+    int COMPLAINTS_KEPT = 3;
+
+    /** @param withinMs how long peers may take to converge */
+    static List<Checker> all(long withinMs) {
+        return List.of(
+                new NothingAcknowledgedIsLost(),
+                new TransactionsAreWhole(),
+                new OriginsKeepTheirOrder(),
+                new ReadsKeepTheSchema(),
+                new RowsHaveSupport(),
+                new PeersConverge(withinMs),
+                new ConnectedPeersGoOn(withinMs));
+    }
+
+    void check(Logbook logbook, String peer, Consumer<String> complain);
+
+    default List<String> complaints(Logbook logbook) {
+        return logbook.ring.names().parallelStream()
+                .flatMap(peer -> {
+                    List<String> found = new ArrayList<>();
+                    check(logbook, peer, complaint -> {
+                        if (found.size() < COMPLAINTS_KEPT) {
+                            found.add(peer + ": " + complaint);
+                        }
+                    });
+                    return found.stream();
+                })
+                .toList();
+    }
+}

@@ -1,0 +1,137 @@
+package org.crosswalk.lab.faults;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.crosswalk.lab.process.Follower;
+import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.value.Value;
+
+/** All that the clients sent and read, and all that was done to the peers. Times are from one steady clock. */
+final class Logbook implements Follower.Listener {
+    record Sent(Entry entry, long atMs) {}
+
+    record Ack(Entry entry, String transaction, String stamp, long atMs) {}
+
+    /** A query of every table, then the list of holds, then the query again. */
+    record Look(long beganMs, Tables before, List<Hold> held, Tables after, long endedMs) {}
+
+    record Event(Step step, long atMs) {}
+
+    /** An unbroken stream of changes, with the tables that it started from. */
+    record Stream(Tables start, long startMs, List<Event> events) {}
+
+    /** One state that a reader saw, no later than {@code atMs}. */
+    record View(Tables tables, long atMs) {}
+
+    /** {@code touched} are the peers that were down, or had a line cut. */
+    record Fault(Harm harm, Set<String> touched, long fromMs, long toMs) {}
+
+    record Wipe(String peer, long saidOnOneDisk, List<Ack> lost) {}
+
+    final Ring ring;
+    final Map<Long, Sent> sent = new ConcurrentHashMap<>();
+
+    /** By entry. Those that went with a disk are moved to their {@link Wipe}. */
+    final NavigableMap<Long, Ack> acks = new ConcurrentSkipListMap<>();
+
+    final List<Fault> faults = new CopyOnWriteArrayList<>();
+    final List<Wipe> wipes = new CopyOnWriteArrayList<>();
+    private final Map<String, List<Look>> looks = new ConcurrentHashMap<>();
+    private final Map<String, List<Stream>> streams = new ConcurrentHashMap<>();
+    private final long originNanos = System.nanoTime();
+
+    /** From then on every peer was up and connected, and no edit was made. */
+    volatile long calmSinceMs;
+
+    Logbook(Ring ring) {
+        this.ring = ring;
+    }
+
+    long nowMs() {
+        return (System.nanoTime() - originNanos) / 1_000_000;
+    }
+
+    @Override
+    public void startedOver(String peer, Tables tables) {
+        streams(peer).add(new Stream(tables, nowMs(), Collections.synchronizedList(new ArrayList<>())));
+    }
+
+    @Override
+    public void stepped(String peer, Step step) {
+        streams(peer).getLast().events().add(new Event(step, nowMs()));
+    }
+
+    /** The last of a finished run is of the final state. */
+    List<Look> looks(String peer) {
+        return looks.computeIfAbsent(peer, _ -> new CopyOnWriteArrayList<>());
+    }
+
+    List<Stream> streams(String peer) {
+        return streams.computeIfAbsent(peer, _ -> new CopyOnWriteArrayList<>());
+    }
+
+    /** In the order of their commits. */
+    List<Ack> acksOf(String origin) {
+        int index = Ring.index(origin);
+        return acks.values().stream()
+                .filter(ack -> Entry.origin(ack.entry().number()) == index)
+                .toList();
+    }
+
+    boolean wasSentBy(long entry, long atMs) {
+        Sent sending = sent.get(entry);
+        return sending != null && sending.atMs() <= atMs;
+    }
+
+    /** When a clerk first asked for each sheet's removal. */
+    Map<Long, Long> removalTimes() {
+        Map<Long, Long> times = new HashMap<>();
+        for (Sent sending : sent.values()) {
+            if (sending.entry().deed() instanceof Entry.Remove(Sheet sheet)) {
+                times.merge(sheet.id(), sending.atMs(), Math::min);
+            }
+        }
+        return times;
+    }
+
+    Ledger ledgerOf(String origin) {
+        return new Ledger(acksOf(origin).stream().map(Ack::entry).toList());
+    }
+
+    /** Each answer to a query, and the tables after each step of the stream. A view lasts only for its call. */
+    void forEachView(String peer, Consumer<View> reader) {
+        for (Look look : looks(peer)) {
+            reader.accept(new View(look.before(), look.endedMs()));
+            reader.accept(new View(look.after(), look.endedMs()));
+        }
+        streams(peer).forEach(stream -> replay(stream, reader));
+    }
+
+    /** Returns the tables at the stream's end. */
+    static Tables replay(Stream stream, Consumer<View> reader) {
+        Tables tables = stream.start().copy();
+        reader.accept(new View(tables, stream.startMs()));
+        for (Event event : List.copyOf(stream.events())) {
+            tables.apply(event.step().changes());
+            reader.accept(new View(tables, event.atMs()));
+        }
+        return tables;
+    }
+
+    /** The number of the last own entry that these tables show, or 0. */
+    static long tally(Tables tables) {
+        List<Value> row = tables.rows("tally").get(Sheet.key(0));
+        return row == null ? 0 : Sheet.number(row, 1);
+    }
+}

@@ -1,0 +1,116 @@
+package org.crosswalk.lab.faults;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.crosswalk.lab.process.Fleet;
+import org.crosswalk.lab.process.Machine;
+import org.crosswalk.lab.process.Patience;
+
+/** Harms peers, with each kind of harm in turn, and mends each fault after a while. Several threads may share it. */
+final class Saboteur {
+    private final Fleet fleet;
+    private final Logbook logbook;
+    private final Map<String, Clerk> clerks;
+    private final int longestMs;
+    private final Set<String> victims = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger turn = new AtomicInteger();
+
+    Saboteur(Fleet fleet, Logbook logbook, Map<String, Clerk> clerks, int longestMs) {
+        this.fleet = fleet;
+        this.logbook = logbook;
+        this.clerks = clerks;
+        this.longestMs = longestMs;
+    }
+
+    void workUntil(long endMs, SplittableRandom random) throws IOException {
+        while (logbook.nowMs() < endMs) {
+            Patience.sleep(random.nextInt(longestMs / 4 + 1));
+            String victim = logbook.ring.name(random.nextInt(logbook.ring.size()));
+            if (victims.add(victim)) {
+                Harm harm = Harm.values()[turn.getAndIncrement() % Harm.values().length];
+                long fromMs = logbook.nowMs();
+                Set<String> touched = inflict(harm, fleet.machine(victim), random);
+                logbook.faults.add(new Logbook.Fault(harm, touched, fromMs, logbook.nowMs()));
+                victims.remove(victim);
+            }
+        }
+    }
+
+    private Set<String> inflict(Harm harm, Machine victim, SplittableRandom random) throws IOException {
+        int durationMs = random.nextInt(longestMs + 1);
+        String name = victim.name();
+        switch (harm) {
+            case KILL -> {
+                victim.requireAlive();
+                victim.kill();
+                Patience.sleep(durationMs);
+                restart(victim);
+            }
+            case FREEZE -> {
+                victim.setFrozen(true);
+                Patience.sleep(durationMs);
+                victim.setFrozen(false);
+            }
+            case ISOLATE -> cut(around(Set.of(name)), durationMs);
+            case MUTE -> cut(List.of(List.of(name, next(name))), durationMs);
+            case SPLIT -> cut(around(Set.of(name, next(name))), durationMs);
+            case WIPE, WIPE_OFFLINE -> wipe(victim, harm == Harm.WIPE_OFFLINE, durationMs);
+        }
+        return harm == Harm.SPLIT ? Set.of(name, next(name)) : Set.of(name);
+    }
+
+    /** One disk at a time, since two that are lost together may hold the only copies of an entry. */
+    private synchronized void wipe(Machine victim, boolean offlineFirst, int durationMs) throws IOException {
+        if (offlineFirst) {
+            victim.api().setOffline(true);
+            Patience.sleep(durationMs);
+        }
+        Clerk clerk = Objects.requireNonNull(clerks.get(victim.name()));
+        clerk.desk.lock();
+        try {
+            long saidOnOneDisk = victim.api().status().onOneDisk();
+            victim.wipe();
+            restart(victim);
+            clerk.takeStock(saidOnOneDisk);
+        } finally {
+            clerk.desk.unlock();
+        }
+    }
+
+    private static void restart(Machine victim) throws IOException {
+        victim.launch();
+        Patience.await(victim.name() + " is ready", () -> {
+            victim.requireAlive();
+            return victim.api().status().state().equals("ready");
+        });
+    }
+
+    private void cut(List<List<String>> directions, int durationMs) {
+        directions.forEach(way -> fleet.setCut(way.getFirst(), way.getLast(), true));
+        Patience.sleep(durationMs);
+        directions.forEach(way -> fleet.setCut(way.getFirst(), way.getLast(), false));
+    }
+
+    private List<List<String>> around(Set<String> inside) {
+        List<List<String>> directions = new ArrayList<>();
+        for (String peer : inside) {
+            for (String other : fleet.network().neighbours(peer)) {
+                if (!inside.contains(other)) {
+                    directions.addAll(List.of(List.of(peer, other), List.of(other, peer)));
+                }
+            }
+        }
+        return directions;
+    }
+
+    private String next(String campus) {
+        return logbook.ring.name(Ring.index(campus) + Ring.NEXT);
+    }
+}
