@@ -9,7 +9,7 @@ interface Checker {
     /** A broken state tends to last for many views, and the first few complaints say it all. */
     int COMPLAINTS_KEPT = 3;
 
-    /** @param withinMs how long peers may take to converge */
+    /** All the checkers, for peers that must converge within this time. */
     static List<Checker> all(long withinMs) {
         return List.of(
                 new NothingAcknowledgedIsLost(),

@@ -43,7 +43,8 @@ record Entry(long number, Deed deed) {
         Value self = new Value.Int(number);
         List<Edit> edits = new ArrayList<>();
         switch (deed) {
-            case Write(Sheet sheet) when sheet.id() == number -> {
+            case Write(Sheet sheet)
+            when sheet.id() == number -> {
                 edits.add(new Edit.Insert(sheets, cells(sheet.row())));
                 for (long grade : sheet.grades()) {
                     edits.add(new Edit.Insert(grades, cells(sheet.gradeRow(grade, Value.NULL))));
@@ -63,8 +64,9 @@ record Entry(long number, Deed deed) {
                 }
             }
             case Remark(long grade) -> edits.add(new Edit.Update(grades, key(grade), Map.of(Sheet.REMARK, self)));
-            case Publish(String course) -> edits.add(new Edit.Insert(catalogue, cells(List.of(self, new Value.Text(course)))));
-            case Withdraw(_, long id) -> edits.add(new Edit.Delete(catalogue, key(id)));
+            case Publish(String course) ->
+                edits.add(new Edit.Insert(catalogue, cells(List.of(self, new Value.Text(course)))));
+            case Withdraw withdrawal -> edits.add(new Edit.Delete(catalogue, key(withdrawal.id())));
         }
         edits.add(new Edit.Upsert(table(peer, "tally"), cells(List.of(new Value.Int(0), self))));
         return edits;

@@ -31,7 +31,7 @@ final class Ledger {
                 acceptable.remove(sheet.id());
             }
             case Entry.Publish(String course) -> courseIds.put(course, entry.number());
-            case Entry.Withdraw(String course, _) -> courseIds.remove(course);
+            case Entry.Withdraw withdrawal -> courseIds.remove(withdrawal.course());
             case Entry.Remark _ -> {}
         }
     }

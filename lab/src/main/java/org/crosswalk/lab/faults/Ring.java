@@ -22,18 +22,6 @@ record Ring(int size) {
     static final int STRICT = 2;
     static final int MOST_CAMPUSES = 1_000;
 
-    private static final String SCHEMA = """
-            CREATE TABLE sheet (id INTEGER PRIMARY KEY, home INTEGER NOT NULL, entry INTEGER NOT NULL, course TEXT NOT NULL);
-            CREATE TABLE grade (id INTEGER PRIMARY KEY, home INTEGER NOT NULL, entry INTEGER NOT NULL,
-                sheet INTEGER NOT NULL REFERENCES sheet (id), mark INTEGER NOT NULL, remark INTEGER,
-                CHECK (mark <= 100 OR home <> %d));
-            CREATE TABLE catalogue (id INTEGER PRIMARY KEY, code TEXT NOT NULL UNIQUE);
-            CREATE TABLE course (id INTEGER PRIMARY KEY, code TEXT NOT NULL UNIQUE);
-            CREATE TABLE sitting (sheet INTEGER PRIMARY KEY REFERENCES sheet (id), course INTEGER NOT NULL REFERENCES course (id));
-            CREATE TABLE tally (id INTEGER PRIMARY KEY, entry INTEGER NOT NULL);
-            """;
-    private static final String SHEET = "sheet(id: i, home: %d, entry: e, course: k)";
-    private static final String GRADE = "grade(id: i, home: %d, entry: e, sheet: s, mark: m, remark: r)";
     private static final int[][] SHEET_HOPS = {{0, 1}, {1, 3}, {3, 2}, {0, 2}, {1, 2}};
     private static final int[][] GRADE_HOPS = {{0, 1}, {1, 2}, {2, 3}, {0, 2}};
 
@@ -63,7 +51,7 @@ record Ring(int size) {
     Map<String, String> files(IntSupplier ports) {
         Map<String, String> files = new HashMap<>();
         for (int home = 0; home < size; home++) {
-            files.put("peers/" + name(home) + "/schema.sql", SCHEMA.formatted(Math.floorMod(home - STRICT, size)));
+            files.put("peers/" + name(home) + "/schema.sql", schema(home));
             files.put(
                     "peers/" + name(home) + "/peer.toml",
                     "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(ports.getAsInt(), ports.getAsInt()));
@@ -72,9 +60,22 @@ record Ring(int size) {
         return files;
     }
 
+    private String schema(int campus) {
+        return """
+            CREATE TABLE sheet (id INTEGER PRIMARY KEY, home INTEGER NOT NULL, entry INTEGER NOT NULL, course TEXT NOT NULL);
+            CREATE TABLE grade (id INTEGER PRIMARY KEY, home INTEGER NOT NULL, entry INTEGER NOT NULL,
+                sheet INTEGER NOT NULL REFERENCES sheet (id), mark INTEGER NOT NULL, remark INTEGER,
+                CHECK (mark <= 100 OR home <> %d));
+            CREATE TABLE catalogue (id INTEGER PRIMARY KEY, code TEXT NOT NULL UNIQUE);
+            CREATE TABLE course (id INTEGER PRIMARY KEY, code TEXT NOT NULL UNIQUE);
+            CREATE TABLE sitting (sheet INTEGER PRIMARY KEY REFERENCES sheet (id), course INTEGER NOT NULL REFERENCES course (id));
+            CREATE TABLE tally (id INTEGER PRIMARY KEY, entry INTEGER NOT NULL);
+            """.formatted(Math.floorMod(campus - STRICT, size));
+    }
+
     private String mappings(int home) {
-        String sheet = SHEET.formatted(home);
-        String grade = GRADE.formatted(home);
+        String sheet = "sheet(id: i, home: " + home + ", entry: e, course: k)";
+        String grade = "grade(id: i, home: " + home + ", entry: e, sheet: s, mark: m, remark: r)";
         StringBuilder rules = new StringBuilder();
         for (int[] hop : SHEET_HOPS) {
             rules.append(rule("sheets", home, hop[0], sheet, hop[1], sheet));

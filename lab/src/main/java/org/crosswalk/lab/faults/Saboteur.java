@@ -15,6 +15,8 @@ import org.crosswalk.lab.process.Patience;
 
 /** Harms peers, with each kind of harm in turn, and mends each fault after a while. Several threads may share it. */
 final class Saboteur {
+    private static final List<Harm> HARMS = List.of(Harm.values());
+
     private final Fleet fleet;
     private final Logbook logbook;
     private final Map<String, Clerk> clerks;
@@ -34,7 +36,7 @@ final class Saboteur {
             Patience.sleep(random.nextInt(longestMs / 4 + 1));
             String victim = logbook.ring.name(random.nextInt(logbook.ring.size()));
             if (victims.add(victim)) {
-                Harm harm = Harm.values()[turn.getAndIncrement() % Harm.values().length];
+                Harm harm = HARMS.get(turn.getAndIncrement() % HARMS.size());
                 long fromMs = logbook.nowMs();
                 Set<String> touched = inflict(harm, fleet.machine(victim), random);
                 logbook.faults.add(new Logbook.Fault(harm, touched, fromMs, logbook.nowMs()));

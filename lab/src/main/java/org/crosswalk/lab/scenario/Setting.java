@@ -77,8 +77,8 @@ final class Setting {
 
     /** Reads routes such as "north -> hub <-> south, hub -> east". */
     private void addCopies(String table, String routes) {
-        for (String route : routes.split("[,\n]+")) {
-            String[] words = route.strip().split(" +");
+        for (String route : routes.split("[,\n]+", -1)) {
+            String[] words = route.strip().split(" +", -1);
             for (int i = 0; i + 2 < words.length; i += 2) {
                 copies.add(new Copy(table, words[i], words[i + 2]));
                 if (words[i + 1].equals("<->")) {
