@@ -2,6 +2,7 @@ package org.crosswalk.lab;
 
 import org.crosswalk.lab.faults.FaultsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
+import org.crosswalk.lab.week.WeekCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -16,6 +17,7 @@ import picocli.CommandLine.ScopeType;
             CommandLine.HelpCommand.class,
             ScenarioCommand.class,
             FaultsCommand.class,
+            WeekCommand.class,
         })
 public final class Main {
     private Main() {}

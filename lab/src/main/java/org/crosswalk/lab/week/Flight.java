@@ -1,0 +1,116 @@
+package org.crosswalk.lab.week;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** An acknowledged transaction on its way, with one clock for each registry that should hear of it. */
+final class Flight {
+    private static final long RUNNING = Latencies.NEVER;
+    private static final long EXCUSED = Long.MIN_VALUE;
+
+    final Transaction.Answer answer;
+    final int origin;
+    final BitSet heldAt;
+    final Lane lane;
+
+    /** The transaction that rightly loses to this one, wherever this one shows. */
+    @Nullable
+    Flight loser;
+
+    private final List<Transaction.Effect> effects;
+    private final long answeredNanos;
+    private final int[] registries;
+    private final long[] stoppedNanos;
+    private int running;
+
+    Flight(Transaction transaction, Transaction.Answer answer, long answeredNanos, Lane lane) {
+        this.answer = answer;
+        this.answeredNanos = answeredNanos;
+        this.lane = lane;
+        origin = transaction.origin.index();
+        heldAt = transaction.heldAt;
+        effects = transaction.effects;
+        BitSet all = new BitSet();
+        for (Transaction.Effect effect : effects) {
+            for (int place = 0; place < effect.reach().size(); place++) {
+                all.set(effect.reach().campus(place));
+            }
+        }
+        registries = all.stream().toArray();
+        stoppedNanos = new long[registries.length];
+        Arrays.fill(stoppedNanos, RUNNING);
+        running = registries.length;
+        stop(origin, answeredNanos);
+    }
+
+    /** Returns whether a clock was running there. */
+    boolean stop(int campus, long nanos) {
+        int index = Arrays.binarySearch(registries, campus);
+        if (index < 0 || stoppedNanos[index] != RUNNING) {
+            return false;
+        }
+        stoppedNanos[index] = nanos;
+        running--;
+        return true;
+    }
+
+    /** Takes a registry out of the timing. */
+    void excuse(int campus) {
+        stop(campus, EXCUSED);
+    }
+
+    /** Stops this flight's clocks wherever the winner has already shown. */
+    void loseTo(Flight winner) {
+        winner.loser = this;
+        for (int index = 0; index < winner.registries.length; index++) {
+            if (winner.stoppedNanos[index] != RUNNING) {
+                stop(winner.registries[index], winner.stoppedNanos[index]);
+            }
+        }
+    }
+
+    boolean landed() {
+        return running == 0;
+    }
+
+    int deliveries() {
+        return registries.length - 1;
+    }
+
+    int[] awaited() {
+        return IntStream.range(0, registries.length)
+                .filter(index -> stoppedNanos[index] == RUNNING)
+                .map(index -> registries[index])
+                .toArray();
+    }
+
+    /** Whether some edit's way to this registry leads through a campus that is down. */
+    boolean cutOff(int campus, BitSet down) {
+        return effects.stream()
+                .map(Transaction.Effect::reach)
+                .anyMatch(reach -> IntStream.range(0, reach.size())
+                        .anyMatch(place -> reach.campus(place) == campus && reach.passes(place, down)));
+    }
+
+    /** Times each edit by the last of its own registries. One that is excused at all but its origin is not timed. */
+    void record() {
+        for (Transaction.Effect effect : effects) {
+            Reach reach = effect.reach();
+            long last = EXCUSED;
+            for (int place = 0; place < reach.size(); place++) {
+                if (reach.campus(place) != origin || reach.size() == 1) {
+                    last = Math.max(last, stoppedNanos[Arrays.binarySearch(registries, reach.campus(place))]);
+                }
+            }
+            if (last == RUNNING) {
+                lane.record(effect, Latencies.NEVER);
+            } else if (last != EXCUSED) {
+                lane.record(effect, last - answeredNanos);
+                lane.lastEndNanos = Math.max(lane.lastEndNanos, last);
+            }
+        }
+    }
+}

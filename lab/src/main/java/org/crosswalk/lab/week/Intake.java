@@ -1,0 +1,43 @@
+package org.crosswalk.lab.week;
+
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** The students and grades that are there before the week begins. */
+final class Intake {
+    /** Visitors even out the campuses' sizes, so homes are drawn far more steeply than the 0.8 that rows must show. */
+    private static final double SKEW = 1.2;
+
+    private static final int FEWEST_STUDENTS = 3;
+    private static final int MOST_GRADES = 24;
+
+    private Intake() {}
+
+    /** Admits students until the registries show the planned number of rows. */
+    static Registers generate(Plan plan) {
+        Registers registers = new Registers(plan);
+        RandomGenerator random = new SplittableRandom(plan.seed()).split();
+        Zipf homes = new Zipf(plan.peers(), SKEW);
+        Census census = new Census(registers);
+        int dealtInTurn = FEWEST_STUDENTS * plan.peers();
+        for (int id = 0; id < dealtInTurn || census.visibleRows < plan.rows(); id++) {
+            int home = id < dealtInTurn ? id % plan.peers() : homes.draw(random);
+            Student student = registers.register(registers.routes.draw(home, random));
+            int grades = random.nextInt(MOST_GRADES + 1);
+            while (student.grades.size() < grades) {
+                int course = Registers.POPULARITY.draw(random);
+                if (student.grade(course) == null) {
+                    int score = score(student.route, Route.HOME, random.nextInt(Scale.BANDS), random);
+                    student.grades.add(new Grade(course, score, Route.HOME));
+                }
+            }
+            census.add(student);
+        }
+        return registers;
+    }
+
+    /** A score in this band that a clerk at this place can enter. */
+    static int score(Route route, int place, int band, RandomGenerator random) {
+        return route.onlyMiddles(place) ? Scale.middle(band) : Scale.anyScore(band, random);
+    }
+}

@@ -1,0 +1,43 @@
+package org.crosswalk.lab.week;
+
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Histogram;
+
+/** A histogram of waits, in which a wait that never ended is longer than any other. */
+final class Latencies {
+    static final long NEVER = Long.MAX_VALUE;
+
+    private static final long LONGEST_MICROS = TimeUnit.DAYS.toMicros(1);
+
+    private final Histogram micros = new Histogram(LONGEST_MICROS, 3);
+
+    void record(long nanos, long times) {
+        micros.recordValueWithCount(Math.clamp(TimeUnit.NANOSECONDS.toMicros(nanos), 0, LONGEST_MICROS), times);
+    }
+
+    long count() {
+        return micros.getTotalCount();
+    }
+
+    double percentileMs(double percentile) {
+        long value = micros.getValueAtPercentile(percentile);
+        return value >= LONGEST_MICROS ? Double.POSITIVE_INFINITY : value / 1000.0;
+    }
+
+    String percentile(double percentile) {
+        double ms = percentileMs(percentile);
+        return Double.isInfinite(ms) ? "never" : String.format(Locale.ROOT, "%.1f ms", ms);
+    }
+
+    String summary() {
+        return "p50 %s, p90 %s, p99 %s, p99.9 %s, slowest %s (%s edits)"
+                .formatted(
+                        percentile(50),
+                        percentile(90),
+                        percentile(99),
+                        percentile(99.9),
+                        percentile(100),
+                        Report.count(count()));
+    }
+}

@@ -1,0 +1,144 @@
+package org.crosswalk.lab.week;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+
+/** One run of the open-loop load on a loaded network. */
+final class LiveRun {
+    /** In an outage some edits rightly never arrive, so the wait ends a little after the promised ten seconds. */
+    private static final int OUTAGE_PATIENCE_SECONDS = 20;
+
+    private final Site site;
+    private final Registers registers;
+    private final Peers peers;
+    private final RunOptions options;
+    private final Report report;
+    private final RandomGenerator random;
+    private final Traffic traffic;
+    private final Tracker tracker = new Tracker();
+    private final Lane live = new Lane();
+    private final BitSet down = new BitSet();
+
+    LiveRun(Site site, Registers registers, Peers peers, RunOptions options, Report report) {
+        this.site = site;
+        this.registers = registers;
+        this.peers = peers;
+        this.options = options;
+        this.report = report;
+        registers.runs++;
+        random = new SplittableRandom(registers.plan.seed() + registers.runs).split();
+        traffic = new Traffic(registers, options.fanOutRows, random);
+    }
+
+    /** Returns how long the edits took to show. Every transaction has been answered by then. */
+    Latencies run() throws IOException, InterruptedException {
+        try (Watcher watcher = new Watcher(registers.consortium, peers, tracker, report);
+                Sender sender = new Sender(registers, peers, tracker, report)) {
+            List<Trouble> troubles = options.troubles(
+                    new Trouble.Stage(site, registers, peers, sender, traffic.closed, down, random, report));
+            for (Trouble trouble : troubles) {
+                trouble.prepare();
+            }
+            Usage before = Usage.of(site, registers.consortium);
+            watcher.changedRows.reset();
+            try (var _ = report.progress(this::state)) {
+                drive(sender, troubles);
+                drain(troubles);
+            }
+            Usage after = Usage.of(site, registers.consortium);
+            Tracker.Verdict verdict = judge();
+
+            report.heading("The load that was sent");
+            new Description(report).traffic(traffic, options.seconds);
+            report.heading("Timings");
+            timings(verdict);
+            after.reportCpuSince(before, watcher.changedRows.sum() - traffic.mix.total(), report);
+            after.reportSpace(Census.of(registers), report);
+            for (Trouble trouble : troubles) {
+                trouble.finish(verdict, live);
+            }
+        }
+        return live.shown;
+    }
+
+    private void drive(Sender sender, List<Trouble> troubles) throws IOException {
+        Schedule schedule = new Schedule(options.rate, random);
+        long start = System.nanoTime();
+        for (int second = 0; second < options.seconds; second++) {
+            for (Trouble trouble : troubles) {
+                trouble.at(second);
+            }
+            for (Schedule.Slot slot : schedule.second(second)) {
+                List<Transaction> transactions = traffic.write(slot);
+                long due = start + slot.dueNanos();
+                while (System.nanoTime() < due) {
+                    LockSupport.parkNanos(due - System.nanoTime());
+                }
+                for (Transaction transaction : transactions) {
+                    var _ = sender.send(transaction, due, live);
+                }
+            }
+        }
+    }
+
+    private void drain(List<Trouble> troubles) throws InterruptedException {
+        int patience = down.isEmpty() ? options.patienceSeconds : OUTAGE_PATIENCE_SECONDS;
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(patience);
+        while ((live.underWay > 0 || troubles.stream().anyMatch(Trouble::busy)) && System.nanoTime() < deadline) {
+            Thread.sleep(Duration.ofMillis(100));
+        }
+    }
+
+    /** Without an outage, nothing excuses an edit that has not arrived. */
+    private Tracker.Verdict judge() throws IOException {
+        Map<Integer, Set<String>> held = new HashMap<>();
+        for (int campus = 0; !down.isEmpty() && campus < registers.consortium.size(); campus++) {
+            Map<String, JsonNode> holds = down.get(campus) ? Map.of() : peers.held(campus);
+            held.put(campus, holds.keySet());
+        }
+        Tracker.Verdict verdict =
+                tracker.finish(down, campus -> held.getOrDefault(campus, Set.of()), registers.consortium);
+        verdict.lost().forEach(report::fault);
+        long unanswered = traffic.mix.total() - live.acknowledged.count();
+        if (unanswered > 0 && !options.killHub) {
+            report.fault(Report.count(unanswered) + " edits were not acknowledged in time");
+            live.acknowledged.record(Latencies.NEVER, unanswered);
+            live.shown.record(Latencies.NEVER, unanswered);
+        } else if (unanswered > 0) {
+            report.figure("edits with no answer yet", Report.count(unanswered));
+        }
+        return verdict;
+    }
+
+    private void timings(Tracker.Verdict verdict) {
+        report.figure("acknowledged, from when due", live.acknowledged.summary());
+        report.figure("shown everywhere, from then", live.shown.summary());
+        live.shownByKind.forEach((kind, latencies) -> report.figure("  " + kind.label, latencies.summary()));
+        report.figure(
+                "deliveries",
+                "%s, and %s more steps named a transaction"
+                        .formatted(Report.count(verdict.deliveries()), Report.count(verdict.unexpectedSteps())));
+    }
+
+    private String state() {
+        synchronized (tracker) {
+            return "%s edits acknowledged (p99 %s), %s shown everywhere (p99 %s), %s transactions under way"
+                    .formatted(
+                            Report.count(live.acknowledged.count()),
+                            live.acknowledged.percentile(99),
+                            Report.count(live.shown.count()),
+                            live.shown.percentile(99),
+                            Report.count(live.underWay));
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package org.crosswalk.lab.week;
+
+import static org.crosswalk.lab.week.Family.Trait.SCALE_TABLE;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Enters each campus's own rows. The mappings derive all the others. */
+final class Loader {
+    final LongAdder enteredRows = new LongAdder();
+
+    private final Registers registers;
+    private final Peers peers;
+    private final int editsInATransaction;
+
+    Loader(Registers registers, Peers peers, int editsInATransaction) {
+        this.registers = registers;
+        this.peers = peers;
+        this.editsInATransaction = editsInATransaction;
+    }
+
+    /** Every grade scale is in place before the first letter can arrive. */
+    void load() throws IOException, InterruptedException {
+        Parallel first = new Parallel();
+        Parallel second = new Parallel();
+        for (Campus campus : registers.consortium.campuses()) {
+            Rows rows = new Rows(registers, campus);
+            first.add(() -> commit(campus, "courses", courses(rows)));
+            second.add(() -> students(rows));
+        }
+        first.run(registers.consortium.size());
+        second.run(registers.consortium.size());
+    }
+
+    private static List<Edit> courses(Rows rows) {
+        List<Edit> edits = new ArrayList<>();
+        for (int course = 0; course < Registers.COURSES; course++) {
+            edits.add(Edit.insert(rows.words().course(), rows.course(Registers.courseId(rows.campus(), course))));
+        }
+        for (int band = 0; rows.has(SCALE_TABLE) && band < Scale.BANDS; band++) {
+            edits.add(Edit.insert(Schema.SCALE, rows.scale(band)));
+        }
+        for (int index = 0; rows.campus().index() == Consortium.LARGEST && index < Registers.PROGRAMMES; index++) {
+            edits.add(Edit.insert(Schema.CATALOGUE, rows.programme(index)));
+        }
+        return edits;
+    }
+
+    private void students(Rows rows) throws IOException, InterruptedException {
+        List<Student> students = registers.own(rows.campus());
+        List<Edit> edits = new ArrayList<>();
+        for (Student student : students) {
+            edits.add(Edit.insert(rows.words().student(), rows.student(student)));
+            for (int place = 0; place < student.route.size(); place++) {
+                edits.add(Edit.insert(rows.words().enrolment(), rows.enrolment(student, place)));
+            }
+            for (Grade grade : student.liveGrades()) {
+                edits.add(Edit.insert(rows.words().exam(), rows.exam(student, grade)));
+            }
+            if (edits.size() >= editsInATransaction || student.id == students.getLast().id) {
+                commit(rows.campus(), "students-to-" + student.id, edits);
+                edits.clear();
+            }
+        }
+    }
+
+    private void commit(Campus campus, String what, List<Edit> edits) throws IOException, InterruptedException {
+        peers.commit(campus, "load-" + what, edits);
+        enteredRows.add(edits.size());
+    }
+}

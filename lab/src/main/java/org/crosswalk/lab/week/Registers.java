@@ -1,0 +1,80 @@
+package org.crosswalk.lab.week;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** The model: what the consortium's registries should say, once everything has arrived. */
+final class Registers {
+    static final int COURSES = 400;
+    static final int PROGRAMMES = 50;
+
+    /** No student takes a course twice, which flattens the top, so courses are drawn more steeply than 0.8. */
+    static final Zipf POPULARITY = new Zipf(COURSES, 1.0);
+
+    final Plan plan;
+    final Consortium consortium;
+    final Routes routes;
+    final int[] programmeEditions = new int[PROGRAMMES];
+
+    /** How often the credits of each course have changed, by {@link #courseId}. */
+    final int[] creditChanges;
+
+    /** How many runs these registers have been through. */
+    int runs;
+
+    private final List<Student> students = new ArrayList<>();
+    private final List<List<Student>> own = new ArrayList<>();
+    private final List<List<Student>> visitors = new ArrayList<>();
+    private final List<BitSet> numberedCourses = new ArrayList<>();
+
+    Registers(Plan plan) {
+        this.plan = plan;
+        consortium = new Consortium(plan.peers(), plan.seed());
+        routes = new Routes(consortium);
+        creditChanges = new int[plan.peers() * COURSES];
+        for (int campus = 0; campus < plan.peers(); campus++) {
+            own.add(new ArrayList<>());
+            visitors.add(new ArrayList<>());
+            numberedCourses.add(new BitSet());
+        }
+    }
+
+    static int courseId(Campus home, int course) {
+        return home.index() * COURSES + course;
+    }
+
+    Student register(Route route) {
+        Student student = new Student(students.size(), route);
+        students.add(student);
+        own(student.home()).add(student);
+        for (int place = 1; place < route.size(); place++) {
+            visitors(route.at(place)).add(student);
+        }
+        return student;
+    }
+
+    /** Moves the student to a route that has one more campus. */
+    void enrol(Student student, Route longer) {
+        student.route = longer;
+        student.moved = true;
+        visitors(longer.at(longer.size() - 1)).add(student);
+    }
+
+    List<Student> students() {
+        return students;
+    }
+
+    List<Student> own(Campus campus) {
+        return own.get(campus.index());
+    }
+
+    List<Student> visitors(Campus campus) {
+        return visitors.get(campus.index());
+    }
+
+    /** The other campuses' courses that this one has entered under ids of its own. */
+    BitSet numberedCourses(Campus campus) {
+        return numberedCourses.get(campus.index());
+    }
+}

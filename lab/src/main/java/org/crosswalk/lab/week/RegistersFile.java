@@ -1,0 +1,125 @@
+package org.crosswalk.lab.week;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.DataOutput;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.BitSet;
+import java.util.List;
+
+/** Keeps the model between the steps of a benchmark. The consortium is not stored, since the plan fixes it. */
+final class RegistersFile {
+    private static final int VERSION = 1;
+
+    private RegistersFile() {}
+
+    static void write(Registers registers, Path file) throws IOException {
+        Path draft = file.resolveSibling(file.getFileName() + ".new");
+        try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)))) {
+            Plan plan = registers.plan;
+            out.writeInt(VERSION);
+            out.writeInt(plan.peers());
+            out.writeLong(plan.rows());
+            out.writeLong(plan.seed());
+            out.writeUTF(String.join(",", plan.hosts()));
+            out.writeInt(plan.firstPort());
+            out.writeInt(registers.runs);
+            for (int[] counters : List.of(registers.programmeEditions, registers.creditChanges)) {
+                for (int counter : counters) {
+                    out.writeInt(counter);
+                }
+            }
+            for (Campus campus : registers.consortium.campuses()) {
+                byte[] numbered = registers.numberedCourses(campus).toByteArray();
+                out.writeInt(numbered.length);
+                out.write(numbered);
+            }
+            out.writeInt(registers.students().size());
+            for (Student student : registers.students()) {
+                write(student, out);
+            }
+        }
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    static Registers read(Path file) throws IOException {
+        if (!Files.exists(file)) {
+            throw new IOException(file + " is missing: nothing was generated here, or a run was cut short");
+        }
+        try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+            if (in.readInt() != VERSION) {
+                throw new IOException(file + " was written by another version of the workload");
+            }
+            Registers registers = new Registers(new Plan(
+                    in.readInt(),
+                    in.readLong(),
+                    in.readLong(),
+                    List.of(in.readUTF().split(",", -1)),
+                    in.readInt()));
+            registers.runs = in.readInt();
+            for (int[] counters : List.of(registers.programmeEditions, registers.creditChanges)) {
+                for (int index = 0; index < counters.length; index++) {
+                    counters[index] = in.readInt();
+                }
+            }
+            for (Campus campus : registers.consortium.campuses()) {
+                registers.numberedCourses(campus).or(BitSet.valueOf(in.readNBytes(in.readInt())));
+            }
+            for (int left = in.readInt(); left > 0; left--) {
+                readStudent(in, registers);
+            }
+            return registers;
+        }
+    }
+
+    private static void write(Student student, DataOutput out) throws IOException {
+        out.writeByte(student.route.size());
+        for (int place = 0; place < student.route.size(); place++) {
+            out.writeShort(student.route.at(place).index());
+        }
+        out.writeInt(student.nameChanges);
+        out.writeInt(student.facultyChanges);
+        out.writeByte(student.numberedAt);
+        List<Grade> grades = student.liveGrades();
+        out.writeShort(grades.size());
+        for (Grade grade : grades) {
+            out.writeShort(grade.course());
+            out.writeByte(grade.score());
+            out.writeByte(grade.enteredAt());
+            out.writeBoolean(grade.enteredTwice);
+            out.writeBoolean(grade.held != null);
+            if (grade.held != null) {
+                out.writeByte(grade.held.score);
+                out.writeByte(grade.held.enteredAt);
+                out.writeUTF(grade.held.transaction);
+            }
+        }
+    }
+
+    private static void readStudent(DataInput in, Registers registers) throws IOException {
+        int size = in.readByte();
+        Route route = registers.routes.home(in.readShort());
+        while (route.size() < size) {
+            route = route.with(in.readShort());
+        }
+        Student student = registers.register(route);
+        student.nameChanges = in.readInt();
+        student.facultyChanges = in.readInt();
+        student.numberedAt = in.readByte();
+        for (int left = in.readShort(); left > 0; left--) {
+            Grade grade = new Grade(in.readShort(), in.readByte(), in.readByte());
+            grade.enteredTwice = in.readBoolean();
+            if (in.readBoolean()) {
+                grade.held = new Grade.Held(in.readByte(), in.readByte());
+                grade.held.transaction = in.readUTF();
+            }
+            student.grades.add(grade);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package org.crosswalk.lab.week;
+
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options that shape one run of the load. */
+final class RunOptions {
+    @Option(names = "--rate", paramLabel = "N", description = "Edits a second.")
+    int rate = 5000;
+
+    @Option(names = "--seconds", paramLabel = "N", description = "How long the load lasts.")
+    int seconds = 600;
+
+    @Option(
+            names = "--patience",
+            paramLabel = "SECONDS",
+            description = "How long after the load an edit may still arrive, before it counts as never arriving.")
+    int patienceSeconds = 120;
+
+    @Option(names = "--fan-out", paramLabel = "ROWS", description = "Derived rows that one edit changes every 10 s.")
+    int fanOutRows = 2000;
+
+    @Option(names = "--offline", paramLabel = "PERCENT", description = "Campuses that work offline throughout.")
+    double offlinePercent;
+
+    @Option(names = "--kill-hub", description = "Kill a hub halfway through the load, and restart it afterwards.")
+    boolean killHub;
+
+    @Option(names = "--laptop-edits", paramLabel = "N", description = "Edits that the laptop returns with.")
+    int laptopEdits;
+
+    @Option(
+            names = "--laptop-transaction",
+            paramLabel = "N",
+            description = "Edits in each of the laptop's transactions.")
+    int laptopTransaction = 20;
+
+    @Option(names = "--resolve", paramLabel = "N", description = "Placeholder cells to resolve under the load.")
+    long resolvedCells;
+
+    List<Trouble> troubles(Trouble.Stage stage) {
+        List<Trouble> troubles = new ArrayList<>();
+        if (resolvedCells > 0) {
+            troubles.add(new Resolution(stage, resolvedCells));
+        }
+        if (laptopEdits > 0) {
+            troubles.add(new LaptopReturn(stage, laptopEdits, laptopTransaction));
+        }
+        if (offlinePercent > 0 || killHub) {
+            troubles.add(new Outage(stage, offlinePercent, killHub ? seconds / 2 : -1));
+        }
+        return troubles;
+    }
+}

@@ -1,0 +1,57 @@
+package org.crosswalk.lab.week;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The benchmark's folder, and the product's command line as it is used on that folder. */
+record Site(Path folder, Path launcher) {
+    Path network() {
+        return folder.resolve("network");
+    }
+
+    Path data() {
+        return folder.resolve("data");
+    }
+
+    Path model() {
+        return folder.resolve("model.bin");
+    }
+
+    void up() throws IOException, InterruptedException {
+        crosswalk("up", network().toString(), "--data", data().toString());
+    }
+
+    void down() throws IOException, InterruptedException {
+        crosswalk("down", "--data", data().toString());
+    }
+
+    /** Returns when every peer has applied or held all that can reach it. */
+    void settle(int timeoutSeconds) throws IOException, InterruptedException {
+        crosswalk("wait", network().toString(), "--timeout", Integer.toString(timeoutSeconds));
+    }
+
+    /** The peer's process, if it runs on this machine. */
+    Optional<ProcessHandle> process(Campus campus) throws IOException {
+        Path file = data().resolve(campus.name() + ".pid");
+        return Files.exists(file)
+                ? ProcessHandle.of(Long.parseLong(Files.readString(file).strip()))
+                : Optional.empty();
+    }
+
+    private void crosswalk(String... arguments) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of(launcher.toString()));
+        command.addAll(List.of(arguments));
+        Path log = folder.resolve(arguments[0] + ".log");
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        if (process.waitFor() != 0) {
+            throw new IOException(String.join(" ", command) + " failed:\n" + Files.readString(log));
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package org.crosswalk.lab.week;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+
+/** Matches what the registries show and hold with what was sent, and so times every edit. Any thread may call it. */
+final class Tracker {
+    /** How the deliveries ended. A delivery is one transaction at one registry other than its origin. */
+    record Verdict(long deliveries, long cutOff, long heldNeedlessly, List<String> lost, long unexpectedSteps) {}
+
+    private record Sighting(int campus, long nanos) {}
+
+    private final Map<String, Flight> flying = new LinkedHashMap<>();
+    private final Map<String, Flight> awaitingHolds = new HashMap<>();
+    private final Map<Grade, Flight> firstClaims = new HashMap<>();
+
+    /** A registry can show a transaction before its answer has been read. */
+    private final Map<String, List<Sighting>> unmatched = new HashMap<>();
+
+    private long deliveries;
+    private long unexpectedSteps;
+    private boolean over;
+
+    synchronized void sent(Lane lane) {
+        lane.underWay += 1;
+    }
+
+    synchronized void refused(Lane lane) {
+        lane.underWay -= 1;
+    }
+
+    synchronized void answered(Flight flight, Transaction transaction, long waitedNanos) {
+        if (over) {
+            return;
+        }
+        String id = flight.answer.transaction();
+        flight.lane.acknowledged.record(waitedNanos, transaction.size());
+        deliveries += flight.deliveries();
+        flying.put(id, flight);
+        if (!flight.heldAt.isEmpty()) {
+            awaitingHolds.put(id, flight);
+        }
+        List<Sighting> early = unmatched.remove(id);
+        if (early != null) {
+            early.forEach(sighting -> shown(id, sighting.campus(), sighting.nanos()));
+        }
+        if (transaction.contested != null) {
+            contest(transaction.contested, flight);
+        }
+        landIfDone(flight);
+    }
+
+    private void contest(Grade grade, Flight flight) {
+        Flight rival = firstClaims.remove(grade);
+        if (rival == null) {
+            firstClaims.put(grade, flight);
+        } else if (rival.answer.stamp().compareTo(flight.answer.stamp()) < 0) {
+            rival.loseTo(flight);
+            landIfDone(rival);
+        } else {
+            flight.loseTo(rival);
+        }
+    }
+
+    /** A step at a registry other than the transaction's origin has named it. */
+    synchronized void shown(String transaction, int campus, long nanos) {
+        Flight flight = flying.get(transaction);
+        if (flight == null) {
+            unmatched.computeIfAbsent(transaction, _ -> new ArrayList<>(1)).add(new Sighting(campus, nanos));
+            return;
+        }
+        unexpectedSteps += flight.stop(campus, nanos) ? 0 : 1;
+        landIfDone(flight);
+        if (flight.loser != null) {
+            flight.loser.stop(campus, nanos);
+            landIfDone(flight.loser);
+        }
+    }
+
+    /** A registry lists the transaction as held for a broken CHECK. That ends its wait only where the model agrees. */
+    synchronized void held(String transaction, int campus, long nanos) {
+        Flight flight = flying.get(transaction);
+        if (flight != null && flight.heldAt.get(campus)) {
+            flight.stop(campus, nanos);
+            landIfDone(flight);
+        }
+    }
+
+    /** The registries that should be about to hold something. */
+    synchronized BitSet expectingHolds() {
+        BitSet campuses = new BitSet();
+        for (Flight flight : awaitingHolds.values()) {
+            Arrays.stream(flight.awaited()).filter(flight.heldAt::get).forEach(campuses::set);
+        }
+        return campuses;
+    }
+
+    private void landIfDone(Flight flight) {
+        if (flight.landed() && flying.remove(flight.answer.transaction()) != null) {
+            awaitingHolds.remove(flight.answer.transaction());
+            flight.record();
+            flight.lane.underWay -= 1;
+        }
+    }
+
+    /**
+     * Stops all clocks. A delivery that is still awaited is excused if a campus on its way is down, or if the registry
+     * says that it holds it. Any other is infinitely late.
+     */
+    synchronized Verdict finish(BitSet down, IntFunction<Set<String>> heldAt, Consortium consortium) {
+        over = true;
+        long cutOff = 0;
+        long heldNeedlessly = 0;
+        List<String> lost = new ArrayList<>();
+        for (Flight flight : flying.values()) {
+            String id = flight.answer.transaction();
+            for (int campus : flight.awaited()) {
+                if (flight.cutOff(campus, down)) {
+                    cutOff++;
+                    flight.excuse(campus);
+                } else if (heldAt.apply(campus).contains(id)) {
+                    heldNeedlessly++;
+                    flight.excuse(campus);
+                } else {
+                    lost.add(
+                            id + " never showed at " + consortium.campus(campus).name());
+                }
+            }
+            flight.record();
+        }
+        flying.clear();
+        awaitingHolds.clear();
+        long late = unmatched.values().stream().mapToLong(List::size).sum();
+        return new Verdict(deliveries, cutOff, heldNeedlessly, lost, unexpectedSteps + late);
+    }
+}

@@ -1,0 +1,52 @@
+package org.crosswalk.lab.week;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction as a clerk writes it, with what the model expects of it. */
+final class Transaction {
+    record Answer(String transaction, String stamp) {}
+
+    record Effect(Kind kind, Reach reach) {}
+
+    final Campus origin;
+    final List<Edit> edits = new ArrayList<>();
+
+    /** One for each edit. */
+    final List<Effect> effects = new ArrayList<>();
+
+    /** It must commit after the earlier transactions about these students, as the model assumes that order. */
+    final List<Student> students = new ArrayList<>();
+
+    /** The campuses that rightly hold it. */
+    final BitSet heldAt = new BitSet(0);
+
+    /** The grade that it and one other transaction both set, and nothing else: the earlier of the two may lose. */
+    @Nullable
+    Grade contested;
+
+    /** Tells the model what only the answer can say. */
+    Consumer<Answer> onAnswer = _ -> {};
+
+    Transaction(Campus origin) {
+        this.origin = origin;
+    }
+
+    void add(Kind kind, Edit edit, Reach reach) {
+        edits.add(edit);
+        effects.add(new Effect(kind, reach));
+    }
+
+    /** Adds an edit at the student's home. */
+    void add(Kind kind, Edit edit, Student student) {
+        add(kind, edit, student.route.reachFrom(Route.HOME));
+        students.add(student);
+    }
+
+    int size() {
+        return edits.size();
+    }
+}

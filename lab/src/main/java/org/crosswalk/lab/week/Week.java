@@ -1,0 +1,99 @@
+package org.crosswalk.lab.week;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+
+/** The steps of the benchmark that work on a generated network. */
+record Week(Site site, Registers registers, Report report) {
+    private static final int SETTLE_SECONDS = 4 * 3600;
+
+    void describe() {
+        report.heading("The consortium");
+        Description description = new Description(report);
+        description.network(registers.consortium);
+        description.rows(Census.of(registers));
+    }
+
+    void up() throws IOException, InterruptedException {
+        report.heading("Starting the peers");
+        long start = System.nanoTime();
+        site.up();
+        report.figure("all answer after", Report.decimal(Report.secondsSince(start)) + " s");
+    }
+
+    void load(int editsInATransaction) throws IOException, InterruptedException {
+        report.heading("Loading");
+        if (registers.runs > 0) {
+            throw new IOException("this network has been loaded and run already");
+        }
+        Census census = Census.of(registers);
+        Loader loader = new Loader(registers, peers(), editsInATransaction);
+        Usage before = Usage.of(site, registers.consortium);
+        long start = System.nanoTime();
+        try (var _ = report.progress(() ->
+                Report.count(loader.enteredRows.sum()) + " of " + Report.count(census.enteredRows) + " rows entered")) {
+            loader.load();
+        }
+        settle();
+        double seconds = Report.secondsSince(start);
+        report.figure(
+                "load time",
+                Report.decimal(seconds) + " s, " + Report.count(Math.round(census.visibleRows / seconds))
+                        + " visible rows a second");
+        Usage after = Usage.of(site, registers.consortium);
+        after.reportCpuSince(before, census.visibleRows - census.enteredRows, report);
+        after.reportSpace(census, report);
+    }
+
+    /** The stored model is removed meanwhile, as after a run that is cut short nobody knows what the tables should be. */
+    Latencies run(RunOptions options) throws IOException, InterruptedException {
+        report.heading("Running");
+        LiveRun run = new LiveRun(site, registers, peers(), options, report);
+        Files.delete(site.model());
+        Latencies shown = run.run();
+        RegistersFile.write(registers, site.model());
+        long start = System.nanoTime();
+        settle();
+        report.figure("the network is quiet after", Report.decimal(Report.secondsSince(start)) + " s more");
+        return shown;
+    }
+
+    void check() throws IOException, InterruptedException {
+        report.heading("Checking every row");
+        Census census = Census.of(registers);
+        Checker checker = new Checker(registers, peers(), report);
+        long faultsBefore = report.faults();
+        try (var _ = report.progress(() -> Report.count(checker.checkedRows.sum()) + " of "
+                + Report.count(census.visibleRows) + " rows checked")) {
+            checker.check(census);
+        }
+        report.figure(
+                "checked",
+                "%s rows and %s standing holds: %s differences"
+                        .formatted(
+                                Report.count(checker.checkedRows.sum()),
+                                Report.count(checker.checkedHolds.sum()),
+                                Report.count(report.faults() - faultsBefore)));
+    }
+
+    /** For a machine that only hosts peers. */
+    void usage() throws IOException {
+        report.heading("This machine");
+        Usage usage = Usage.of(site, registers.consortium);
+        long cpuSeconds =
+                usage.cpu().values().stream().mapToLong(Duration::toMillis).sum() / 1000;
+        report.figure("CPU of the peers, since they started", Report.count(cpuSeconds) + " s");
+        usage.reportSpace(Census.of(registers), report);
+    }
+
+    private void settle() throws IOException, InterruptedException {
+        try (var _ = report.progress(() -> "waiting for the peers to apply everything")) {
+            site.settle(SETTLE_SECONDS);
+        }
+    }
+
+    private Peers peers() throws IOException {
+        return new Peers(registers.consortium, site.network());
+    }
+}

@@ -1,0 +1,153 @@
+package org.crosswalk.lab.week;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The benchmark's command line. */
+@Command(
+        name = "week",
+        description = "Generates grading week, runs it on real peers, checks every row and prints the p99.",
+        showDefaultValues = true,
+        sortOptions = false)
+@SuppressWarnings("NullAway.Init")
+public final class WeekCommand implements Callable<Integer> {
+    private static final List<String> STEPS = List.of("generate", "up", "load", "run", "check", "usage", "down");
+
+    @Option(
+            names = "--dir",
+            required = true,
+            paramLabel = "DIR",
+            description = "Holds the network, the model and the peers' data.")
+    private Path folder;
+
+    @Option(
+            names = "--steps",
+            split = ",",
+            paramLabel = "STEP",
+            defaultValue = "generate,up,load,run,check,down",
+            description = "Any of generate, up, load, run, check, usage and down. They are done in that order.")
+    private List<String> steps;
+
+    @Option(names = "--peers", paramLabel = "N", description = "Peers to generate, from 12 to 3,000.")
+    private int peers = 300;
+
+    @Option(names = "--rows", paramLabel = "N", description = "Visible rows to generate.")
+    private long rows = 50_000_000;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Fixes the network, its rows and the edits.")
+    private long seed = 1;
+
+    @Option(
+            names = "--hosts",
+            split = ",",
+            paramLabel = "HOST",
+            defaultValue = "127.0.0.1",
+            description = "The peers' machines.")
+    private List<String> hosts;
+
+    @Option(names = "--port", paramLabel = "N", description = "The first port. Each peer takes two.")
+    private int firstPort = 10_000;
+
+    @Option(names = "--load-transaction", paramLabel = "N", description = "Edits in each transaction of the load step.")
+    private int loadTransaction = 2000;
+
+    @Option(
+            names = "--crosswalk",
+            paramLabel = "FILE",
+            description = "The launcher of the build under test, if not this one.")
+    private Path launcher = Path.of(System.getProperty("crosswalk.home", "."), "bin", "crosswalk");
+
+    @Mixin
+    private RunOptions options;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        validate();
+        Report report = new Report(spec.commandLine().getOut());
+        try {
+            Latencies shown = perform(new Site(folder.toAbsolutePath(), launcher), report);
+            if (report.faults() > 0) {
+                report.heading("VOID: " + Report.count(report.faults()) + " things were wrong");
+                return 1;
+            }
+            if (shown != null) {
+                String unchecked = steps.contains("check") ? "" : " (rows not yet checked)";
+                report.heading("p99 until the last registry shows an edit" + unchecked + ": " + shown.percentile(99));
+            }
+            return 0;
+        } catch (IOException problem) {
+            spec.commandLine().getErr().println("crosswalk-lab: " + problem.getMessage());
+            return 1;
+        }
+    }
+
+    private @Nullable Latencies perform(Site site, Report report) throws IOException, InterruptedException {
+        Week week =
+                new Week(site, steps.contains("generate") ? generate(site) : RegistersFile.read(site.model()), report);
+        if (steps.contains("generate") || steps.contains("run")) {
+            week.describe();
+        }
+        try {
+            if (steps.contains("up")) {
+                week.up();
+            }
+            if (steps.contains("load")) {
+                week.load(loadTransaction);
+            }
+            Latencies shown = steps.contains("run") ? week.run(options) : null;
+            if (steps.contains("check")) {
+                week.check();
+            }
+            if (steps.contains("usage")) {
+                week.usage();
+            }
+            return shown;
+        } finally {
+            if (steps.contains("down")) {
+                site.down();
+            }
+        }
+    }
+
+    private Registers generate(Site site) throws IOException {
+        if (Files.exists(site.network()) || Files.exists(site.data())) {
+            throw new IOException(
+                    site.folder() + " already holds a network: remove it, or reuse it with --steps up,run,check,down");
+        }
+        Registers registers = Intake.generate(new Plan(peers, rows, seed, hosts, firstPort));
+        NetworkFolder.write(registers.plan, registers.consortium, site.network());
+        RegistersFile.write(registers, site.model());
+        return registers;
+    }
+
+    private void validate() {
+        require(STEPS.containsAll(steps), "--steps takes only " + String.join(", ", STEPS));
+        require(peers >= 12 && peers <= 3000, "--peers must be from 12 to 3000");
+        require(firstPort > 0 && firstPort + 2 * peers <= 65_536, "--port leaves no room for two ports for each peer");
+        require(options.rate > 0 && options.seconds > 0, "--rate and --seconds must be positive");
+        require(loadTransaction > 0 && loadTransaction <= 99_000, "--load-transaction must be from 1 to 99000");
+        require(
+                options.laptopTransaction > 0 && options.laptopTransaction <= 100_000,
+                "--laptop-transaction must be from 1 to 100000");
+        require(options.offlinePercent >= 0 && options.offlinePercent <= 50, "--offline must be from 0 to 50");
+    }
+
+    private void require(boolean condition, String message) {
+        if (!condition) {
+            throw new ParameterException(spec.commandLine(), message);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package org.crosswalk.lab.week;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class TrackerTest {
+    private static final long MS = 1_000_000;
+
+    private final Consortium consortium = new Consortium(12, 1);
+    private final int home = Consortium.LARGEST;
+    private final Route route = chainOfThree();
+    private final int near = route.at(1).index();
+    private final int far = route.at(2).index();
+    private final Tracker tracker = new Tracker();
+    private final Lane lane = new Lane();
+
+    private Route chainOfThree() {
+        int second = consortium.partnerships().onward(Consortium.LARGEST).getFirst();
+        for (Campus third : consortium.campuses()) {
+            Route two = new Route(consortium, Consortium.LARGEST).with(second);
+            if (two.canBranchTo(third.index()) && consortium.partnerships().linked(second, third.index())) {
+                return two.with(third.index());
+            }
+        }
+        throw new AssertionError("no chain");
+    }
+
+    private Transaction correction(int place, @Nullable Grade contested) {
+        Transaction transaction = new Transaction(route.at(place));
+        transaction.add(Kind.CORRECTION, Edit.delete("exam", Map.of()), route.reachFrom(place));
+        transaction.contested = contested;
+        return transaction;
+    }
+
+    private void answer(Transaction transaction, String id, String stamp, long ms) {
+        tracker.sent(lane);
+        tracker.answered(new Flight(transaction, new Transaction.Answer(id, stamp), ms * MS, lane), transaction, MS);
+    }
+
+    @Test
+    void theLastRegistryStopsTheClockEvenIfAnotherWasAheadOfTheAnswer() {
+        tracker.shown("a", near, 5 * MS);
+        answer(correction(0, null), "a", "1", 10);
+        assertThat(lane.underWay).isOne();
+
+        tracker.shown("a", far, 50 * MS);
+        assertThat(lane.underWay).isZero();
+        assertThat(lane.shown.percentileMs(100)).isCloseTo(40, within(0.1));
+    }
+
+    @Test
+    void anEditThatOneRegistryNeverShowsIsInfinitelyLate() {
+        answer(correction(0, null), "a", "1", 10);
+        tracker.shown("a", near, 20 * MS);
+        tracker.held("a", far, 20 * MS);
+
+        assertThat(tracker.finish(new BitSet(), _ -> Set.of(), consortium).lost())
+                .hasSize(1);
+        assertThat(lane.shown.percentileMs(99)).isInfinite();
+    }
+
+    @Test
+    void aHoldThatTheModelExpectsStopsTheClock() {
+        Transaction transaction = correction(0, null);
+        transaction.heldAt.set(far);
+        answer(transaction, "a", "1", 10);
+        tracker.shown("a", near, 20 * MS);
+        assertThat(tracker.expectingHolds().stream()).containsExactly(far);
+
+        tracker.held("a", far, 30 * MS);
+        assertThat(lane.shown.percentileMs(100)).isCloseTo(20, within(0.1));
+    }
+
+    @Test
+    void onlyTheEarlierStampMayLose() {
+        Grade grade = new Grade(0, 75, 0);
+        answer(correction(2, grade), "winner", "2", 10);
+        answer(correction(0, grade), "loser", "1", 11);
+        tracker.shown("loser", near, 20 * MS);
+        assertThat(lane.underWay).isOne();
+
+        tracker.shown("winner", near, 30 * MS);
+        assertThat(lane.underWay).isOne();
+        tracker.shown("winner", home, 40 * MS);
+        assertThat(lane.underWay).isZero();
+    }
+
+    @Test
+    void anOutageExcusesOnlyWhatLiesBehindIt() {
+        answer(correction(0, null), "a", "1", 10);
+        BitSet down = new BitSet();
+        down.set(far);
+
+        Tracker.Verdict verdict = tracker.finish(down, _ -> Set.of(), consortium);
+        assertThat(verdict.cutOff()).isOne();
+        assertThat(verdict.lost())
+                .containsExactly("a never showed at " + route.at(1).name());
+    }
+}
