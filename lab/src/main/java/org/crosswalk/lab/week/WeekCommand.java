@@ -5,6 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.crosswalk.credentials.Issuer;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.network.Network;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -130,6 +133,11 @@ public final class WeekCommand implements Callable<Integer> {
         Registers registers = Intake.generate(new Plan(peers, rows, seed, hosts, firstPort));
         NetworkFolder.write(registers.plan, registers.consortium, site.network());
         RegistersFile.write(registers, site.model());
+        if (!steps.contains("up")) {
+            // Machines that each started on a copy without credentials would not trust one another.
+            Network network = NetworkReader.read(site.network());
+            new Issuer(site.network(), network).ensure(network.peers().keySet());
+        }
         return registers;
     }
 
