@@ -39,7 +39,7 @@ record Description(Report report) {
     }
 
     private static String share(List<Rule> rules, Predicate<Rule> test) {
-        return percent(Rule.share(rules, test), 1);
+        return percent(Rule.share(rules, test));
     }
 
     void rows(Census census) {

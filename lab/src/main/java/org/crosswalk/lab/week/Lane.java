@@ -2,6 +2,7 @@ package org.crosswalk.lab.week;
 
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The timings of one stream of transactions, such as the live load or a laptop's backlog. The tracker guards it. */
 final class Lane {
@@ -11,7 +12,7 @@ final class Lane {
     final Map<Kind, Latencies> shownByKind = new EnumMap<>(Kind.class);
 
     /** Transactions that were sent, and have not yet met their end everywhere. */
-    volatile long underWay;
+    final AtomicLong underWay = new AtomicLong();
 
     volatile long lastEndNanos = Long.MIN_VALUE;
 

@@ -95,7 +95,7 @@ final class LaptopReturn implements Trouble {
 
     @Override
     public boolean busy() {
-        return backlog.underWay > 0;
+        return backlog.underWay.get() > 0;
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.crosswalk.lab.week;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -42,8 +43,11 @@ final class LiveRun {
 
     /** Returns how long the edits took to show. Every transaction has been answered by then. */
     Latencies run() throws IOException, InterruptedException {
-        try (Watcher watcher = new Watcher(registers.consortium, peers, tracker, report);
-                Sender sender = new Sender(registers, peers, tracker, report)) {
+        try (Watcher watcher = new Watcher(peers, tracker)) {
+            watcher.start(registers.consortium);
+            // After a run that is cut short nobody knows what the tables should be, so no stale model may stay behind.
+            Files.delete(site.model());
+            Sender sender = new Sender(registers, peers, tracker, report);
             List<Trouble> troubles = options.troubles(
                     new Trouble.Stage(site, registers, peers, sender, traffic.closed, down, random, report));
             for (Trouble trouble : troubles) {
@@ -67,6 +71,7 @@ final class LiveRun {
             for (Trouble trouble : troubles) {
                 trouble.finish(verdict, live);
             }
+            sender.awaitAnswers();
         }
         return live.shown;
     }
@@ -94,7 +99,7 @@ final class LiveRun {
     private void drain(List<Trouble> troubles) throws InterruptedException {
         int patience = down.isEmpty() ? options.patienceSeconds : OUTAGE_PATIENCE_SECONDS;
         long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(patience);
-        while ((live.underWay > 0 || troubles.stream().anyMatch(Trouble::busy)) && System.nanoTime() < deadline) {
+        while ((live.underWay.get() > 0 || troubles.stream().anyMatch(Trouble::busy)) && System.nanoTime() < deadline) {
             Thread.sleep(Duration.ofMillis(100));
         }
     }
@@ -138,7 +143,7 @@ final class LiveRun {
                             live.acknowledged.percentile(99),
                             Report.count(live.shown.count()),
                             live.shown.percentile(99),
-                            Report.count(live.underWay));
+                            Report.count(live.underWay.get()));
         }
     }
 }

@@ -1,15 +1,17 @@
 package org.crosswalk.lab.week;
 
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Counts edits by kind, and keeps their shares: a kind that one campus cannot make is made up for by the next. */
 final class Mix {
-    private final long[] counts = new long[Kind.values().length];
+    private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
     private long total;
 
-    void count(Kind kind, int edits) {
-        counts[kind.ordinal()] += edits;
+    void count(Kind kind, long edits) {
+        counts.merge(kind, edits, Long::sum);
         total += edits;
     }
 
@@ -25,11 +27,11 @@ final class Mix {
     }
 
     private double behind(Kind kind) {
-        return kind.share * (total + 1) - counts[kind.ordinal()];
+        return kind.share * (total + 1) - of(kind);
     }
 
     long of(Kind kind) {
-        return counts[kind.ordinal()];
+        return counts.getOrDefault(kind, 0L);
     }
 
     long total() {

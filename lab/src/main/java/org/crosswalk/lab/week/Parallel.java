@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /** Runs jobs that mostly wait for peers. */
 final class Parallel {
@@ -34,12 +35,18 @@ final class Parallel {
                 });
             }
             for (int left = jobs.size(); left > 0; left--) {
-                finished.take().get();
+                await(finished.take());
             }
-        } catch (ExecutionException problem) {
-            throw new IOException(problem.getMessage(), problem);
         } finally {
             threads.shutdownNow();
+        }
+    }
+
+    static <T> T await(Future<T> result) throws IOException, InterruptedException {
+        try {
+            return result.get();
+        } catch (ExecutionException problem) {
+            throw new IOException(problem.getMessage(), problem);
         }
     }
 }

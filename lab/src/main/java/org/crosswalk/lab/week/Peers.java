@@ -2,6 +2,9 @@ package org.crosswalk.lab.week;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,50 +12,53 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.crosswalk.client.ApiException;
+import java.util.concurrent.TimeUnit;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
 
 /** The peers' public API, by campus. */
-final class Peers {
+final class Peers implements AutoCloseable {
     static final ObjectMapper JSON = new ObjectMapper();
     static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
-    private static final Duration PATIENCE = Duration.ofMinutes(30);
+    private static final int THREADS = 2;
     private static final int HOLDS_IN_A_PAGE = 1000;
 
+    private final EventLoopGroup loops = eventLoops();
     private final List<PeerClient> clients = new ArrayList<>();
+    private final List<Endpoint> endpoints = new ArrayList<>();
+    private final List<Commits> commits = new ArrayList<>();
 
     Peers(Consortium consortium, Path folder) throws IOException {
         Network network = NetworkReader.read(folder);
         for (Campus campus : consortium.campuses()) {
-            clients.add(PeerClient.of(folder, network.peer(campus.name())));
+            Peer peer = network.peer(campus.name());
+            clients.add(PeerClient.of(folder, peer));
+            endpoints.add(Endpoint.of(folder, peer));
+            commits.add(new Commits(campus.name(), endpoints.getLast(), loops));
         }
+    }
+
+    static EventLoopGroup eventLoops() {
+        return new MultiThreadIoEventLoopGroup(THREADS, NioIoHandler.newFactory());
+    }
+
+    static void stop(EventLoopGroup loops) {
+        var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
     PeerClient at(int campus) {
         return clients.get(campus);
     }
 
-    /** Sends the transaction again, under the same id, for as long as the peer is away or asks for patience. */
-    Transaction.Answer commit(Campus origin, String id, List<Edit> edits) throws IOException, InterruptedException {
-        byte[] body = JSON.writeValueAsBytes(Map.of("id", id, "edits", edits));
-        long start = System.nanoTime();
-        while (true) {
-            try {
-                JsonNode answer = at(origin.index()).commit(body);
-                return new Transaction.Answer(
-                        answer.path("transaction").asText(),
-                        answer.path("stamp").asText());
-            } catch (IOException problem) {
-                boolean refused = problem instanceof ApiException api && api.status() != 503 && api.status() != 429;
-                if (refused || System.nanoTime() - start > PATIENCE.toNanos()) {
-                    throw new IOException(origin.name() + " did not take " + id + ": " + problem.getMessage(), problem);
-                }
-                Thread.sleep(RETRY_PAUSE);
-            }
-        }
+    Endpoint endpoint(Campus campus) {
+        return endpoints.get(campus.index());
+    }
+
+    Commits commits(Campus campus) {
+        return commits.get(campus.index());
     }
 
     /** Every hold at the campus, by its transaction. */
@@ -65,5 +71,10 @@ final class Peers {
             after = page.path("next").textValue();
         } while (after != null);
         return holds;
+    }
+
+    @Override
+    public void close() {
+        stop(loops);
     }
 }

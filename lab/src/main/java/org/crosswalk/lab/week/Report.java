@@ -79,7 +79,11 @@ final class Report {
         return String.format(Locale.ROOT, "%.2f", number);
     }
 
-    static String percent(double part, double whole) {
-        return decimal(whole == 0 ? 0 : 100 * part / whole) + "%";
+    static String percent(long part, long whole) {
+        return percent(whole == 0 ? 0 : (double) part / whole);
+    }
+
+    static String percent(double share) {
+        return decimal(100 * share) + "%";
     }
 }

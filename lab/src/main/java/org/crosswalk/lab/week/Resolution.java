@@ -42,7 +42,7 @@ final class Resolution implements Trouble {
 
     @Override
     public boolean busy() {
-        return clerks.stream().anyMatch(Thread::isAlive) || lane.underWay > 0;
+        return clerks.stream().anyMatch(Thread::isAlive) || lane.underWay.get() > 0;
     }
 
     @Override

@@ -28,14 +28,6 @@ final class Tracker {
     private long unexpectedSteps;
     private boolean over;
 
-    synchronized void sent(Lane lane) {
-        lane.underWay += 1;
-    }
-
-    synchronized void refused(Lane lane) {
-        lane.underWay -= 1;
-    }
-
     synchronized void answered(Flight flight, Transaction transaction, long waitedNanos) {
         if (over) {
             return;
@@ -106,7 +98,7 @@ final class Tracker {
         if (flight.landed() && flying.remove(flight.answer.transaction()) != null) {
             awaitingHolds.remove(flight.answer.transaction());
             flight.record();
-            flight.lane.underWay -= 1;
+            flight.lane.underWay.decrementAndGet();
         }
     }
 

@@ -91,7 +91,7 @@ record Usage(Map<Campus, Duration> cpu, Duration driverCpu, long memoryBytes, lo
                 return FileVisitResult.CONTINUE;
             }
 
-            /** A running peer deletes files all the time. */
+            // A running peer deletes files all the time.
             @Override
             public FileVisitResult visitFileFailed(Path file, IOException problem) {
                 return FileVisitResult.CONTINUE;

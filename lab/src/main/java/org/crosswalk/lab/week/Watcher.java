@@ -1,83 +1,53 @@
 package org.crosswalk.lab.week;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import java.io.BufferedReader;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import org.crosswalk.client.ApiException;
-import org.jspecify.annotations.Nullable;
 
 /** Follows every peer's stream of changes, polls for the holds that are expected, and tells the tracker. */
 final class Watcher implements AutoCloseable {
-    private static final Duration HOLD_POLL = Duration.ofMillis(50);
+    private static final int HOLD_POLL_MS = 50;
 
     /** How many rows all the steps have changed. */
     final LongAdder changedRows = new LongAdder();
 
     private final Peers peers;
     private final Tracker tracker;
-    private final Report report;
-    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final EventLoopGroup loops = Peers.eventLoops();
+    private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor();
 
-    /** Every stream is open when this returns. */
-    Watcher(Consortium consortium, Peers peers, Tracker tracker, Report report) throws IOException {
+    Watcher(Peers peers, Tracker tracker) {
         this.peers = peers;
         this.tracker = tracker;
-        this.report = report;
+    }
+
+    /** Every stream is open when this returns. */
+    void start(Consortium consortium) throws IOException, InterruptedException {
+        List<EventStream> streams = new ArrayList<>();
         for (Campus campus : consortium.campuses()) {
-            InputStream stream = peers.at(campus.index()).changes(null);
-            threads.execute(() -> follow(campus, stream));
+            String ownPrefix = campus.name() + ":";
+            streams.add(new EventStream(peers.endpoint(campus), loops, json -> step(campus, ownPrefix, json)));
         }
-        threads.execute(this::pollHolds);
+        streams.forEach(EventStream::connect);
+        for (EventStream stream : streams) {
+            Parallel.await(stream.open);
+        }
+        var _ = poller.scheduleWithFixedDelay(
+                () -> tracker.expectingHolds().stream().forEach(this::pollHolds),
+                0,
+                HOLD_POLL_MS,
+                TimeUnit.MILLISECONDS);
     }
 
-    private void follow(Campus campus, InputStream first) {
-        String ownPrefix = campus.name() + ":";
-        String lastEvent = null;
-        InputStream stream = first;
-        while (stream != null) {
-            try (var lines = new BufferedReader(new InputStreamReader(stream, UTF_8))) {
-                String event = lastEvent;
-                for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-                    if (line.startsWith("id:")) {
-                        event = line.substring("id:".length()).strip();
-                    } else if (line.startsWith("data:")) {
-                        step(campus, ownPrefix, line.substring("data:".length()));
-                    } else if (line.isEmpty()) {
-                        lastEvent = event;
-                    }
-                }
-            } catch (IOException _) {
-                // The peer was killed, or this thread was interrupted. Reopening tells which.
-            }
-            stream = reopen(campus, lastEvent);
-        }
-    }
-
-    private @Nullable InputStream reopen(Campus campus, @Nullable String lastEvent) {
-        while (pause(Peers.RETRY_PAUSE)) {
-            try {
-                return peers.at(campus.index()).changes(lastEvent);
-            } catch (IOException problem) {
-                if (problem instanceof ApiException api && api.status() == 410) {
-                    report.line("  " + campus.name() + " cannot resume its stream: " + problem.getMessage());
-                    return null;
-                }
-            }
-        }
-        return null;
-    }
-
-    /** The rows are skipped, not built: they are checked at the end, and here they would cost most of the driver's time. */
-    private void step(Campus campus, String ownPrefix, String json) throws IOException {
+    /** The rows are skipped, not built: they are checked at the end, and would cost most of the driver's time here. */
+    private void step(Campus campus, String ownPrefix, byte[] json) throws IOException {
         long now = System.nanoTime();
         try (JsonParser parser = Peers.JSON.createParser(json)) {
             parser.nextToken();
@@ -101,12 +71,6 @@ final class Watcher implements AutoCloseable {
         }
     }
 
-    private void pollHolds() {
-        while (pause(HOLD_POLL)) {
-            tracker.expectingHolds().stream().forEach(this::pollHolds);
-        }
-    }
-
     private void pollHolds(int campus) {
         try {
             peers.held(campus).forEach((id, hold) -> {
@@ -119,18 +83,9 @@ final class Watcher implements AutoCloseable {
         }
     }
 
-    /** Returns false once the watcher is closed. */
-    private boolean pause(Duration time) {
-        try {
-            Thread.sleep(time);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
-        return !threads.isShutdown();
-    }
-
     @Override
     public void close() {
-        threads.shutdownNow();
+        poller.shutdownNow();
+        Peers.stop(loops);
     }
 }

@@ -1,7 +1,6 @@
 package org.crosswalk.lab.week;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 
 /** The steps of the benchmark that work on a generated network. */
@@ -28,11 +27,13 @@ record Week(Site site, Registers registers, Report report) {
             throw new IOException("this network has been loaded and run already");
         }
         Census census = Census.of(registers);
-        Loader loader = new Loader(registers, peers(), editsInATransaction);
+        Peers peers = peers();
+        Loader loader = new Loader(registers, peers, editsInATransaction);
         Usage before = Usage.of(site, registers.consortium);
         long start = System.nanoTime();
-        try (var _ = report.progress(() ->
-                Report.count(loader.enteredRows.sum()) + " of " + Report.count(census.enteredRows) + " rows entered")) {
+        try (peers;
+                var _ = report.progress(() -> Report.count(loader.enteredRows.sum()) + " of "
+                        + Report.count(census.enteredRows) + " rows entered")) {
             loader.load();
         }
         settle();
@@ -46,12 +47,12 @@ record Week(Site site, Registers registers, Report report) {
         after.reportSpace(census, report);
     }
 
-    /** The stored model is removed meanwhile, as after a run that is cut short nobody knows what the tables should be. */
     Latencies run(RunOptions options) throws IOException, InterruptedException {
         report.heading("Running");
-        LiveRun run = new LiveRun(site, registers, peers(), options, report);
-        Files.delete(site.model());
-        Latencies shown = run.run();
+        Latencies shown;
+        try (Peers peers = peers()) {
+            shown = new LiveRun(site, registers, peers, options, report).run();
+        }
         RegistersFile.write(registers, site.model());
         long start = System.nanoTime();
         settle();
@@ -62,10 +63,12 @@ record Week(Site site, Registers registers, Report report) {
     void check() throws IOException, InterruptedException {
         report.heading("Checking every row");
         Census census = Census.of(registers);
-        Checker checker = new Checker(registers, peers(), report);
+        Peers peers = peers();
+        Checker checker = new Checker(registers, peers, report);
         long faultsBefore = report.faults();
-        try (var _ = report.progress(() -> Report.count(checker.checkedRows.sum()) + " of "
-                + Report.count(census.visibleRows) + " rows checked")) {
+        try (peers;
+                var _ = report.progress(() -> Report.count(checker.checkedRows.sum()) + " of "
+                        + Report.count(census.visibleRows) + " rows checked")) {
             checker.check(census);
         }
         report.figure(

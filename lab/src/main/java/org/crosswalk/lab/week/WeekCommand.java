@@ -22,7 +22,6 @@ import picocli.CommandLine.Spec;
         description = "Generates grading week, runs it on real peers, checks every row and prints the p99.",
         showDefaultValues = true,
         sortOptions = false)
-@SuppressWarnings("NullAway.Init")
 public final class WeekCommand implements Callable<Integer> {
     private static final List<String> STEPS = List.of("generate", "up", "load", "run", "check", "usage", "down");
 

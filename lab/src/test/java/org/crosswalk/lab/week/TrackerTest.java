@@ -39,7 +39,7 @@ class TrackerTest {
     }
 
     private void answer(Transaction transaction, String id, String stamp, long ms) {
-        tracker.sent(lane);
+        lane.underWay.incrementAndGet();
         tracker.answered(new Flight(transaction, new Transaction.Answer(id, stamp), ms * MS, lane), transaction, MS);
     }
 
@@ -47,10 +47,10 @@ class TrackerTest {
     void theLastRegistryStopsTheClockEvenIfAnotherWasAheadOfTheAnswer() {
         tracker.shown("a", near, 5 * MS);
         answer(correction(0, null), "a", "1", 10);
-        assertThat(lane.underWay).isOne();
+        assertThat(lane.underWay.get()).isOne();
 
         tracker.shown("a", far, 50 * MS);
-        assertThat(lane.underWay).isZero();
+        assertThat(lane.underWay.get()).isZero();
         assertThat(lane.shown.percentileMs(100)).isCloseTo(40, within(0.1));
     }
 
@@ -83,12 +83,12 @@ class TrackerTest {
         answer(correction(2, grade), "winner", "2", 10);
         answer(correction(0, grade), "loser", "1", 11);
         tracker.shown("loser", near, 20 * MS);
-        assertThat(lane.underWay).isOne();
+        assertThat(lane.underWay.get()).isOne();
 
         tracker.shown("winner", near, 30 * MS);
-        assertThat(lane.underWay).isOne();
+        assertThat(lane.underWay.get()).isOne();
         tracker.shown("winner", home, 40 * MS);
-        assertThat(lane.underWay).isZero();
+        assertThat(lane.underWay.get()).isZero();
     }
 
     @Test

@@ -1,0 +1,141 @@
+package org.crosswalk.lab.week;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.pool.AbstractChannelPoolHandler;
+import io.netty.channel.pool.ChannelPool;
+import io.netty.channel.pool.FixedChannelPool;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Posts transactions to one peer. It sends one again, under its id, while the peer is away or asks for patience. */
+final class Commits {
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Call(byte[] body, long startNanos, CompletableFuture<Transaction.Answer> answer) {}
+
+    private static final int CONNECTIONS = 64;
+    private static final int LONGEST_ANSWER_BYTES = 1 << 20;
+    private static final Duration PATIENCE = Duration.ofMinutes(30);
+    private static final AttributeKey<Call> CALL = AttributeKey.valueOf(Commits.class, "call");
+
+    private final String peer;
+    private final Endpoint endpoint;
+    private final EventLoopGroup loops;
+    private final ChannelPool pool;
+
+    Commits(String peer, Endpoint endpoint, EventLoopGroup loops) {
+        this.peer = peer;
+        this.endpoint = endpoint;
+        this.loops = loops;
+        var handler = new AbstractChannelPoolHandler() {
+            @Override
+            public void channelCreated(Channel channel) {
+                endpoint.speakHttp(channel);
+                channel.pipeline().addLast(new HttpObjectAggregator(LONGEST_ANSWER_BYTES), new Answers());
+            }
+        };
+        pool = new FixedChannelPool(endpoint.bootstrap(loops), handler, CONNECTIONS);
+    }
+
+    static byte[] body(String id, List<Edit> edits) {
+        try {
+            return Peers.JSON.writeValueAsBytes(Map.of("id", id, "edits", edits));
+        } catch (JsonProcessingException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+
+    CompletableFuture<Transaction.Answer> post(byte[] body) {
+        Call call = new Call(body, System.nanoTime(), new CompletableFuture<>());
+        attempt(call);
+        return call.answer();
+    }
+
+    private void attempt(Call call) {
+        Future<Channel> acquired = pool.acquire();
+        var _ = acquired.addListener(_ -> {
+            if (!acquired.isSuccess()) {
+                retry(call, String.valueOf(acquired.cause()));
+                return;
+            }
+            Channel channel = acquired.getNow();
+            channel.attr(CALL).set(call);
+            var _ = channel.writeAndFlush(endpoint.request(HttpMethod.POST, "/v1/transactions", call.body()))
+                    .addListener((ChannelFutureListener) written -> {
+                        if (!written.isSuccess()) {
+                            hangUp(channel);
+                        }
+                    });
+        });
+    }
+
+    private void hangUp(Channel channel) {
+        var _ = channel.close();
+        Call call = channel.attr(CALL).getAndSet(null);
+        if (call != null) {
+            var _ = pool.release(channel);
+            retry(call, "the connection was lost");
+        }
+    }
+
+    private void retry(Call call, String why) {
+        if (System.nanoTime() - call.startNanos() > PATIENCE.toNanos() || loops.isShuttingDown()) {
+            fail(call, why);
+        } else {
+            var _ = loops.schedule(() -> attempt(call), Peers.RETRY_PAUSE.toMillis(), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void fail(Call call, String why) {
+        call.answer().completeExceptionally(new IOException(peer + " did not take a transaction: " + why));
+    }
+
+    private final class Answers extends SimpleChannelInboundHandler<FullHttpResponse> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) throws IOException {
+            int status = response.status().code();
+            byte[] content = ByteBufUtil.getBytes(response.content());
+            JsonNode json = Peers.JSON.readTree(content);
+            Call call = context.channel().attr(CALL).getAndSet(null);
+            var _ = pool.release(context.channel());
+            if (status == 200) {
+                call.answer()
+                        .complete(new Transaction.Answer(
+                                json.path("transaction").asText(),
+                                json.path("stamp").asText()));
+            } else if (status == 503 || status == 429) {
+                retry(call, new String(content, UTF_8));
+            } else {
+                fail(call, new String(content, UTF_8));
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            hangUp(context.channel());
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
+            hangUp(context.channel());
+        }
+    }
+}
