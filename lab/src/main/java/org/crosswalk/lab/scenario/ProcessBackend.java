@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import org.crosswalk.client.ApiException;
 import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Follower;
 import org.crosswalk.lab.process.Machine;
@@ -162,11 +163,23 @@ final class ProcessBackend implements Backend, Follower.Listener {
         Patience.sleep(STILL_MS);
         for (Status status : before.values()) {
             Follower follower = fleet.machine(status.peer()).follower();
-            if (status.state().equals("ready") && !(follower.hasCaughtUp() && streamAgrees(status, follower))) {
+            if (!status.state().equals("ready")) {
+                requireNoAnswer(status);
+            } else if (!(follower.hasCaughtUp() && streamAgrees(status, follower))) {
                 return false;
             }
         }
         return before.equals(fleet.statuses());
+    }
+
+    private void requireNoAnswer(Status recovering) throws IOException {
+        try {
+            read(recovering.peer());
+        } catch (ApiException e) {
+            StateExpectations.require(503, e.status(), "a query at " + recovering.peer());
+            return;
+        }
+        StateExpectations.require("ready", status(recovering.peer()).state(), "a peer that answers queries");
     }
 
     private boolean streamAgrees(Status before, Follower follower) throws IOException {
