@@ -12,7 +12,9 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.spec.AlgorithmParameterSpec;
 import java.security.spec.ECGenParameterSpec;
+import java.security.spec.RSAKeyGenParameterSpec;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
@@ -48,13 +50,14 @@ final class Authority {
 
     Authority(Path folder) throws IOException, GeneralSecurityException {
         this.folder = folder;
-        key = Tls.privateKey(folder.resolve(KEY));
+        key = Tls.privateKey(folder.resolve(KEY), "RSA");
         publicKey = Tls.certificate(folder.resolve(Credentials.AUTHORITY_CERTIFICATE))
                 .getPublicKey();
     }
 
     static void create(Path folder) throws IOException, GeneralSecurityException {
-        KeyPair keys = newKeys();
+        // Peers check the authority's signatures in Java, where RSA's are far cheaper than a curve's.
+        KeyPair keys = newKeys("RSA", new RSAKeyGenParameterSpec(2048, RSAKeyGenParameterSpec.F4));
         X509v3CertificateBuilder certificate = draft(NAME, keys.getPublic(), keys.getPublic())
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
@@ -78,7 +81,7 @@ final class Authority {
 
     /** The files of a peer's folder that can be replaced: its tokens, and a key with a certificate for its name. */
     Map<String, String> issue(Peer peer) throws IOException, GeneralSecurityException {
-        KeyPair keys = newKeys();
+        KeyPair keys = newKeys("EC", new ECGenParameterSpec("secp256r1"));
         String host = peer.api().host().replaceAll("[\\[\\]]", "");
         GeneralName api = new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
         X509v3CertificateBuilder certificate = draft(new X500Name("CN=" + peer.name()), keys.getPublic(), publicKey)
@@ -98,9 +101,9 @@ final class Authority {
         return HexFormat.of().formatHex(bytes) + "\n";
     }
 
-    private static KeyPair newKeys() throws GeneralSecurityException {
-        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-        generator.initialize(new ECGenParameterSpec("secp256r1"));
+    private static KeyPair newKeys(String algorithm, AlgorithmParameterSpec size) throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+        generator.initialize(size);
         return generator.generateKeyPair();
     }
 
@@ -120,7 +123,7 @@ final class Authority {
             return pem(
                     "CERTIFICATE",
                     certificate
-                            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(key))
+                            .build(new JcaContentSignerBuilder("SHA256withRSA").build(key))
                             .getEncoded());
         } catch (OperatorCreationException e) {
             throw new GeneralSecurityException(e);

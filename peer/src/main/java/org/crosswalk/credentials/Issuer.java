@@ -113,7 +113,7 @@ public final class Issuer {
                 lock.lock();
                 change.make();
             } catch (GeneralSecurityException e) {
-                throw new IOException("the credentials in " + secrets + " are damaged: " + e.getMessage(), e);
+                throw Tls.damaged(secrets, e);
             }
         }
     }

@@ -2,6 +2,8 @@ package org.crosswalk.credentials;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
@@ -10,7 +12,6 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 
 /** The credentials that a running peer uses. They can be replaced under it. */
@@ -23,7 +24,12 @@ public final class Keyring {
     }
 
     private record Loaded(
-            List<FileTime> changedAt, String token, String readToken, SSLContext tls, Set<String> revoked) {}
+            List<FileTime> changedAt,
+            String token,
+            String readToken,
+            SslContext client,
+            SslContext server,
+            Set<String> revoked) {}
 
     private static final List<String> REPLACEABLE = List.of(
             Credentials.TOKEN,
@@ -60,10 +66,7 @@ public final class Keyring {
     }
 
     public SSLEngine newTlsEngine(boolean asClient) {
-        SSLEngine engine = loaded.tls().createSSLEngine();
-        engine.setUseClientMode(asClient);
-        engine.setEnabledProtocols(new String[] {Tls.PROTOCOL});
-        return engine;
+        return (asClient ? loaded.client() : loaded.server()).newEngine(ByteBufAllocator.DEFAULT);
     }
 
     public boolean isRevoked(X509Certificate certificate) {
@@ -79,7 +82,8 @@ public final class Keyring {
                 changedAt(credentials),
                 credentials.token(),
                 credentials.readToken(),
-                Tls.forPeer(credentials),
+                Tls.forPeer(credentials, true),
+                Tls.forPeer(credentials, false),
                 Set.copyOf(Files.readAllLines(credentials.folder().resolve(Credentials.REVOKED))));
     }
 

@@ -9,8 +9,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Files that only their owner can read, and that a crash leaves whole or absent. */
 public final class PrivateFiles {
@@ -41,6 +43,17 @@ public final class PrivateFiles {
             publish(draft, file);
         } finally {
             Files.deleteIfExists(draft);
+        }
+    }
+
+    /** Deletes a folder, if it is there, with all that is in it. */
+    public static void deleteAll(Path folder) throws IOException {
+        if (Files.exists(folder)) {
+            try (Stream<Path> paths = Files.walk(folder)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
         }
     }
 

@@ -1,5 +1,8 @@
 package org.crosswalk.credentials;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -13,43 +16,48 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManagerFactory;
-import org.jspecify.annotations.Nullable;
 
 /** TLS that trusts the network's authority and no other. */
 public final class Tls {
-    public static final String PROTOCOL = "TLSv1.3";
+    private static final String PROTOCOL = "TLSv1.3";
 
     private Tls() {}
 
-    /** For a peer, which proves its name with its certificate. */
-    public static SSLContext forPeer(Credentials credentials) throws IOException {
-        Path folder = credentials.folder();
+    /**
+     * For one end of a peer's connections, which proves its name with its certificate. This is BoringSSL, because the
+     * JDK's own TLS is slow until it has been compiled, and each peer would have to compile it anew.
+     */
+    static SslContext forPeer(Credentials credentials, boolean asClient) throws IOException {
         try {
-            char[] password = {};
-            KeyStore keys = emptyStore();
-            keys.setKeyEntry("peer", privateKey(folder.resolve(Credentials.TLS_KEY)), password, new X509Certificate[] {
-                certificate(folder.resolve(Credentials.TLS_CERTIFICATE))
-            });
-            KeyManagerFactory managers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-            managers.init(keys, password);
-            return context(managers.getKeyManagers(), credentials);
-        } catch (GeneralSecurityException e) {
-            throw new IOException("the credentials in " + folder + " are damaged: " + e.getMessage(), e);
+            // Given the files instead, Netty would load all of BouncyCastle to read them.
+            PrivateKey key = privateKey(credentials.folder().resolve(Credentials.TLS_KEY), "EC");
+            X509Certificate certificate = certificate(credentials.folder().resolve(Credentials.TLS_CERTIFICATE));
+            return (asClient
+                            ? SslContextBuilder.forClient().keyManager(key, certificate)
+                            : SslContextBuilder.forServer(key, certificate))
+                    .sslProvider(SslProvider.OPENSSL)
+                    .protocols(PROTOCOL)
+                    .trustManager(trust(credentials))
+                    // A link checks the name in the certificate, whatever address the neighbour was reached at.
+                    .endpointIdentificationAlgorithm(null)
+                    .build();
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw damaged(credentials.folder(), e);
         }
     }
 
     /** For a client of the API, which proves nothing. */
     public static SSLContext forClient(Credentials credentials) throws IOException {
         try {
-            return context(null, credentials);
+            SSLContext context = SSLContext.getInstance(PROTOCOL);
+            context.init(null, trust(credentials).getTrustManagers(), null);
+            return context;
         } catch (GeneralSecurityException e) {
-            throw new IOException("the credentials in " + credentials.folder() + " are damaged: " + e.getMessage(), e);
+            throw damaged(credentials.folder(), e);
         }
     }
 
@@ -69,27 +77,22 @@ public final class Tls {
         }
     }
 
-    static PrivateKey privateKey(Path file) throws IOException, GeneralSecurityException {
+    static PrivateKey privateKey(Path file, String algorithm) throws IOException, GeneralSecurityException {
         byte[] encoded = Base64.getMimeDecoder().decode(Files.readString(file).replaceAll("-----[A-Z ]+-----", ""));
-        return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(encoded));
+        return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded));
     }
 
-    private static SSLContext context(KeyManager @Nullable [] keys, Credentials credentials)
-            throws IOException, GeneralSecurityException {
-        KeyStore trusted = emptyStore();
+    static IOException damaged(Path folder, Exception cause) {
+        return new IOException("the credentials in " + folder + " are damaged: " + cause.getMessage(), cause);
+    }
+
+    private static TrustManagerFactory trust(Credentials credentials) throws IOException, GeneralSecurityException {
+        KeyStore trusted = KeyStore.getInstance("JKS");
+        trusted.load(null, null);
         trusted.setCertificateEntry(
                 "authority", certificate(credentials.folder().resolve(Credentials.AUTHORITY_CERTIFICATE)));
         TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
         trust.init(trusted);
-        SSLContext context = SSLContext.getInstance(PROTOCOL);
-        context.init(keys, trust.getTrustManagers(), null);
-        return context;
-    }
-
-    /** It lives in memory only, and PKCS12 would spend a tenth of a second stretching its empty password. */
-    private static KeyStore emptyStore() throws IOException, GeneralSecurityException {
-        KeyStore store = KeyStore.getInstance("JKS");
-        store.load(null, null);
-        return store;
+        return trust;
     }
 }

@@ -14,8 +14,10 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -33,8 +35,7 @@ public final class Sockets implements AutoCloseable {
     private final EventLoop loop = group.next();
 
     /** Looking up a name blocks, so it stays off the event loop. */
-    private final ExecutorService resolver =
-            Executors.newThreadPerTaskExecutor(Thread.ofVirtual().factory());
+    private final ExecutorService resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
     public EventLoop loop() {
         return loop;
@@ -66,6 +67,11 @@ public final class Sockets implements AutoCloseable {
 
     /** Calls {@code connected} if the attempt succeeds, and {@code ended} once it has failed or its channel has closed. */
     void dial(Peer.Address address, Consumer<Channel> connected, Runnable ended) {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
+        if (literal != null) {
+            connect(new InetSocketAddress(literal, address.port()), connected, ended);
+            return;
+        }
         resolver.execute(() -> {
             InetSocketAddress remote = new InetSocketAddress(address.host(), address.port());
             run(remote.isUnresolved() ? ended : () -> connect(remote, connected, ended));

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 final class Installation {
     static final String MAIN_CLASS = "org.crosswalk.cli.Main";
 
-    private static final String PEER_OPTIONS = "bin/peer.jvmargs";
+    static final String PEER_OPTIONS = "bin/peer.jvmargs";
 
     private Installation() {}
 
@@ -35,6 +35,7 @@ final class Installation {
     /** The options of a peer's JVM. The user's come last, so that they win. */
     static List<String> peerOptions() throws IOException {
         List<String> options = new ArrayList<>(List.of("@" + home().resolve(PEER_OPTIONS)));
+        options.addAll(NativeLibraries.jvmOptions());
         Pattern.compile("\\s+")
                 .splitAsStream(System.getenv().getOrDefault("CROSSWALK_JAVA_OPTS", ""))
                 .filter(option -> !option.isEmpty())
@@ -43,7 +44,7 @@ final class Installation {
     }
 
     /** The checkout or release that this code runs from. */
-    private static Path home() throws IOException {
+    static Path home() throws IOException {
         Path code;
         try {
             code = Path.of(Installation.class

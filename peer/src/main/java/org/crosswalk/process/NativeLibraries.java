@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.JarURLConnection;
@@ -24,6 +25,8 @@ import org.sqlite.util.LibraryLoaderUtil;
  * for each process, which no other can share in memory, and which stays behind when the process is killed.
  */
 public final class NativeLibraries {
+    private static final String SQLITE_FOLDER = "org.sqlite.lib.path";
+
     private static boolean loaded;
 
     private NativeLibraries() {}
@@ -36,14 +39,32 @@ public final class NativeLibraries {
         Path rocks = unpack(
                 "/" + Environment.getJniLibraryFileName("rocksdb"), Environment.getJniLibraryFileName("rocksdbjni"));
         RocksDB.loadLibrary(List.of(rocks.toString()));
-        String sqlite = LibraryLoaderUtil.getNativeLibName();
-        Path folder = unpack(LibraryLoaderUtil.getNativeLibResourcePath() + "/" + sqlite, sqlite);
-        System.setProperty("org.sqlite.lib.path", folder.toString());
+        if (System.getProperty(SQLITE_FOLDER) == null) {
+            System.setProperty(SQLITE_FOLDER, unpackSqlite().toString());
+        }
         loaded = true;
     }
 
+    /**
+     * Options that spare another JVM some of this work. BoringSSL can be shared only in this way; otherwise Netty
+     * unpacks it for the process, and deletes the file at once.
+     */
+    static List<String> jvmOptions() throws IOException {
+        String os = PlatformDependent.normalizedOs();
+        String tls = "libnetty_tcnative_" + os + "_" + PlatformDependent.normalizedArch()
+                + (os.equals("osx") ? ".jnilib" : ".so");
+        return List.of(
+                "-D" + SQLITE_FOLDER + "=" + unpackSqlite(),
+                "-Djava.library.path=" + unpack("/META-INF/native/" + tls, tls));
+    }
+
+    private static Path unpackSqlite() throws IOException {
+        String name = LibraryLoaderUtil.getNativeLibName();
+        return unpack(LibraryLoaderUtil.getNativeLibResourcePath() + "/" + name, name);
+    }
+
     /** Returns the folder that holds the resource under this name. The folder's name changes with the content. */
-    private static Path unpack(String resource, String name) throws IOException {
+    private static synchronized Path unpack(String resource, String name) throws IOException {
         URL url = NativeLibraries.class.getResource(resource);
         if (url == null) {
             throw new IOException("this platform is not supported: there is no " + resource + " for it");

@@ -53,7 +53,7 @@ public final class Starter {
 
     public SortedMap<String, Result> start(Collection<String> peers) throws IOException, InterruptedException {
         new Issuer(networkFolder, network).ensure(peers);
-        List<String> jvmOptions = Installation.peerOptions();
+        List<String> jvmOptions = ClassCache.addTo(Installation.peerOptions(), peers.size());
         try (FileChannel lock = FileChannel.open(folder.resolve(".up-lock"), CREATE, WRITE)) {
             lock.lock();
             return Sweep.each(peers, name -> {
@@ -91,7 +91,7 @@ public final class Starter {
     }
 
     /** Returns false if the process ends first. */
-    private static boolean awaitAnswer(Background peer, PeerClient client, BooleanSupplier alive)
+    static boolean awaitAnswer(Background peer, PeerClient client, BooleanSupplier alive)
             throws IOException, InterruptedException {
         long deadlineNs = System.nanoTime() + START_LIMIT.toNanos();
         while (alive.getAsBoolean()) {

@@ -95,7 +95,7 @@ public final class Backups {
         }
     }
 
-    static List<Path> files(Path folder) throws IOException {
+    private static List<Path> files(Path folder) throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
             return files.sorted().toList();
         }

@@ -10,7 +10,6 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Properties;
 import org.crosswalk.credentials.PrivateFiles;
 
@@ -103,15 +102,9 @@ public final class DataFolder implements AutoCloseable {
     /** Removes the folder in which a store is put together for a backup or from one, and returns its path. */
     public Path emptyScratch() throws IOException {
         Path scratch = path.resolve("scratch");
-        // RocksDB builds a copy under the second name.
-        for (Path folder : List.of(scratch, path.resolve("scratch.tmp"))) {
-            if (Files.exists(folder)) {
-                for (Path file : Backups.files(folder)) {
-                    Files.delete(file);
-                }
-                Files.delete(folder);
-            }
-        }
+        PrivateFiles.deleteAll(scratch);
+        // RocksDB builds its copy under this name first.
+        PrivateFiles.deleteAll(path.resolve("scratch.tmp"));
         return scratch;
     }
 
