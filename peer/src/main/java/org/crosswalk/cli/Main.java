@@ -25,6 +25,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DownCommand.class,
             WaitCommand.class,
             StatusCommand.class,
+            SqlCommand.class,
+            ImportCommand.class,
+            ExportCommand.class,
             HeldCommand.class,
             OfflineCommand.class,
             OnlineCommand.class,
@@ -66,7 +69,7 @@ public final class Main {
         return 1;
     }
 
-    private static String describe(Throwable problem) {
+    static String describe(Throwable problem) {
         return switch (problem) {
             case NoSuchFileException missing -> missing.getFile() + " does not exist";
             case AccessDeniedException denied -> "no permission to use " + denied.getFile();

@@ -2,6 +2,7 @@ package org.crosswalk.cli;
 
 import java.io.IOException;
 import org.crosswalk.client.PeerClient;
+import org.crosswalk.client.RemoteTables;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
@@ -20,5 +21,9 @@ final class PeerArguments {
 
     PeerClient client() throws IOException {
         return network.client(name);
+    }
+
+    RemoteTables tables() throws IOException {
+        return new RemoteTables(network.peer(name), client());
     }
 }

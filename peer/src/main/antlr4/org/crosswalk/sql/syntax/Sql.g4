@@ -8,7 +8,7 @@ onlyStatement : statement ';'* EOF ;
 
 statement
     : query                                                          # read
-    | INSERT (OR REPLACE)? INTO name names? query                    # insert
+    | INSERT INTO name names? query                                  # insert
     | UPDATE table SET assignment (',' assignment)* (WHERE expr)?    # update
     | DELETE FROM table (WHERE expr)?                                # delete
     | (BEGIN | START) TRANSACTION?                                   # begin
@@ -92,7 +92,7 @@ names : '(' name (',' name)* ')' ;
 name
     : WORD | QUOTED
     | BEGIN | COMMIT | CURRENT | DATE | ESCAPE | EXTRACT | FILTER | FIRST | FOLLOWING | LAST | MATERIALIZED | NEXT
-    | NULLS | ONLY | OVER | PARTITION | PLACEHOLDER | PRECEDING | PRECISION | RANGE | RECURSIVE | REPLACE | ROLLBACK
+    | NULLS | ONLY | OVER | PARTITION | PLACEHOLDER | PRECEDING | PRECISION | RANGE | RECURSIVE | ROLLBACK
     | ROW | ROWS | START | TIMESTAMP | TRANSACTION | UNBOUNDED | VARYING
     ;
 
@@ -106,7 +106,7 @@ INSERT: 'insert'; INTERSECT: 'intersect'; INTO: 'into'; IS: 'is'; JOIN: 'join'; 
 LIKE: 'like'; LIMIT: 'limit'; MATERIALIZED: 'materialized'; NATURAL: 'natural'; NEXT: 'next'; NOT: 'not';
 NULL: 'null'; NULLS: 'nulls'; OFFSET: 'offset'; ON: 'on'; ONLY: 'only'; OR: 'or'; ORDER: 'order'; OUTER: 'outer';
 OVER: 'over'; PARTITION: 'partition'; PLACEHOLDER: 'placeholder'; PRECEDING: 'preceding'; PRECISION: 'precision';
-RANGE: 'range'; RECURSIVE: 'recursive'; REPLACE: 'replace'; RIGHT: 'right'; ROLLBACK: 'rollback'; ROW: 'row';
+RANGE: 'range'; RECURSIVE: 'recursive'; RIGHT: 'right'; ROLLBACK: 'rollback'; ROW: 'row';
 ROWS: 'rows'; SELECT: 'select'; SET: 'set'; START: 'start'; THEN: 'then'; TIMESTAMP: 'timestamp';
 TRANSACTION: 'transaction'; TRUE: 'true'; UNBOUNDED: 'unbounded'; UNION: 'union'; UPDATE: 'update'; USING: 'using';
 VALUES: 'values'; VARYING: 'varying'; WHEN: 'when'; WHERE: 'where'; WITH: 'with';

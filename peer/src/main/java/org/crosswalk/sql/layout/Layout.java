@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
+import org.crosswalk.sql.syntax.SqlText;
 
 /**
  * The copy's schema. Columns are named by position and have no type, so SQLite converts nothing. The engine enforces
@@ -33,7 +34,7 @@ public final class Layout {
     }
 
     public static String name(Table table) {
-        return quoted("table " + table.name());
+        return SqlText.name("table " + table.name());
     }
 
     public static String column(int position) {
@@ -63,7 +64,7 @@ public final class Layout {
         List<String> statements = new ArrayList<>();
         for (List<Integer> index : wanted) {
             if (present.stream().noneMatch(other -> Collections.indexOfSubList(other, index) == 0)) {
-                String name = quoted("index " + present.size() + " " + table.name());
+                String name = SqlText.name("index " + present.size() + " " + table.name());
                 statements.add("CREATE INDEX " + name + " ON " + name(table) + " (" + columns(index) + ")");
                 present.add(index);
             }
@@ -83,9 +84,5 @@ public final class Layout {
 
     private static String columns(List<Integer> positions) {
         return positions.stream().map(Layout::column).collect(joining(","));
-    }
-
-    private static String quoted(String name) {
-        return '"' + name.replace("\"", "\"\"") + '"';
     }
 }

@@ -13,6 +13,8 @@ import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.misc.Interval;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
 import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.tree.Trees;
+import org.jspecify.annotations.Nullable;
 
 /** Turns text into trees, and parts of trees back into text. */
 public final class Syntax {
@@ -28,12 +30,18 @@ public final class Syntax {
 
     /** @throws StatementException unless the text is one query */
     public static SqlParser.QueryContext query(String text) {
-        return parse(text, MAX_QUERY_TOKENS, SqlParser::onlyQuery).query();
+        return parse(text, MAX_QUERY_TOKENS, SqlParser::onlyQuery, "a query is one SELECT, and cannot write")
+                .query();
     }
 
     /** @throws StatementException unless the text is one statement */
     public static SqlParser.StatementContext statement(String text) {
-        return parse(text, Integer.MAX_VALUE, SqlParser::onlyStatement).statement();
+        return parse(
+                        text,
+                        Integer.MAX_VALUE,
+                        SqlParser::onlyStatement,
+                        "only rows can be changed, and tables are defined in schema.sql")
+                .statement();
     }
 
     /** This part of the statement, exactly as it was written. */
@@ -52,7 +60,17 @@ public final class Syntax {
         return unquoted(alias.getChild(alias.getChildCount() - 1));
     }
 
-    private static <T> T parse(String text, int maxTokens, Function<SqlParser, T> rule) {
+    /** The operand that is all of this expression, if there is one. */
+    public static SqlParser.@Nullable OperandContext bare(SqlParser.ExprContext expr) {
+        return expr instanceof SqlParser.PredicateContext only && only.test() == null ? only.operand() : null;
+    }
+
+    public static boolean mentions(ParseTree part, String table) {
+        return Trees.findAllRuleNodes(part, SqlParser.RULE_table).stream()
+                .anyMatch(node -> unquoted(node.getChild(0)).equalsIgnoreCase(table));
+    }
+
+    private static <T> T parse(String text, int maxTokens, Function<SqlParser, T> rule, String allowed) {
         CommonTokenStream tokens = new CommonTokenStream(new SqlLexer(CharStreams.fromString(text)));
         checkSize(tokens, maxTokens);
         tokens.seek(0);
@@ -65,8 +83,8 @@ public final class Syntax {
             return rule.apply(parser);
         } catch (ParseCancellationException e) {
             Token token = e.getCause() instanceof RecognitionException cause ? cause.getOffendingToken() : tokens.LT(1);
-            throw new StatementException(
-                    "line " + token.getLine() + ", column " + (token.getCharPositionInLine() + 1) + ": " + why(token));
+            throw new StatementException("line " + token.getLine() + ", column " + (token.getCharPositionInLine() + 1)
+                    + ": " + why(token, allowed));
         }
     }
 
@@ -84,7 +102,7 @@ public final class Syntax {
         }
     }
 
-    private static String why(Token token) {
+    private static String why(Token token, String allowed) {
         String text = token.getText();
         if (token.getType() == Token.EOF) {
             return "the statement ends too early";
@@ -93,7 +111,7 @@ public final class Syntax {
             return "this quote is never closed";
         }
         if (NOT_QUERIES.contains(text.toLowerCase(Locale.ROOT))) {
-            return text.toUpperCase(Locale.ROOT) + " is not allowed here; a query is one SELECT, and cannot write";
+            return text.toUpperCase(Locale.ROOT) + " is not allowed here; " + allowed;
         }
         String shown = text.length() > 40 ? text.substring(0, 40) + "..." : text;
         boolean keyword = token.getType() != SqlLexer.WORD && Character.isLetter(text.charAt(0));

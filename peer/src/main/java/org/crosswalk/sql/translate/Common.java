@@ -1,7 +1,6 @@
 package org.crosswalk.sql.translate;
 
 import java.util.List;
-import org.antlr.v4.runtime.tree.Trees;
 import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.StatementException;
@@ -22,7 +21,7 @@ record Common(Scope.Source source, String sql) {
                 && query.body() instanceof SqlParser.CompoundContext union
                 && query.common().isEmpty()
                 && query.orderBy() == null
-                && reads(union.body(1), name))) {
+                && Syntax.mentions(union.body(1), name))) {
             Relation rows = around.query(query);
             return of(source(name, common.names(), rows, program), rows.sql());
         }
@@ -51,11 +50,6 @@ record Common(Scope.Source source, String sql) {
                             + rows.columns().size());
         }
         return given.name().stream().map(Syntax::unquoted).toList();
-    }
-
-    private static boolean reads(SqlParser.BodyContext body, String name) {
-        return Trees.findAllRuleNodes(body, SqlParser.RULE_table).stream()
-                .anyMatch(table -> Syntax.unquoted(table.getChild(0)).equalsIgnoreCase(name));
     }
 
     private static Scope.Source source(

@@ -94,7 +94,7 @@ record Conditions(Expressions expressions, boolean filtering) {
         for (SqlParser.ExprContext item : in.exprs() == null
                 ? List.<SqlParser.ExprContext>of()
                 : in.exprs().expr()) {
-            SqlParser.OperandContext bare = Expressions.bare(item);
+            SqlParser.OperandContext bare = Syntax.bare(item);
             rows.add(bare == null ? List.of(expressions.term(item)) : expressions.row(bare));
         }
         List<SqlType> types = Queries.commonTypes(rows);

@@ -15,18 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates the expressions of one scope, and gives each its type. */
 record Expressions(Program program, Scope scope) {
-    /** The operand that is all of this expression, if there is one. */
-    static SqlParser.@Nullable OperandContext bare(SqlParser.ExprContext expr) {
-        return expr instanceof SqlParser.PredicateContext only && only.test() == null ? only.operand() : null;
-    }
-
     /** The condition of a WHERE, ON or HAVING. */
     String filter(SqlParser.ExprContext expr) {
         return new Conditions(this, true).condition(expr).sql();
     }
 
     Term term(SqlParser.ExprContext expr) {
-        SqlParser.OperandContext operand = bare(expr);
+        SqlParser.OperandContext operand = Syntax.bare(expr);
         return operand == null ? new Conditions(this, false).condition(expr) : term(operand);
     }
 
@@ -40,15 +35,15 @@ record Expressions(Program program, Scope scope) {
     }
 
     Term term(SqlParser.OperandContext operand) {
+        Value constant = Literals.constant(operand);
+        if (constant != null) {
+            return Term.of(constant);
+        }
         Functions functions = new Functions(program);
         return switch (operand) {
-            case SqlParser.ConstantContext constant -> Term.of(Literals.value(constant.literal()));
             case SqlParser.ReferenceContext name ->
                 scope.column(
                         name.qualifier == null ? null : Syntax.unquoted(name.qualifier), Syntax.unquoted(name.column));
-            case SqlParser.SignedContext signed
-            when signed.operand() instanceof SqlParser.ConstantContext digits
-                    && digits.literal().NUMBER() != null -> Term.of(Literals.number(signed.getText()));
             case SqlParser.SignedContext signed ->
                 functions.binary(signed.op.getText(), Term.of(new Value.Int(0)), term(signed.operand()));
             case SqlParser.BinaryContext binary ->
@@ -92,7 +87,8 @@ record Expressions(Program program, Scope scope) {
     Term termOrPosition(SqlParser.ExprContext key, List<Scope.Column> results) {
         Term term = term(key);
         if (results.isEmpty()
-                || !(bare(key) instanceof SqlParser.ConstantContext && term.constant() instanceof Value.Int(long n))) {
+                || !(Syntax.bare(key) instanceof SqlParser.ConstantContext
+                        && term.constant() instanceof Value.Int(long n))) {
             return term;
         }
         if (n < 1 || n > results.size()) {
@@ -102,7 +98,7 @@ record Expressions(Program program, Scope scope) {
     }
 
     private static Optional<Term> result(SqlParser.ExprContext key, List<Scope.Column> results) {
-        return bare(key) instanceof SqlParser.ReferenceContext name && name.qualifier == null
+        return Syntax.bare(key) instanceof SqlParser.ReferenceContext name && name.qualifier == null
                 ? Scope.find(results, Syntax.unquoted(name.column)).map(Scope.Column::term)
                 : Optional.empty();
     }

@@ -22,7 +22,18 @@ import org.jspecify.annotations.Nullable;
 public final class Literals {
     private Literals() {}
 
-    public static Value value(SqlParser.LiteralContext literal) {
+    /** The value of a literal, which may be a number with a sign, or null for any other operand. */
+    public static @Nullable Value constant(SqlParser.@Nullable OperandContext operand) {
+        return switch (operand) {
+            case SqlParser.ConstantContext constant -> value(constant.literal());
+            case SqlParser.SignedContext signed
+            when signed.operand() instanceof SqlParser.ConstantContext digits
+                    && digits.literal().NUMBER() != null -> number(signed.getText());
+            case null, default -> null;
+        };
+    }
+
+    private static Value value(SqlParser.LiteralContext literal) {
         return switch (literal.start.getType()) {
             case SqlLexer.NUMBER -> number(literal.getText());
             case SqlLexer.NULL -> Value.NULL;
@@ -81,7 +92,7 @@ public final class Literals {
     }
 
     /** With an exponent it is a real, with a point or past 64 bits a decimal, and else an integer. */
-    static Value number(String text) {
+    private static Value number(String text) {
         Value.Text digits = new Value.Text(text);
         if (text.contains("e") || text.contains("E")) {
             return cast(digits, Kind.REAL);

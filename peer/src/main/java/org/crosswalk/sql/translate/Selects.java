@@ -55,7 +55,7 @@ record Selects(Program program, Scope outer) {
         if (output.alias() != null) {
             return Syntax.name(output.alias());
         }
-        return Expressions.bare(output.expr()) instanceof SqlParser.ReferenceContext reference
+        return Syntax.bare(output.expr()) instanceof SqlParser.ReferenceContext reference
                 ? Syntax.unquoted(reference.column)
                 : Syntax.source(output.expr());
     }

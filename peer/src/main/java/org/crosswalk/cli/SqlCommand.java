@@ -1,0 +1,105 @@
+package org.crosswalk.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Console;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.crosswalk.client.RemoteTables;
+import org.crosswalk.shell.Session;
+import org.crosswalk.sql.syntax.Script;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code crosswalk sql}. */
+@Command(name = "sql", description = "Runs SELECT, INSERT, UPDATE and DELETE at a peer, or opens a shell for them.")
+final class SqlCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private PeerArguments peer;
+
+    @Parameters(
+            index = "2",
+            arity = "0..1",
+            paramLabel = "SQL",
+            description = "Statements, with semicolons between them. Without it they come from standard input.")
+    private @Nullable String sql;
+
+    @Option(names = "--format", paramLabel = "FORMAT", description = "table (the default), json or csv.")
+    private AnswerFormat format = AnswerFormat.TABLE;
+
+    @Override
+    @SuppressWarnings("SystemConsoleNull") // It is null again without a terminal, since Java 25.
+    public Integer call() throws IOException {
+        RemoteTables remote = peer.tables();
+        Session session = new Session(remote);
+        Console console = System.console();
+        if (sql == null && console != null && console.isTerminal()) {
+            new SqlShell(remote.peer(), session, statement -> run(session, statement)).run();
+        } else {
+            runScript(
+                    session,
+                    Script.of(sql == null ? standardInput() : checked(sql)).statements());
+        }
+        return 0;
+    }
+
+    /** Stops at the first failure. */
+    private void runScript(Session session, List<Script.Statement> statements) throws IOException {
+        for (int i = 0; i < statements.size(); i++) {
+            Script.Statement statement = statements.get(i);
+            try {
+                run(session, statement.text());
+            } catch (IOException | RuntimeException e) {
+                String which =
+                        statements.size() == 1 ? "" : "statement " + (i + 1) + ", on line " + statement.line() + ": ";
+                String lost = session.inTransaction() ? "\nThe open transaction was rolled back." : "";
+                throw new IOException(which + e.getMessage() + lost, e);
+            }
+        }
+        if (session.inTransaction()) {
+            throw new IOException("the last BEGIN has no COMMIT, so its transaction was rolled back");
+        }
+    }
+
+    private void run(Session session, String statement) throws IOException {
+        switch (session.run(statement)) {
+            case Session.Result.Rows rows ->
+                format.print(rows.answer(), spec.commandLine().getOut());
+            // With JSON or CSV, standard output has only the data.
+            case Session.Result.Done done ->
+                (format == AnswerFormat.TABLE
+                                ? spec.commandLine().getOut()
+                                : spec.commandLine().getErr())
+                        .println(done.message());
+        }
+    }
+
+    private static String checked(String argument) throws IOException {
+        if (argument.contains("\uFFFD")) {
+            throw new IOException(
+                    "the locale cannot pass on a letter of the SQL; set LC_ALL=C.UTF-8, or use standard input");
+        }
+        return argument;
+    }
+
+    private static String standardInput() throws IOException {
+        try {
+            return UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(System.in.readAllBytes()))
+                    .toString();
+        } catch (CharacterCodingException e) {
+            throw new IOException("standard input is not UTF-8 text", e);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package org.crosswalk.client;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import org.crosswalk.json.Json;
+import org.crosswalk.json.ValueJson;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.Value;
+
+/**
+ * A peer's tables, read and edited through its API in values instead of JSON.
+ *
+ * @param patience for how long a transaction is sent again while the peer is busy or its answer is lost
+ */
+public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
+    private static final Duration PAUSE = Duration.ofMillis(250);
+
+    public RemoteTables(Peer peer, PeerClient client) {
+        this(peer, client, Duration.ofSeconds(30));
+    }
+
+    public Table table(String name) {
+        Table table = peer.tables().get(name.toLowerCase(Locale.ROOT));
+        if (table == null) {
+            throw new IllegalArgumentException(peer.name() + " has no table " + name + "; it has "
+                    + String.join(", ", peer.tables().keySet()));
+        }
+        return table;
+    }
+
+    public Answer query(String sql) throws IOException {
+        return Answer.of(client.query(List.of(sql)).path(0));
+    }
+
+    /**
+     * Commits the edits once, and returns the transaction's id. After any exception but {@link
+     * UnknownOutcomeException}, nothing is committed.
+     */
+    public String commit(List<Edit> edits) throws IOException {
+        byte[] request = Json.bytes(out -> write(out, UUID.randomUUID().toString(), edits));
+        long startNs = System.nanoTime();
+        boolean mayHaveArrived = false;
+        while (true) {
+            try {
+                return client.commit(request).path("transaction").asText();
+            } catch (IOException e) {
+                boolean refused = e instanceof ApiException answer && answer.status() < 500;
+                boolean unreached = e.getCause() instanceof ConnectException;
+                if (refused || (unreached && !mayHaveArrived)) {
+                    throw e;
+                }
+                mayHaveArrived |= !(e instanceof ApiException answer
+                        && List.of("overloaded", "recovering").contains(answer.code()));
+                if (System.nanoTime() - startNs > patience.toNanos()) {
+                    throw mayHaveArrived ? new UnknownOutcomeException(e) : e;
+                }
+                LockSupport.parkNanos(PAUSE.toNanos());
+            }
+        }
+    }
+
+    private static void write(JsonGenerator out, String id, List<Edit> edits) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("id", id);
+        out.writeArrayFieldStart("edits");
+        for (Edit edit : edits) {
+            out.writeStartObject();
+            out.writeStringField("table", edit.table().name());
+            switch (edit) {
+                case Edit.Insert(Table table, Map<Integer, Value> cells) -> {
+                    out.writeStringField("op", "insert");
+                    writeCells(out, "row", table, cells);
+                }
+                case Edit.Upsert(Table table, Map<Integer, Value> cells) -> {
+                    out.writeStringField("op", "upsert");
+                    writeCells(out, "row", table, cells);
+                }
+                case Edit.Update(Table table, List<Value> key, Map<Integer, Value> cells) -> {
+                    writeKey(out, "update", table, key);
+                    writeCells(out, "set", table, cells);
+                }
+                case Edit.Delete(Table table, List<Value> key) -> writeKey(out, "delete", table, key);
+            }
+            out.writeEndObject();
+        }
+        out.writeEndArray();
+        out.writeEndObject();
+    }
+
+    private static void writeKey(JsonGenerator out, String op, Table table, List<Value> key) throws IOException {
+        out.writeStringField("op", op);
+        out.writeFieldName("key");
+        ValueJson.writeKey(out, table, key);
+    }
+
+    private static void writeCells(JsonGenerator out, String field, Table table, Map<Integer, Value> cells)
+            throws IOException {
+        out.writeObjectFieldStart(field);
+        for (Map.Entry<Integer, Value> cell : cells.entrySet()) {
+            out.writeFieldName(table.columns().get(cell.getKey()).name());
+            ValueJson.write(out, cell.getValue());
+        }
+        out.writeEndObject();
+    }
+}

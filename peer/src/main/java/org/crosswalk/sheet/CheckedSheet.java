@@ -1,0 +1,95 @@
+package org.crosswalk.sheet;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.network.Table;
+import org.crosswalk.sql.syntax.SqlText;
+import org.crosswalk.value.Value;
+
+/** A file whose every row fits a table. It is read several times instead of being kept in memory. */
+public final class CheckedSheet {
+    private static final long MAX_BYTES = 1L << 30;
+    private static final int MAX_PROBLEMS = 20;
+
+    interface RowAction {
+        void take(long line, Map<Integer, Value> cells) throws IOException;
+    }
+
+    final Table table;
+    private final Path file;
+    private final SheetOptions options;
+    private final RowReader reader;
+    private long rows;
+
+    /** @throws SheetException with the first lines that do not fit */
+    public CheckedSheet(Path file, Table table, SheetOptions options, Progress progress) throws IOException {
+        this.file = file;
+        this.table = table;
+        this.options = options;
+        if (!Files.exists(file)) {
+            throw new NoSuchFileException(file.toString());
+        }
+        if (!Files.isRegularFile(file) || Files.size(file) > MAX_BYTES) {
+            throw new SheetException(file + " must be a plain file of at most " + (MAX_BYTES >> 30) + " GiB");
+        }
+        try (Sheet sheet = new Sheet(file, table, options)) {
+            if (sheet.header.line() > 1) {
+                progress.note("The header is on line " + sheet.header.line() + "; what is above it is left out.");
+            }
+            reader = new RowReader(table, sheet.header, options);
+            for (Sheet.Row row = sheet.next(); row != null; row = sheet.next()) {
+                reader.observe(row);
+                rows++;
+            }
+            reader.observedAll();
+        }
+        check(progress);
+    }
+
+    public long rows() {
+        return rows;
+    }
+
+    void forEach(RowAction action) throws IOException {
+        try (Sheet sheet = new Sheet(file, table, options)) {
+            for (Sheet.Row row = sheet.next(); row != null; row = sheet.next()) {
+                action.take(row.line(), reader.read(row));
+            }
+        }
+    }
+
+    List<Value> key(Map<Integer, Value> cells) {
+        return table.key().stream()
+                .map(column ->
+                        cells.getOrDefault(column, table.columns().get(column).defaultValue()))
+                .toList();
+    }
+
+    private void check(Progress progress) throws IOException {
+        List<String> problems = new ArrayList<>();
+        Map<String, Long> lineOfKey = new HashMap<>();
+        try (Sheet sheet = new Sheet(file, table, options)) {
+            for (Sheet.Row row = sheet.next(); row != null && problems.size() < MAX_PROBLEMS; row = sheet.next()) {
+                try {
+                    String key = SqlText.row(key(reader.read(row)));
+                    Long earlier = lineOfKey.putIfAbsent(key, row.line());
+                    if (earlier != null) {
+                        problems.add("line " + row.line() + ": the key " + key + " is on line " + earlier + " too");
+                    }
+                } catch (SheetException e) {
+                    problems.add(e.getMessage());
+                }
+                progress.show("Checking", lineOfKey.size(), rows);
+            }
+        }
+        if (!problems.isEmpty()) {
+            throw new SheetException(String.join("\n", problems) + (problems.size() < MAX_PROBLEMS ? "" : "\n..."));
+        }
+    }
+}

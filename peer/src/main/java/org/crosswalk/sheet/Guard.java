@@ -1,0 +1,75 @@
+package org.crosswalk.sheet;
+
+import java.util.regex.Pattern;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a text a text. An apostrophe goes before one that a spreadsheet would run as a formula, and before one that an
+ * import would read as something else: as NULL, as a placeholder, or without the spaces round it.
+ */
+final class Guard {
+    private static final String PLACEHOLDER = "?placeholder:";
+    private static final String FORMULA_STARTS = "=+-@\uFF1D\uFF0B\uFF0D\uFF20";
+
+    /** Spreadsheets keep leading zeros if a cell is written like this. */
+    private static final Pattern TEXT_FORMULA = Pattern.compile("=\"[^\"]*\"");
+
+    private Guard() {}
+
+    static String write(Value value) {
+        return switch (value) {
+            case Value.Null _ -> "";
+            case Value.Placeholder unknown -> PLACEHOLDER + Values.hex(unknown);
+            case Value.Text(String text) when needsApostrophe(text) -> "'" + text;
+            default -> Values.plain(value);
+        };
+    }
+
+    /** NULL, a placeholder, or the text that the cell stands for. */
+    static Value read(String cell, @Nullable String nullText) {
+        if (cell.startsWith("'") && needsApostrophe(cell)) {
+            return new Value.Text(cell.substring(1));
+        }
+        String text = trim(cell);
+        if (text.isEmpty() || text.equals(nullText)) {
+            return Value.NULL;
+        }
+        if (text.startsWith(PLACEHOLDER)) {
+            return Values.placeholder(text.substring(PLACEHOLDER.length()));
+        }
+        boolean formula = text.startsWith("=") && TEXT_FORMULA.matcher(text).matches();
+        return new Value.Text(formula ? text.substring(2, text.length() - 1) : text);
+    }
+
+    /** Unlike {@link String#strip}, this takes off no-break spaces too. */
+    static String trim(String text) {
+        int start = 0;
+        int end = text.length();
+        while (start < end && isSpace(text.charAt(start))) {
+            start++;
+        }
+        while (end > start && isSpace(text.charAt(end - 1))) {
+            end--;
+        }
+        return text.substring(start, end);
+    }
+
+    /** Apostrophes at the start are looked past, so that a text which only looks guarded is guarded itself. */
+    private static boolean needsApostrophe(String text) {
+        int start = 0;
+        while (text.startsWith("'", start)) {
+            start++;
+        }
+        return start == text.length()
+                || FORMULA_STARTS.indexOf(text.charAt(start)) >= 0
+                || text.startsWith(PLACEHOLDER, start)
+                || isSpace(text.charAt(start))
+                || isSpace(text.charAt(text.length() - 1));
+    }
+
+    private static boolean isSpace(char c) {
+        return Character.isWhitespace(c) || Character.isSpaceChar(c);
+    }
+}

@@ -1,0 +1,134 @@
+package org.crosswalk.sheet;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.crosswalk.network.Table;
+import org.crosswalk.sql.syntax.SqlText;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+
+/**
+ * The line that names a sheet's columns. It is the first one that names the whole key, with whichever separator makes
+ * it do so. Lines above it are taken for a title.
+ *
+ * @param columns for each heading, the position of its column in the table, {@link #IGNORED} or {@link #UNNAMED}
+ */
+record Header(int line, CSVFormat format, List<String> headings, List<Integer> columns) {
+    static final int IGNORED = -2;
+    static final int UNNAMED = -1;
+
+    private static final int MAX_TITLE_LINES = 50;
+    private static final Pattern GAPS = Pattern.compile("[\\h_\\-\\uFEFF]+");
+    private static final List<CSVFormat> FORMATS = List.of(format(','), format(';'), format('\t'), format('|'));
+
+    /** Leaves the reader at the line after it. */
+    static Header find(BufferedReader in, Table table, SheetOptions options) throws IOException {
+        Header best = new Header(1, FORMATS.getFirst(), List.of(), List.of());
+        for (int line = 1; line <= MAX_TITLE_LINES; line++) {
+            String text = in.readLine();
+            if (text == null) {
+                break;
+            }
+            if (line == 1 && text.startsWith("PK\3\4")) {
+                throw new SheetException("this is a workbook; save its sheet as CSV");
+            }
+            Sheet.checkEncoding(text, line, options);
+            for (CSVFormat format : FORMATS) {
+                List<String> headings = cells(text, format);
+                Header candidate = new Header(line, format, headings, columns(headings, table, options));
+                best = candidate.known() > best.known() ? candidate : best;
+            }
+            if (best.known() > 0 && best.missingKey(table).isEmpty()) {
+                break;
+            }
+        }
+        best.check(table);
+        return best;
+    }
+
+    private void check(Table table) {
+        String all = SqlText.columns(table);
+        if (known() == 0) {
+            throw new SheetException("no line names the columns of " + table.name() + ", which are " + all
+                    + "; add a header, or say which is which with --column HEADING=COLUMN");
+        }
+        for (int i = 0; i < headings.size(); i++) {
+            String heading = Values.text(new Value.Text(headings.get(i)));
+            if (columns.get(i) == UNNAMED && !headings.get(i).isEmpty()) {
+                throw new SheetException(
+                        line,
+                        table.name() + " has no column " + heading + "; it has " + all
+                                + ". Use --column HEADING=COLUMN, or --ignore HEADING");
+            }
+            if (columns.get(i) >= 0 && columns.indexOf(columns.get(i)) < i) {
+                throw new SheetException(line, "the column " + heading + " is there twice");
+            }
+        }
+        List<Integer> missing = missingKey(table);
+        if (!missing.isEmpty()) {
+            throw new SheetException(line, "the header lacks " + SqlText.columns(table, missing) + " of the key");
+        }
+    }
+
+    private long known() {
+        return columns.stream().filter(column -> column >= 0).count();
+    }
+
+    private List<Integer> missingKey(Table table) {
+        return table.key().stream()
+                .filter(column ->
+                        !columns.contains(column) && table.columns().get(column).defaultValue() instanceof Value.Null)
+                .toList();
+    }
+
+    private static List<Integer> columns(List<String> headings, Table table, SheetOptions options) {
+        Map<String, Integer> loosely = new HashMap<>();
+        table.columns().forEach(column -> loosely.put(plain(column.name()), table.position(column.name())));
+        Map<String, Integer> given = new HashMap<>();
+        options.columns().forEach((heading, name) -> {
+            if (!name.isEmpty() && table.position(name) < 0) {
+                throw new SheetException(
+                        table.name() + " has no column " + name + "; it has " + SqlText.columns(table));
+            }
+            given.put(plain(heading), name.isEmpty() ? IGNORED : table.position(name));
+        });
+        List<Integer> columns = new ArrayList<>();
+        for (String heading : headings) {
+            int exact = table.position(heading);
+            columns.add(given.getOrDefault(
+                    plain(heading), exact >= 0 ? exact : loosely.getOrDefault(plain(heading), UNNAMED)));
+        }
+        return columns;
+    }
+
+    /** "Student ID" and "StudentId" both name {@code student_id}. */
+    private static String plain(String heading) {
+        return GAPS.matcher(heading).replaceAll("").toLowerCase(Locale.ROOT);
+    }
+
+    private static List<String> cells(String line, CSVFormat format) throws IOException {
+        try (CSVParser parser = CSVParser.parse(line, format)) {
+            return parser.stream().flatMap(row -> row.stream().map(Guard::trim)).toList();
+        } catch (UncheckedIOException _) {
+            // A title may have quotes anywhere.
+            return List.of();
+        }
+    }
+
+    private static CSVFormat format(char separator) {
+        return CSVFormat.RFC4180
+                .builder()
+                .setDelimiter(separator)
+                .setIgnoreSurroundingSpaces(true)
+                .get();
+    }
+}

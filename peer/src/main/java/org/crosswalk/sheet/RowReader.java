@@ -1,0 +1,125 @@
+package org.crosswalk.sheet;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.crosswalk.network.Table;
+import org.crosswalk.sheet.SheetOptions.DateOrder;
+import org.crosswalk.sheet.SheetOptions.DecimalMark;
+import org.crosswalk.value.Cast;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Type;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.ValueException;
+import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a sheet's rows into cells of a table. It is shown all rows first, to learn how the file spells its values. */
+final class RowReader {
+    /** How a spreadsheet saves a long number whose last digits it no longer shows. */
+    private static final Pattern SHORTENED = Pattern.compile(".*\\d[eE]\\+?[1-9]\\d+");
+
+    private final Table table;
+    private final Header header;
+    private final SheetOptions options;
+    private final Convention<DecimalMark> numbers;
+    private final Convention<DateOrder> dates;
+
+    RowReader(Table table, Header header, SheetOptions options) {
+        this.table = table;
+        this.header = header;
+        this.options = options;
+        numbers = new Convention<>("--decimal", DecimalMark.class, options.decimal(), NumberSpelling::read);
+        dates = new Convention<>("--dates", DateOrder.class, options.dates(), TimeSpelling::read);
+    }
+
+    void observe(Sheet.Row row) {
+        for (int i = 0; i < Math.min(row.cells().size(), header.columns().size()); i++) {
+            String text = Guard.trim(row.cells().get(i));
+            int column = header.columns().get(i);
+            if (column >= 0) {
+                Type.Kind kind = table.columns().get(column).type().kind();
+                if (kind.isNumeric() && (text.contains(".") || text.contains(","))) {
+                    numbers.observe(text);
+                } else if ((kind == Type.Kind.DATE || kind == Type.Kind.TIMESTAMP) && text.indexOf('-') != 4) {
+                    dates.observe(text);
+                }
+            }
+        }
+    }
+
+    /** A spreadsheet that parts its cells with commas writes decimal points. */
+    void observedAll() {
+        if (header.format().getDelimiterString().equals(",")) {
+            numbers.presume(DecimalMark.POINT);
+        }
+    }
+
+    /** By the position of their columns. An empty cell is NULL, or is left out where only a default can stand. */
+    Map<Integer, Value> read(Sheet.Row row) {
+        Map<Integer, Value> cells = new HashMap<>();
+        for (int i = 0; i < Math.max(row.cells().size(), header.columns().size()); i++) {
+            int position = i < header.columns().size() ? header.columns().get(i) : Header.UNNAMED;
+            if (position >= 0 && i >= row.cells().size()) {
+                throw new SheetException(
+                        row.line(),
+                        "the row ends before the column " + header.headings().get(i));
+            } else if (position >= 0) {
+                readCell(row, i, position, cells);
+            } else if (position == Header.UNNAMED
+                    && i < row.cells().size()
+                    && !Guard.trim(row.cells().get(i)).isEmpty()) {
+                throw new SheetException(
+                        row.line(),
+                        "cell " + (i + 1) + ", " + quoted(row.cells().get(i))
+                                + ", is under no heading; a separator inside a cell needs quotes round the cell");
+            }
+        }
+        return cells;
+    }
+
+    private void readCell(Sheet.Row row, int index, int position, Map<Integer, Value> cells) {
+        Table.Column column = table.columns().get(position);
+        try {
+            Value value = Guard.read(row.cells().get(index), options.nullText());
+            if (value instanceof Value.Null && column.notNull()) {
+                if (column.defaultValue() instanceof Value.Null) {
+                    throw new ValueException("it is empty, but needs a value");
+                }
+                return;
+            }
+            Type type = column.type();
+            cells.put(position, type.fit(value instanceof Value.Text(String text) ? parse(text, type) : value));
+        } catch (ValueException e) {
+            throw new SheetException(row.line(), column.name() + ": " + e.getMessage());
+        }
+    }
+
+    private Value parse(String text, Type type) {
+        return switch (type.kind()) {
+            case TEXT -> new Value.Text(text);
+            case BOOLEAN -> new Cast(new Expression.Literal(new Value.Text(text)), type).evaluate(new Value[0]);
+            case DATE, TIMESTAMP ->
+                required(dates.read(text), text, "a date with a year of four digits, such as 2025-06-30");
+            case INTEGER, DECIMAL, REAL -> {
+                if (type.kind() != Type.Kind.REAL
+                        && text.indexOf('+') > 0
+                        && SHORTENED.matcher(text).matches()) {
+                    throw new ValueException(quoted(text) + " has lost digits; save the column with all of them shown");
+                }
+                yield required(numbers.read(text), text, "a number");
+            }
+        };
+    }
+
+    private static Value required(@Nullable Value value, String text, String what) {
+        if (value == null) {
+            throw new ValueException(quoted(text) + " is not " + what);
+        }
+        return value;
+    }
+
+    private static String quoted(String text) {
+        return Values.text(new Value.Text(text));
+    }
+}

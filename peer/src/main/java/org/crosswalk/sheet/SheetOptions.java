@@ -1,0 +1,29 @@
+package org.crosswalk.sheet;
+
+import java.nio.charset.Charset;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a user has said about a file that the file cannot say itself.
+ *
+ * @param encoding counts only if the file has no byte order mark
+ * @param columns the table's column for a heading of another name; an empty name leaves that column of the file out
+ * @param nullText a text that stands for an empty cell, such as {@code n/a}
+ */
+public record SheetOptions(
+        Charset encoding,
+        Map<String, String> columns,
+        @Nullable DecimalMark decimal,
+        @Nullable DateOrder dates,
+        @Nullable String nullText) {
+    public enum DecimalMark {
+        POINT,
+        COMMA
+    }
+
+    public enum DateOrder {
+        DMY,
+        MDY
+    }
+}

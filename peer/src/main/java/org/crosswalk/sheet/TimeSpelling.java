@@ -1,0 +1,81 @@
+package org.crosswalk.sheet;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.crosswalk.sheet.SheetOptions.DateOrder;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Reads dates, with or without a time of day. A year has four digits, since 55 is as likely a birth as an expiry. */
+final class TimeSpelling {
+    private record Spelling(Pattern start, DateTimeFormatter dayFirst, DateTimeFormatter monthFirst) {
+        Spelling(String start, String dayFirst, String monthFirst) {
+            this(Pattern.compile(start), formatter(dayFirst), formatter(monthFirst));
+        }
+
+        Spelling(String start, String pattern) {
+            this(start, pattern, pattern);
+        }
+    }
+
+    private static final String GAP = "[-][/][.][,][ ]";
+    private static final String MONTH = "[MMMM][MMM]";
+
+    /** The first whose start fits is the one. Where dots part a date, the day always comes first. */
+    private static final List<Spelling> SPELLINGS = List.of(
+            new Spelling("\\d{8}$", "uuuuMMdd"),
+            new Spelling("\\d{4}\\D", "uuuu" + GAP + "M" + GAP + "d"),
+            new Spelling("\\d\\d?\\. ?\\d", "d.[ ]M.[ ]uuuu[.]"),
+            new Spelling("\\d\\d?[-/]\\d", "d[-][/]M[-][/]uuuu", "M[-][/]d[-][/]uuuu"),
+            new Spelling("\\d", "d" + GAP + MONTH + GAP + "uuuu"),
+            new Spelling("\\p{L}", "[EEEE, ][EEE, ]" + MONTH + GAP + "d" + GAP + "uuuu"));
+
+    private TimeSpelling() {}
+
+    /** A timestamp in UTC, which a time without an offset is taken to be in. */
+    static @Nullable Value read(String text, DateOrder order) {
+        for (Spelling spelling : SPELLINGS) {
+            if (spelling.start().matcher(text).lookingAt()) {
+                return read(
+                        text.replace('\u202F', ' '),
+                        order == DateOrder.DMY ? spelling.dayFirst() : spelling.monthFirst());
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable Value read(String text, DateTimeFormatter formatter) {
+        try {
+            TemporalAccessor parsed = formatter.parse(text);
+            LocalTime time = Objects.requireNonNullElse(parsed.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT);
+            ZoneOffset offset = Objects.requireNonNullElse(parsed.query(TemporalQueries.offset()), ZoneOffset.UTC);
+            return new Value.Timestamp(LocalDate.from(parsed).atTime(time).minusSeconds(offset.getTotalSeconds()));
+        } catch (DateTimeException _) {
+            return null;
+        }
+    }
+
+    private static DateTimeFormatter formatter(String date) {
+        return new DateTimeFormatterBuilder()
+                .parseCaseInsensitive()
+                .appendPattern(date + "[[,][ ]['T']h:mm[:ss][ ]a]")
+                .optionalStart()
+                .appendPattern("[,][ ]['T']H:mm[:ss]")
+                .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+                .appendPattern("[ ]['UTC'][XXX][XX][X]")
+                .toFormatter(Locale.ENGLISH)
+                .withResolverStyle(ResolverStyle.STRICT);
+    }
+}
