@@ -27,7 +27,7 @@ public final class CheckedSheet {
     private final RowReader reader;
     private long rows;
 
-    /** @throws SheetException with the first lines that do not fit */
+    /** Throws a {@link SheetException} with the first lines that do not fit. */
     public CheckedSheet(Path file, Table table, SheetOptions options, Progress progress) throws IOException {
         this.file = file;
         this.table = table;

@@ -24,6 +24,7 @@ final class RowReader {
     private final SheetOptions options;
     private final Convention<DecimalMark> numbers;
     private final Convention<DateOrder> dates;
+    private boolean commaInNumber;
 
     RowReader(Table table, Header header, SheetOptions options) {
         this.table = table;
@@ -41,6 +42,7 @@ final class RowReader {
                 Type.Kind kind = table.columns().get(column).type().kind();
                 if (kind.isNumeric() && (text.contains(".") || text.contains(","))) {
                     numbers.observe(text);
+                    commaInNumber |= text.contains(",");
                 } else if ((kind == Type.Kind.DATE || kind == Type.Kind.TIMESTAMP) && text.indexOf('-') != 4) {
                     dates.observe(text);
                 }
@@ -48,9 +50,9 @@ final class RowReader {
         }
     }
 
-    /** A spreadsheet that parts its cells with commas writes decimal points. */
+    /** A file whose commas only part its cells has decimal points. */
     void observedAll() {
-        if (header.format().getDelimiterString().equals(",")) {
+        if (!commaInNumber && header.format().getDelimiterString().equals(",")) {
             numbers.presume(DecimalMark.POINT);
         }
     }

@@ -59,7 +59,7 @@ final class Backlog {
                 published = step.number();
             }
             planSync();
-            if (rows >= GROUP_ROWS || readable == Copy.UNFINISHED && lock.hasWaiters(advanced)) {
+            if (rows >= GROUP_ROWS || (readable == Copy.UNFINISHED && lock.hasWaiters(advanced))) {
                 want();
             }
         });

@@ -28,13 +28,13 @@ public final class Syntax {
 
     private Syntax() {}
 
-    /** @throws StatementException unless the text is one query */
+    /** Throws a {@link StatementException} unless the text is one query. */
     public static SqlParser.QueryContext query(String text) {
         return parse(text, MAX_QUERY_TOKENS, SqlParser::onlyQuery, "a query is one SELECT, and cannot write")
                 .query();
     }
 
-    /** @throws StatementException unless the text is one statement */
+    /** Throws a {@link StatementException} unless the text is one statement. */
     public static SqlParser.StatementContext statement(String text) {
         return parse(
                         text,

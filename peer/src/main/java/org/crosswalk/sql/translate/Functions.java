@@ -202,7 +202,7 @@ record Functions(Program program) {
         if (from.isEmpty()) {
             return arguments[0];
         }
-        long hits = (text.length() - text.replace(from, "").length()) / from.length();
+        long hits = ((long) text.length() - text.replace(from, "").length()) / from.length();
         if (hits * to.length() > MAX_REPLACED_CHARS) {
             throw new StatementException("replace may put in " + MAX_REPLACED_CHARS + " characters");
         }

@@ -1,0 +1,41 @@
+package org.crosswalk.http;
+
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The web console's files, from the jar. They are the same at every peer and hold no data, so they need no token. */
+final class ConsoleFiles {
+    private static final Pattern FILE = Pattern.compile("/console/[a-z]+\\.(html|css|js)");
+    private static final Map<String, String> TYPES =
+            Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
+
+    /** The page may load and call nothing but this peer, and no other page may frame it. */
+    private static final Map<String, String> HEADERS = Map.of(
+            "content-security-policy",
+            "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:;"
+                    + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
+            "x-content-type-options",
+            "nosniff",
+            "cache-control",
+            "no-cache");
+
+    private ConsoleFiles() {}
+
+    static CompletableFuture<Reply> answer(Request request) throws IOException {
+        String path = request.uri().path();
+        Matcher file = FILE.matcher(path.equals("/") ? "/console/index.html" : path);
+        try (InputStream content = file.matches() ? ConsoleFiles.class.getResourceAsStream(file.group()) : null) {
+            if (content == null) {
+                throw new ApiError(404, "not_found", "the console has no such file");
+            }
+            String type = TYPES.get(file.group(1)) + "; charset=utf-8";
+            return CompletableFuture.completedFuture(
+                    new Reply.Body(200, type, Unpooled.wrappedBuffer(content.readAllBytes()), HEADERS));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package org.crosswalk.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.crosswalk.json.Json;
+import org.crosswalk.json.ValueJson;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+
+/** {@code GET /v1/network}: this peer's tables, and the graph of the mappings. */
+record NetworkEndpoint(Network network, Peer peer) implements Route.Endpoint {
+    @Override
+    public CompletableFuture<Reply> answer(Request request) {
+        request.allowParameters();
+        return CompletableFuture.completedFuture(Reply.json(200, this::write));
+    }
+
+    private void write(JsonGenerator out) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("peer", peer.name());
+        out.writeArrayFieldStart("tables");
+        for (Table table : peer.tables().values()) {
+            table(out, table);
+        }
+        out.writeEndArray();
+        Json.writeStrings(out, "peers", List.copyOf(network.peers().keySet()));
+        out.writeArrayFieldStart("mappings");
+        for (Mapping mapping : network.mappings()) {
+            out.writeStartObject();
+            out.writeStringField("name", mapping.name());
+            out.writeStringField("source", mapping.source());
+            out.writeStringField("target", mapping.target());
+            Json.writeStrings(out, "reads", tableNames(mapping.body()));
+            Json.writeStrings(out, "writes", tableNames(mapping.head()));
+            out.writeEndObject();
+        }
+        out.writeEndArray();
+        out.writeEndObject();
+    }
+
+    private static void table(JsonGenerator out, Table table) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("name", table.name());
+        Json.writeStrings(
+                out,
+                "key",
+                table.key().stream().map(i -> table.columns().get(i).name()).toList());
+        out.writeArrayFieldStart("columns");
+        for (Table.Column column : table.columns()) {
+            out.writeStartObject();
+            out.writeStringField("name", column.name());
+            out.writeStringField("type", column.type().toString());
+            out.writeBooleanField("not_null", column.notNull());
+            out.writeFieldName("default");
+            ValueJson.write(out, column.defaultValue());
+            out.writeEndObject();
+        }
+        out.writeEndArray();
+        out.writeEndObject();
+    }
+
+    private static List<String> tableNames(List<Mapping.Atom> atoms) {
+        return atoms.stream().map(atom -> atom.table().name()).distinct().toList();
+    }
+}

@@ -1,0 +1,52 @@
+// The bar at the top: the peer's state, the offline switch, and how far it has caught up.
+import {call} from './api.js';
+import {count, html} from './dom.js';
+
+export function statusBar(peer) {
+  const summary = html('span', {class: 'summary', role: 'status'});
+  const refusal = html('span', {class: 'refusal', role: 'alert'});
+  const progress = html('progress', {hidden: true, 'aria-label': 'Catching up'});
+  const toggle = html('input', {type: 'checkbox', role: 'switch', onchange: setOffline});
+  const element = html('header', {}, html('strong', {}, peer), summary, progress, refusal,
+    html('label', {}, toggle, 'Work offline'));
+  let mostBehind = 0;
+  let switchedAt = 0;
+
+  async function setOffline() {
+    toggle.disabled = true;
+    refusal.textContent = '';
+    await call('PUT', '/v1/offline', {offline: toggle.checked}).catch(error => refusal.textContent = error.message);
+    toggle.disabled = false;
+    switchedAt = performance.now();
+  }
+
+  function show(status) {
+    const live = status.links.filter(link => link.connected);
+    const behind = backlog(live);
+    mostBehind = behind && Math.max(mostBehind, behind);
+    progress.hidden = !behind;
+    progress.value = behind && 1 - behind / mostBehind;
+    // A status that was asked for just before the switch moved must not move it back.
+    if (!toggle.disabled && performance.now() - switchedAt > 500) toggle.checked = status.offline;
+    element.className = status.state !== 'ready' ? 'trouble' : status.offline ? 'offline' : '';
+    summary.textContent = describe(status, live, behind);
+  }
+
+  function fail(message) {
+    element.className = 'trouble';
+    summary.textContent = message;
+  }
+
+  return {element, show, fail};
+}
+
+const backlog = links => links.reduce((sum, link) => sum + link.backlog, 0);
+
+function describe(status, live, behind) {
+  if (status.state === 'recovering') return `Recovering its data from ${status.waiting_for.join(', ') || 'its neighbours'}`;
+  if (status.state !== 'ready') return status.problem ?? status.state;
+  if (status.offline) return `Offline · backlog ${backlog(status.links).toLocaleString('en')}`;
+  const links = `${live.length} of ${count(status.links.length, 'link')} up`;
+  if (behind) return `${links} · catching up, ${behind.toLocaleString('en')} to go`;
+  return `${links} · ${status.idle ? 'nothing left to do' : 'at work'}`;
+}
