@@ -1,0 +1,176 @@
+package org.crosswalk.sheet;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SheetTest {
+    private static final Table GRADE = NetworkReader.read(Map.of(
+                    "peers/north/peer.toml",
+                    "api = \"127.0.0.1:7001\"",
+                    "peers/north/schema.sql",
+                    "CREATE TABLE grade (student_id INTEGER PRIMARY KEY, name TEXT, mark DECIMAL(9,3), day DATE,"
+                            + " passed BOOLEAN NOT NULL DEFAULT FALSE, sat TIMESTAMP);"))
+            .peer("north")
+            .tables()
+            .get("grade");
+    private static final SheetOptions PLAIN = new SheetOptions(UTF_8, Map.of(), null, null, null);
+    private static final String CLEAN = "student_id,name,mark,day\n1001,Zoë,8.5,2025-06-30\n1002,Bo,,2025-02-01\n";
+    private static final List<String> ROWS = List.of("1001|Zoë|8.500|2025-06-30", "1002|Bo|NULL|2025-02-01");
+
+    @TempDir
+    private Path folder;
+
+    static Stream<String> sameSheets() {
+        return Stream.of(
+                CLEAN,
+                "\uFEFF" + CLEAN.replace("\n", "\r\n"),
+                CLEAN.replace("\n", "\r").strip(),
+                CLEAN.replace(",", " , ").replace("Bo", "Bo\u00A0"),
+                CLEAN.replace(",", "\t"),
+                "sep=;\n" + CLEAN.replace(',', ';').replace('.', ','),
+                "Grades, \"summer\" 2025\nName,Dr No\n,,,\n" + CLEAN.replace("\n1002", "\n\n,,,\n1002") + ",,,\n\n",
+                CLEAN.replace("\n", ",,\n"),
+                CLEAN.replace("\n1002", "\nstudent_id,name,mark,day\n1002"),
+                "\"Day\",\"NAME\",\"Student ID\",\"Mark\"\n30/06/2025,Zoë,\"1,001\",8.50\n01/02/2025,Bo,1002.0,\"\"\n",
+                CLEAN.replace("2025-06-30", "6/30/2025").replace("2025-02-01", "2/1/2025 0:00"),
+                CLEAN.replace("2025-06-30", "30-Jun-2025").replace("2025-02-01", "\"February 1, 2025\""),
+                CLEAN.replace("2025-06-30", "2025/6/30").replace("2025-02-01", "1.2.2025"),
+                CLEAN.replace("1001", "=\"1001\""));
+    }
+
+    @ParameterizedTest
+    @MethodSource("sameSheets")
+    void aSheetAsItIsReallySavedGivesTheSameRows(String text) throws IOException {
+        assertThat(lines(text.getBytes(UTF_8), PLAIN)).isEqualTo(ROWS);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2025-06-30T16:05:00+02:00   | 2025-06-30T14:05:00
+            2025-06-30 14:05:00.25      | 2025-06-30T14:05:00.25
+            6/30/2025 2:05 PM           | 2025-06-30T14:05:00
+            6/30/2025 12:05:09 am       | 2025-06-30T00:05:09
+            30.06.2025 9:05             | 2025-06-30T09:05:00
+            """)
+    void timesOfDayAreRead(String spelling, String iso) throws IOException {
+        assertThat(lines(("student_id,sat\n1," + spelling).getBytes(UTF_8), PLAIN))
+                .containsExactly("1|" + iso);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            student_id,day~1,01/02/2025            | line 2: day: '01/02/2025' may mean 2025-02-01T00:00:00 or
+            student_id;mark~1;1,234                | line 2: mark: '1,234' may mean 1234 or 1.234; say which with --decimal
+            student_id,mark~1,"1,234"              | line 2: mark: '1,234' may mean
+            student_id,day~1,30/06/25              | line 2: day: '30/06/25' is not a date
+            student_id,day~1,2025-02-30            | line 2: day: '2025-02-30' is not a date
+            student_id,mark~1,8,5                  | line 2: cell 3, '5', is under no heading
+            student_id,name,mark~1,8               | line 2: the row ends before the column mark
+            student_id,name~1,"a~b"~~2,x~1,y       | line 6: the key (1) is on line 2 too
+            student_id,name~1,a~2,"b~3,c           | line 3: a quote is never closed
+            student_id,mark~1,8~Average,8          | line 3: student_id: 'Average' is not a number
+            student_id~1.23457E+11                 | line 2: student_id: '1.23457E+11' has lost digits
+            student_id,name~,Ada                   | line 2: student_id: it is empty
+            Title~student_id,grade~1,8             | line 2: grade has no column 'grade'
+            student_id,name,Name~1,a,b             | line 1: the column 'Name' is there twice
+            name,mark~a,8                          | line 1: the header lacks "student_id"
+            1,Ada                                  | no line names the columns of grade
+            """)
+    void whatIsUnclearIsRefusedWithItsLineAndCause(String text, String message) {
+        assertThatThrownBy(() -> lines(text.replace('~', '\n').getBytes(UTF_8), PLAIN))
+                .isInstanceOf(SheetException.class)
+                .hasMessageStartingWith(message);
+    }
+
+    @Test
+    void optionsSayWhatTheFileCannot() throws IOException {
+        SheetOptions options = new SheetOptions(
+                ISO_8859_1,
+                Map.of("Nr", "student_id", "Room", ""),
+                SheetOptions.DecimalMark.COMMA,
+                SheetOptions.DateOrder.MDY,
+                "n/a");
+        String text = "Nr;name;Room;mark;day;passed\n1.001;Zoë;7;1,234;01/02/2025;Yes\n2;n/a;;n/a;;\n";
+        assertThat(lines(text.getBytes(ISO_8859_1), options))
+                .containsExactly("1001|Zoë|1.234|2025-01-02|true", "2|NULL|NULL|NULL");
+    }
+
+    @Test
+    void anEncodingIsNeverGuessed() throws IOException {
+        assertThat(lines(("\uFEFF" + CLEAN).getBytes(UTF_16LE), PLAIN)).isEqualTo(ROWS);
+        assertThatThrownBy(() -> lines(CLEAN.getBytes(ISO_8859_1), PLAIN))
+                .hasMessageStartingWith("line 2: this is not UTF-8 text");
+    }
+
+    @Test
+    void anyTextComesBackAsItWasAndIsNoFormula() throws IOException {
+        List<String> pieces = List.of(
+                "=",
+                "+",
+                "-",
+                "@",
+                "'",
+                "\"",
+                ",",
+                ";",
+                "\t",
+                "\r",
+                "\n",
+                " ",
+                "\u00A0",
+                "\u2003",
+                "a",
+                "é",
+                "#",
+                "?placeholder:");
+        Random random = new Random(1);
+        List<List<Value>> rows = new ArrayList<>(List.of(List.of(new Value.Placeholder(1, 2), Value.NULL)));
+        for (int id = -2000; id < 2000; id++) {
+            StringBuilder text = new StringBuilder();
+            random.ints(random.nextInt(5), 0, pieces.size()).forEach(i -> text.append(pieces.get(i)));
+            rows.add(List.of(new Value.Int(id), new Value.Text(text.toString())));
+            assertThat(Guard.write(rows.getLast().getLast())).doesNotMatch("(?s)\\s*[-=+@\t\r].*");
+        }
+        StringBuilder csv = new StringBuilder();
+        new SheetWriter(csv, List.of("student_id", "name")).write(rows);
+        assertThat(read(csv.toString().getBytes(UTF_8), PLAIN)).isEqualTo(rows);
+    }
+
+    private List<String> lines(byte[] file, SheetOptions options) throws IOException {
+        return read(file, options).stream()
+                .map(row -> String.join("|", row.stream().map(Values::plain).toList()))
+                .toList();
+    }
+
+    private List<List<Value>> read(byte[] bytes, SheetOptions options) throws IOException {
+        Path file = Files.write(folder.resolve("sheet.csv"), bytes);
+        List<List<Value>> rows = new ArrayList<>();
+        new CheckedSheet(file, GRADE, options, new Progress(new PrintWriter(Writer.nullWriter())))
+                .forEach((_, cells) -> rows.add(List.copyOf(new TreeMap<>(cells).values())));
+        return rows;
+    }
+}
