@@ -55,6 +55,11 @@ public final class Engine {
         throw new UnsupportedOperationException();
     }
 
+    /** This peer's own transactions after the given clock, in order. */
+    public List<org.crosswalk.log.Transaction> log(long afterClock, int limit) {
+        throw new UnsupportedOperationException();
+    }
+
     /** Names the sequence of step numbers. It changes when a peer starts over on an empty disk. */
     public long stepSeries() {
         throw new UnsupportedOperationException();

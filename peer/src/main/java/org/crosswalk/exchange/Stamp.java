@@ -1,0 +1,42 @@
+package org.crosswalk.exchange;
+
+import java.util.HexFormat;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+
+/**
+ * Names a transaction, and gives its place in the one order of all transactions.
+ *
+ * @param clock its origin's hybrid logical clock, in microseconds
+ * @param origin the id of the peer that committed it
+ */
+public record Stamp(long clock, int origin) implements Comparable<Stamp> {
+    /** Before every transaction. */
+    public static final Stamp FIRST = new Stamp(0, 0);
+    /** After every transaction. */
+    public static final Stamp LAST = new Stamp(Long.MAX_VALUE, 0);
+
+    public static Stamp read(Decoder in) {
+        return new Stamp(in.fixed64(), in.fixed32());
+    }
+
+    /** The bytes sort as the stamps do. */
+    public Encoder write(Encoder out) {
+        return out.fixed64(clock).fixed32(origin);
+    }
+
+    public boolean isBefore(Stamp other) {
+        return compareTo(other) < 0;
+    }
+
+    @Override
+    public int compareTo(Stamp other) {
+        return clock != other.clock ? Long.compare(clock, other.clock) : Integer.compareUnsigned(origin, other.origin);
+    }
+
+    /** The texts sort as the stamps do. */
+    @Override
+    public String toString() {
+        return HexFormat.of().toHexDigits(clock) + "-" + HexFormat.of().toHexDigits(origin);
+    }
+}

@@ -1,0 +1,133 @@
+package org.crosswalk.plan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Type;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a rule. Every key column has a slot, and a constant is a slot that is bound from the start.
+ *
+ * @param constants for each slot its constant, or null
+ */
+public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable Value> constants) {
+    /** {@code key} gives the slots of the primary key, and {@code cells} the uses of other columns. */
+    public record Atom(Relation relation, List<Integer> key, List<Use> cells) {
+        public Stream<Integer> slots() {
+            return Stream.concat(key.stream(), cells.stream().map(Use::slot));
+        }
+
+        /** The slot of a column, or -1. */
+        int slotOf(int column) {
+            int position = relation.keyPosition(column);
+            return position >= 0
+                    ? key.get(position)
+                    : cells.stream().filter(use -> use.column() == column).map(Use::slot).findFirst().orElse(-1);
+        }
+
+        /** The first column that has this slot, the key's before others, or -1. */
+        public int columnOf(int slot) {
+            return key.contains(slot)
+                    ? relation.table().key().get(key.indexOf(slot))
+                    : cells.stream().filter(use -> use.slot() == slot).map(Use::column).findFirst().orElse(-1);
+        }
+    }
+
+    public record Use(int column, int slot) {}
+
+    static Body of(Mapping mapping, Catalogue catalogue) {
+        List<@Nullable Value> constants = new ArrayList<>();
+        mapping.variables().forEach(_ -> constants.add(null));
+        List<Atom> atoms = new ArrayList<>();
+        for (Mapping.Atom atom : mapping.body()) {
+            Relation relation = catalogue.relation(mapping.source(), atom.table().name());
+            Integer[] key = new Integer[atom.table().key().size()];
+            List<Use> cells = new ArrayList<>();
+            for (Mapping.Term term : atom.terms()) {
+                int slot = term.value() instanceof Expression.Variable(int variable)
+                        ? variable
+                        : add(constants, term.value().evaluate(new Value[0]));
+                int position = relation.keyPosition(term.column());
+                if (position >= 0) {
+                    key[position] = slot;
+                } else {
+                    cells.add(new Use(term.column(), slot));
+                }
+            }
+            Arrays.setAll(key, i -> key[i] == null ? add(constants, null) : key[i]);
+            atoms.add(new Atom(relation, List.of(key), List.copyOf(cells)));
+        }
+        return new Body(List.copyOf(atoms), mapping.conditions(), constants);
+    }
+
+    /** One atom whose slots are the columns of the table, of which it uses the key and those given. */
+    static Body reading(Relation relation, List<Integer> columns) {
+        List<Use> cells = columns.stream()
+                .filter(column -> relation.keyPosition(column) < 0)
+                .map(column -> new Use(column, column))
+                .toList();
+        List<@Nullable Value> constants = Arrays.asList(new Value[relation.table().columns().size()]);
+        return new Body(List.of(new Atom(relation, relation.table().key(), cells)), List.of(), constants);
+    }
+
+    /** A slot has the type of the first column that binds it. Null for a variable that only the head has. */
+    public @Nullable Type type(int slot) {
+        for (Atom atom : atoms) {
+            int column = atom.columnOf(slot);
+            if (column >= 0) {
+                return atom.relation().type(column);
+            }
+        }
+        return null;
+    }
+
+    /** Whether a NULL in this slot fails a join or a constant. */
+    public boolean isJoined(int slot) {
+        return constants.get(slot) != null
+                || atoms.stream().flatMap(Atom::slots).filter(used -> used == slot).count() > 1;
+    }
+
+    boolean mayBeNull(int slot) {
+        return !isJoined(slot)
+                && atoms.stream().anyMatch(atom -> {
+                    int column = atom.columnOf(slot);
+                    return column >= 0 && !atom.relation().table().columns().get(column).notNull();
+                });
+    }
+
+    /** The slots that the given ones determine, through constants, keys and UNIQUE rules. */
+    BitSet closure(Collection<Integer> slots) {
+        BitSet known = new BitSet();
+        slots.forEach(known::set);
+        for (int slot = 0; slot < constants.size(); slot++) {
+            known.set(slot, known.get(slot) || constants.get(slot) != null);
+        }
+        for (int round = 0; round < atoms.size(); round++) {
+            for (Atom atom : atoms) {
+                if (determines(known, atom)) {
+                    atom.slots().forEach(known::set);
+                }
+            }
+        }
+        return known;
+    }
+
+    /** Whether at most one row of the atom fits the known slots. */
+    static boolean determines(BitSet known, Atom atom) {
+        return atom.key().stream().allMatch(known::get)
+                || atom.relation().table().uniques().stream()
+                        .anyMatch(unique -> unique.stream().map(atom::slotOf).allMatch(s -> s >= 0 && known.get(s)));
+    }
+
+    private static int add(List<@Nullable Value> constants, @Nullable Value constant) {
+        constants.add(constant);
+        return constants.size() - 1;
+    }
+}

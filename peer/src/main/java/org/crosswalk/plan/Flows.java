@@ -1,0 +1,188 @@
+package org.crosswalk.plan;
+
+import com.google.common.graph.Traverser;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** How values flow between the columns of the whole network: which lie on cycles, and which can hold placeholders. */
+final class Flows {
+    record Column(Relation relation, int column) {}
+
+    private static final class Node {
+        final Column column;
+        final List<Node> successors = new ArrayList<>(2);
+        final List<Node> predecessors = new ArrayList<>(2);
+        final List<Node> sharesIdsWith = new ArrayList<>(0);
+        int cycle = -1;
+        long family;
+        boolean mayBePlaceholder;
+        boolean mayBeBindable;
+
+        Node(Column column) {
+            this.column = column;
+        }
+    }
+
+    private final Map<Column, Node> nodes = new LinkedHashMap<>();
+    private final Set<Integer> cyclesWithKeys = new HashSet<>();
+    private final Map<Integer, Set<Object>> makersOnCycle = new HashMap<>();
+
+    Flows(Map<Body, List<Head>> mappings) {
+        mappings.forEach((body, heads) -> heads.forEach(head -> add(body, head)));
+        findCycles();
+        spreadPlaceholders(mappings);
+        mappings.forEach((body, heads) -> heads.forEach(head -> head.terms().forEach((column, term) -> {
+            if (term instanceof Term.Computed computed && isEndless(body, head.relation(), column, term)) {
+                makersOnCycle
+                        .computeIfAbsent(node(head.relation(), column).cycle, _ -> new HashSet<>())
+                        .add(computed.expression());
+            }
+        })));
+    }
+
+    /** The body columns that bind a slot. */
+    static List<Column> sources(Body body, int slot) {
+        return body.atoms().stream()
+                .filter(atom -> atom.columnOf(slot) >= 0)
+                .map(atom -> new Column(atom.relation(), atom.columnOf(slot)))
+                .toList();
+    }
+
+    /** Whether what is put into this column can come back into the slot. */
+    boolean returns(Body body, int slot, Relation relation, int column) {
+        int cycle = node(relation, column).cycle;
+        return sources(body, slot).stream().anyMatch(source -> node(source).cycle == cycle);
+    }
+
+    /** Whether the term makes a new value from an old one on a cycle through a key, and so perhaps rows without end. */
+    boolean isEndless(Body body, Relation relation, int column, Term term) {
+        return term.converts()
+                && !(term instanceof Term.Rooted)
+                && cyclesWithKeys.contains(node(relation, column).cycle)
+                && term.slots().stream().anyMatch(slot -> returns(body, slot, relation, column));
+    }
+
+    /** How many different expressions make new values on the cycle of this column. */
+    int makers(Relation relation, int column) {
+        return makersOnCycle.getOrDefault(node(relation, column).cycle, Set.of()).size();
+    }
+
+    long family(Column column) {
+        Node start = node(column);
+        if (start.family == 0) {
+            long family = Long.MAX_VALUE;
+            List<Node> members = new ArrayList<>();
+            for (Node member : Traverser.<Node>forGraph(node -> node.sharesIdsWith).breadthFirst(start)) {
+                family = Math.min(family, Ids.wide(member.column.relation().name(member.column.column())));
+                members.add(member);
+            }
+            for (Node member : members) {
+                member.family = family;
+            }
+        }
+        return start.family;
+    }
+
+    boolean mayBeBindable(Relation relation, int column) {
+        return node(relation, column).mayBeBindable;
+    }
+
+    boolean mayBePlaceholder(Body body, Term term) {
+        return !(term instanceof Term.Computed)
+                || term.slots().stream()
+                        .anyMatch(slot -> sources(body, slot).stream().allMatch(c -> node(c).mayBePlaceholder));
+    }
+
+    private boolean mayBeBindable(Body body, Term term) {
+        return switch (term) {
+            case Term.Invented invented -> invented.sort() != Names.Sort.LOOSE;
+            case Term.Rooted _ -> true;
+            case Term.Computed _ ->
+                !term.converts() && sources(body, term.slots().getFirst()).stream().allMatch(c -> node(c).mayBeBindable);
+        };
+    }
+
+    private void add(Body body, Head head) {
+        head.terms().forEach((column, term) -> {
+            Node to = node(head.relation(), column);
+            for (int slot : term.slots()) {
+                for (Column source : sources(body, slot)) {
+                    Node from = node(source);
+                    from.successors.add(to);
+                    to.predecessors.add(from);
+                    if (!term.converts() && isId(source) && isId(to.column)) {
+                        from.sharesIdsWith.add(to);
+                        to.sharesIdsWith.add(from);
+                    }
+                }
+            }
+        });
+    }
+
+    /** Kosaraju's algorithm. Columns share a number exactly if each reaches the other. */
+    private void findCycles() {
+        List<Node> finished = new ArrayList<>();
+        Traverser.<Node>forGraph(node -> node.successors).depthFirstPostOrder(nodes.values()).forEach(finished::add);
+        Traverser<Node> backwards =
+                Traverser.forGraph(node -> node.predecessors.stream().filter(before -> before.cycle < 0).toList());
+        int cycle = 0;
+        for (Node root : finished.reversed()) {
+            for (Node member : root.cycle < 0 ? backwards.breadthFirst(root) : List.<Node>of()) {
+                member.cycle = cycle;
+                if (member.column.relation().keyPosition(member.column.column()) >= 0) {
+                    cyclesWithKeys.add(cycle);
+                }
+            }
+            cycle++;
+        }
+    }
+
+    private void spreadPlaceholders(Map<Body, List<Head>> mappings) {
+        for (boolean grown = true; grown; ) {
+            grown = false;
+            for (Map.Entry<Body, List<Head>> mapping : mappings.entrySet()) {
+                for (Head head : mapping.getValue()) {
+                    grown |= spread(mapping.getKey(), head);
+                }
+            }
+        }
+    }
+
+    private boolean spread(Body body, Head head) {
+        boolean grown = false;
+        for (Map.Entry<Integer, Term> cell : fires(body, head) ? head.terms().entrySet() : Set.<Map.Entry<Integer, Term>>of()) {
+            Node node = node(head.relation(), cell.getKey());
+            if (!node.mayBePlaceholder && mayBePlaceholder(body, cell.getValue())) {
+                node.mayBePlaceholder = true;
+                grown = true;
+            }
+            if (!node.mayBeBindable && mayBeBindable(body, cell.getValue())) {
+                node.mayBeBindable = true;
+                grown = true;
+            }
+        }
+        return grown;
+    }
+
+    /** False for a placeholder parent of a column that no placeholder can reach. */
+    boolean fires(Body body, Head head) {
+        return head.ifPlaceholder().isEmpty() || head.ifPlaceholder().stream().anyMatch(t -> mayBePlaceholder(body, t));
+    }
+
+    private static boolean isId(Column column) {
+        return column.relation().table().key().equals(List.of(column.column()));
+    }
+
+    private Node node(Relation relation, int column) {
+        return node(new Column(relation, column));
+    }
+
+    private Node node(Column column) {
+        return nodes.computeIfAbsent(column, Node::new);
+    }
+}

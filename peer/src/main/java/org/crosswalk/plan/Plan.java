@@ -1,0 +1,130 @@
+package org.crosswalk.plan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.ValueException;
+
+/**
+ * The rules that one peer runs.
+ *
+ * @param identifiers how its rows with a placeholder in the key are recognised
+ * @param nullable for each table, the columns in which a rule has to see a NULL
+ */
+public record Plan(List<Rule> rules, List<Identifier> identifiers, Map<Relation, Set<Integer>> nullable) {
+    private static final int SELF_JOIN_COST = 34;
+    private static final int MAX_BRANCHING_COST = 16;
+
+    public static Plan of(Catalogue catalogue, String peer) {
+        List<Inventor.Key> inventedKeys = new ArrayList<>();
+        Map<Body, List<Head>> drafts = new LinkedHashMap<>();
+        for (Mapping mapping : catalogue.network().mappings()) {
+            Body body = Body.of(mapping, catalogue);
+            drafts.computeIfAbsent(body, _ -> new ArrayList<>()).addAll(Heads.of(mapping, body, catalogue, key -> {
+                inventedKeys.add(key);
+                return key.term();
+            }));
+        }
+        Flows flows = new Flows(drafts);
+        Echoes echoes = new Echoes(flows, inventedKeys);
+        inventedKeys.stream().filter(key -> key.relation().peer().equals(peer)).forEach(echoes::rename);
+        List<Rule> rules = new ArrayList<>();
+        List<Mapping> own = catalogue.network().mappings().stream().filter(m -> m.source().equals(peer)).toList();
+        for (Mapping mapping : own) {
+            Body body = Body.of(mapping, catalogue);
+            List<Head> heads = Heads.of(mapping, body, catalogue, echoes);
+            for (int i = 0; i < heads.size(); i++) {
+                if (flows.fires(body, heads.get(i))) {
+                    int cost = cost(flows, body, heads.get(i), own.size());
+                    rules.add(Rules.compile(Ids.of(mapping.name() + "#" + i), Ids.of(mapping.name()), body, heads.get(i), cost));
+                }
+            }
+        }
+        List<Identifier> identifiers = identifiers(catalogue.relationsOf(peer), flows, echoes);
+        identifiers.forEach(identifier -> rules.add(offer(identifier)));
+        echoes.rooted().stream()
+                .filter(id -> id.relation().peer().equals(peer))
+                .forEach(id -> rules.add(Rules.offer(id.relation(), id.column(), echoes.echoOf(id))));
+        return new Plan(List.copyOf(rules), identifiers, nullable(rules));
+    }
+
+    /** The more ways there are to go on, the sooner the chase is stopped, so that it makes a few thousand rows at most. */
+    private static int cost(Flows flows, Body body, Head head, int mappings) {
+        int cost = 0;
+        for (Map.Entry<Integer, Term> cell : head.terms().entrySet()) {
+            Term term = cell.getValue();
+            if (flows.isEndless(body, head.relation(), cell.getKey(), term)) {
+                List<Integer> returning = term.slots().stream()
+                        .filter(slot -> flows.returns(body, slot, head.relation(), cell.getKey()))
+                        .toList();
+                boolean pairsRows = body.atoms().stream().noneMatch(atom -> atom.slots().toList().containsAll(returning));
+                int ways = term instanceof Term.Computed
+                        ? Math.min(mappings, flows.makers(head.relation(), cell.getKey()))
+                        : Integer.MAX_VALUE;
+                int branching = Math.clamp(Math.round(8 * Math.log(ways) / Math.log(2)), 1, MAX_BRANCHING_COST);
+                cost = Math.max(cost, pairsRows ? SELF_JOIN_COST : branching);
+            }
+        }
+        return cost;
+    }
+
+    private static List<Identifier> identifiers(List<Relation> relations, Flows flows, Echoes echoes) {
+        Set<Identifier> found = new LinkedHashSet<>();
+        for (Relation relation : relations) {
+            for (int id : relation.table().key()) {
+                relation.table().uniques().stream()
+                        .filter(unique -> flows.mayBeBindable(relation, id) && !unique.contains(id))
+                        .forEach(unique -> found.add(new Identifier(relation, id, unique)));
+            }
+        }
+        echoes.identifiers().stream().filter(id -> relations.contains(id.relation())).forEach(found::add);
+        return List.copyOf(found);
+    }
+
+    private static Rule offer(Identifier identifier) {
+        Relation relation = identifier.relation();
+        List<Term> values = identifier.columns().stream()
+                .<Term>map(column -> new Term.Computed(new Expression.Variable(column), relation.type(column), 0))
+                .toList();
+        return Rules.offer(relation, identifier.id(), new Term.Invented(Names.Sort.NAMED, identifier.role(), values));
+    }
+
+    /** Elsewhere a NULL is simply the lack of an entry, and what is made from it is lacking too. */
+    private static Map<Relation, Set<Integer>> nullable(List<Rule> rules) {
+        Map<Relation, Set<Integer>> nullable = new HashMap<>();
+        for (Rule rule : rules.stream().filter(rule -> rule.target() != null).toList()) {
+            Body body = rule.body();
+            Set<Integer> slots = new HashSet<>(rule.ifPlaceholder().isEmpty() ? Term.slotsOf(rule.key()) : List.of());
+            body.conditions().stream().filter(c -> survivesNull(body, c)).forEach(c -> slots.addAll(c.slots()));
+            for (Rule.Cell cell : rule.cells()) {
+                if (cell.term() instanceof Term.Computed term && survivesNull(body, term.expression())) {
+                    slots.addAll(term.slots());
+                }
+            }
+            slots.stream()
+                    .filter(body::mayBeNull)
+                    .flatMap(slot -> Flows.sources(body, slot).stream())
+                    .forEach(c -> nullable.computeIfAbsent(c.relation(), _ -> new HashSet<>()).add(c.column()));
+        }
+        return nullable;
+    }
+
+    private static boolean survivesNull(Body body, Expression expression) {
+        Value[] nulls = new Value[body.constants().size()];
+        Arrays.fill(nulls, Value.NULL);
+        try {
+            return expression.slots().size() > 1 || !(expression.evaluate(nulls) instanceof Value.Null);
+        } catch (ValueException e) {
+            return true;
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package org.crosswalk.plan;
+
+import java.util.BitSet;
+import java.util.List;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One head row of one mapping, or one way for a row to offer its id to a placeholder.
+ *
+ * @param mapping the id of its mapping; 0 for an offer
+ * @param target null for an offer, whose key is a placeholder and whose one cell is the binding
+ * @param structural the slots that decide whether the rule fires and for which key; the others are only carried
+ * @param ifPlaceholder if not empty, the rule fires only when one of these gives a placeholder
+ * @param group if many matches can give one row, the slots that those share; else null
+ * @param erases whether one head row stands for one body row, so that a delete can travel
+ * @param cost what it adds to an entry's depth; 0 unless it could make rows without end
+ */
+public record Rule(
+        int id,
+        int mapping,
+        Body body,
+        @Nullable Relation target,
+        List<Term> key,
+        List<Cell> cells,
+        BitSet structural,
+        List<Term> ifPlaceholder,
+        @Nullable List<Integer> group,
+        boolean erases,
+        int cost) {
+
+    /** The chase is stopped beyond this depth. */
+    public static final int MAX_DEPTH = 100;
+
+    /** The value of an entry that could not be computed. It names no data, since the mapping may not select any. */
+    public Value failure(Catalogue catalogue) {
+        return new Value.Text("mapping " + catalogue.mapping(mapping).name() + " could not compute it");
+    }
+
+    /**
+     * How one cell of the head is made.
+     *
+     * @param reads the cells of the body that it needs; the first is the carrier, whose source the new entry inherits
+     */
+    public record Cell(int column, Term term, List<Read> reads, boolean isDefault, boolean converts, Sharing sharing) {
+        public Read carrier() {
+            return reads.getFirst();
+        }
+    }
+
+    /** One cell of one body atom, and the slot that it binds: -1 for the row's existence. */
+    public record Read(int atom, int column, int slot) {}
+
+    /** Whether other transactions than the first may also derive an entry, unseen because it was sent only once. */
+    public enum Sharing {
+        NONE,
+        /** They would derive it from the same source. */
+        SAME_SOURCE,
+        /** They would be sources of their own. */
+        ANY_SOURCE
+    }
+}

@@ -1,0 +1,126 @@
+package org.crosswalk.store;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The store as the current turn sees it. The turn's writes reach the store together, at its end. */
+public final class Batch {
+    public static final byte[] NOTHING = {};
+    private static final byte[] DELETED = {};
+
+    private final Store store;
+    private final NavigableMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+
+    public Batch(Store store) {
+        this.store = store;
+    }
+
+    public byte @Nullable [] get(Encoder key) {
+        byte[] bytes = key.toBytes();
+        byte[] written = writes.get(bytes);
+        if (written == null) {
+            return store.get(bytes);
+        }
+        return isDeleted(written) ? null : written;
+    }
+
+    public void put(Encoder key, Encoder value) {
+        put(key, value.toBytes());
+    }
+
+    public void put(Encoder key, byte[] value) {
+        writes.put(key.toBytes(), value);
+    }
+
+    public void delete(Encoder key) {
+        delete(key.toBytes());
+    }
+
+    public void delete(byte[] key) {
+        writes.put(key, DELETED);
+    }
+
+    public long counter(String name) {
+        byte[] value = get(Space.COUNTER.key().text(name));
+        return value == null ? 0 : new Decoder(value).number();
+    }
+
+    public void setCounter(String name, long value) {
+        put(Space.COUNTER.key().text(name), new Encoder().number(value));
+    }
+
+    /** Visits every key with this prefix. Keys that the visitor writes may or may not be visited. */
+    public void forEach(Encoder prefix, BiConsumer<byte[], byte[]> visitor) {
+        scan(prefix, prefix, (key, value) -> {
+            visitor.accept(key, value);
+            return true;
+        });
+    }
+
+    /** Visits the keys with this prefix, starting at {@code first}. */
+    public void scan(Encoder prefix, Encoder first, Store.Visitor visitor) {
+        byte[] from = first.toBytes();
+        byte[] to = after(prefix.toBytes());
+        Merge merge = new Merge(from, visitor);
+        store.scan(from, to, merge::visitStored);
+        merge.visitWrittenUpTo(to);
+    }
+
+    public void commit() {
+        if (!writes.isEmpty()) {
+            List<Store.Write> all = new ArrayList<>(writes.size());
+            writes.forEach((key, value) -> all.add(new Store.Write(key, isDeleted(value) ? null : value)));
+            store.write(all);
+            writes.clear();
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean isDeleted(byte[] value) {
+        return value == DELETED;
+    }
+
+    /** The first key beyond all that have this prefix. The code of a key space is never 0xff, so there is one. */
+    private static byte[] after(byte[] prefix) {
+        int last = prefix.length - 1;
+        while (prefix[last] == (byte) 0xff) {
+            last--;
+        }
+        byte[] after = Arrays.copyOf(prefix, last + 1);
+        after[last]++;
+        return after;
+    }
+
+    /** Weaves this turn's writes into a scan of the store. */
+    private final class Merge {
+        private final Store.Visitor visitor;
+        private Map.@Nullable Entry<byte[], byte[]> next;
+        private boolean going = true;
+
+        Merge(byte[] from, Store.Visitor visitor) {
+            this.visitor = visitor;
+            next = writes.ceilingEntry(from);
+        }
+
+        boolean visitStored(byte[] key, byte[] value) {
+            visitWrittenUpTo(key);
+            if (going && (next == null || !Arrays.equals(next.getKey(), key))) {
+                going = visitor.visit(key, value);
+            }
+            return going;
+        }
+
+        void visitWrittenUpTo(byte[] end) {
+            while (going && next != null && Arrays.compareUnsigned(next.getKey(), end) < 0) {
+                going = isDeleted(next.getValue()) || visitor.visit(next.getKey(), next.getValue());
+                next = writes.higherEntry(next.getKey());
+            }
+        }
+    }
+}

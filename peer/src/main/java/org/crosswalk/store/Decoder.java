@@ -1,0 +1,148 @@
+package org.crosswalk.store;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.crosswalk.value.Value;
+
+/** Reads what an {@link Encoder} wrote. Malformed input ends in a runtime exception, never in a huge allocation. */
+public final class Decoder {
+    private static final Value FALSE = new Value.Bool(false);
+    private static final Value TRUE = new Value.Bool(true);
+
+    private final byte[] bytes;
+    private int position;
+
+    public Decoder(byte[] bytes) {
+        this(bytes, 0);
+    }
+
+    public Decoder(byte[] bytes, int position) {
+        this.bytes = bytes;
+        this.position = position;
+    }
+
+    /** Reads a key from just after its key space. */
+    public static Decoder ofKey(byte[] key) {
+        return new Decoder(key, 1);
+    }
+
+    public boolean hasMore() {
+        return position < bytes.length;
+    }
+
+    public int octet() {
+        return bytes[position++] & 0xff;
+    }
+
+    public boolean flag() {
+        return octet() != 0;
+    }
+
+    public int fixed32() {
+        return octet() << 24 | octet() << 16 | octet() << 8 | octet();
+    }
+
+    public long fixed64() {
+        return (long) fixed32() << 32 | Integer.toUnsignedLong(fixed32());
+    }
+
+    public long number() {
+        long number = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte part = bytes[position++];
+            number |= (part & 0x7fL) << shift;
+            if (part >= 0) {
+                return number;
+            }
+        }
+    }
+
+    public int integer() {
+        return Math.toIntExact(number());
+    }
+
+    public long signed() {
+        long folded = number();
+        return (folded >>> 1) ^ -(folded & 1);
+    }
+
+    /** The number of things that follow, each of which takes a byte at least. */
+    public int count() {
+        long count = number();
+        if (count < 0 || count > bytes.length - position) {
+            throw new IllegalArgumentException("a count of " + count + " runs past the end");
+        }
+        return (int) count;
+    }
+
+    public byte[] bytes() {
+        int length = count();
+        position += length;
+        return Arrays.copyOfRange(bytes, position - length, position);
+    }
+
+    public String text() {
+        int length = count();
+        position += length;
+        return new String(bytes, position - length, length, StandardCharsets.UTF_8);
+    }
+
+    public Value value() {
+        int tag = octet();
+        return switch (tag) {
+            case Encoder.NULL -> Value.NULL;
+            case Encoder.INT -> new Value.Int(signed());
+            case Encoder.REAL -> new Value.Real(Double.longBitsToDouble(fixed64()));
+            case Encoder.DECIMAL -> {
+                int scale = Math.toIntExact(signed());
+                yield new Value.Decimal(new BigDecimal(new BigInteger(bytes()), scale));
+            }
+            case Encoder.TEXT -> new Value.Text(text());
+            case Encoder.FALSE -> FALSE;
+            case Encoder.TRUE -> TRUE;
+            case Encoder.DATE -> new Value.Date(LocalDate.ofEpochDay(signed()));
+            case Encoder.TIMESTAMP ->
+                new Value.Timestamp(LocalDateTime.ofEpochSecond(signed(), integer(), ZoneOffset.UTC));
+            case Encoder.PLACEHOLDER -> new Value.Placeholder(fixed64(), fixed64());
+            default -> throw new IllegalArgumentException("no value has the tag " + tag);
+        };
+    }
+
+    /** The values up to the end. */
+    public List<Value> tuple() {
+        List<Value> values = new ArrayList<>(4);
+        while (hasMore()) {
+            values.add(value());
+        }
+        return List.copyOf(values);
+    }
+
+    public List<Value> values() {
+        Value[] values = new Value[count()];
+        Arrays.setAll(values, _ -> value());
+        return List.of(values);
+    }
+
+    public <T> List<T> list(Supplier<T> each) {
+        int count = count();
+        List<T> items = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            items.add(each.get());
+        }
+        return items;
+    }
+
+    public long[] longs() {
+        long[] numbers = new long[count()];
+        Arrays.setAll(numbers, _ -> fixed64());
+        return numbers;
+    }
+}

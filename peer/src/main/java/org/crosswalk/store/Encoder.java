@@ -1,0 +1,135 @@
+package org.crosswalk.store;
+
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.crosswalk.value.Value;
+
+/** Writes keys, records and frames. No encoding is a prefix of another, and fixed-width numbers sort by size. */
+public final class Encoder {
+    static final int NULL = 0;
+    static final int INT = 1;
+    static final int REAL = 2;
+    static final int DECIMAL = 3;
+    static final int TEXT = 4;
+    static final int FALSE = 5;
+    static final int TRUE = 6;
+    static final int DATE = 7;
+    static final int TIMESTAMP = 8;
+    static final int PLACEHOLDER = 9;
+
+    private byte[] bytes = new byte[64];
+    private int size;
+
+    public Encoder octet(int octet) {
+        reserve(1);
+        bytes[size++] = (byte) octet;
+        return this;
+    }
+
+    public Encoder flag(boolean flag) {
+        return octet(flag ? 1 : 0);
+    }
+
+    public Encoder fixed32(int number) {
+        reserve(4);
+        for (int shift = 24; shift >= 0; shift -= 8) {
+            bytes[size++] = (byte) (number >>> shift);
+        }
+        return this;
+    }
+
+    public Encoder fixed64(long number) {
+        return fixed32((int) (number >>> 32)).fixed32((int) number);
+    }
+
+    /** Short for small numbers that are not negative. */
+    public Encoder number(long number) {
+        reserve(10);
+        long rest = number;
+        for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+            bytes[size++] = (byte) (rest | 0x80);
+        }
+        bytes[size++] = (byte) rest;
+        return this;
+    }
+
+    public Encoder signed(long number) {
+        return number((number << 1) ^ (number >> 63));
+    }
+
+    /** Without a length, so only for the end of a key or record. */
+    public Encoder raw(byte[] more) {
+        reserve(more.length);
+        System.arraycopy(more, 0, bytes, size, more.length);
+        size += more.length;
+        return this;
+    }
+
+    public Encoder bytes(byte[] more) {
+        return number(more.length).raw(more);
+    }
+
+    public Encoder text(String text) {
+        return bytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public Encoder value(Value value) {
+        return switch (value) {
+            case Value.Null _ -> octet(NULL);
+            case Value.Int v -> octet(INT).signed(v.value());
+            case Value.Real v -> octet(REAL).fixed64(Double.doubleToLongBits(v.value()));
+            case Value.Decimal v ->
+                octet(DECIMAL).signed(v.value().scale()).bytes(v.value().unscaledValue().toByteArray());
+            case Value.Text v -> octet(TEXT).text(v.value());
+            case Value.Bool v -> octet(v.value() ? TRUE : FALSE);
+            case Value.Date v -> octet(DATE).signed(v.value().toEpochDay());
+            case Value.Timestamp v ->
+                octet(TIMESTAMP).signed(v.value().toEpochSecond(ZoneOffset.UTC)).number(v.value().getNano());
+            case Value.Placeholder v -> octet(PLACEHOLDER).fixed64(v.high()).fixed64(v.low());
+        };
+    }
+
+    /** Without a count, so that the first values of a key encode to a prefix of it. */
+    public Encoder tuple(List<Value> values) {
+        for (Value value : values) {
+            value(value);
+        }
+        return this;
+    }
+
+    public Encoder values(List<Value> values) {
+        return number(values.size()).tuple(values);
+    }
+
+    public <T> Encoder list(Collection<T> items, Consumer<T> each) {
+        number(items.size());
+        items.forEach(each);
+        return this;
+    }
+
+    public Encoder longs(long[] numbers) {
+        number(numbers.length);
+        for (long number : numbers) {
+            fixed64(number);
+        }
+        return this;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    private void reserve(int more) {
+        if (size + more > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+        }
+    }
+}

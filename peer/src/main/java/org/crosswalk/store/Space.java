@@ -1,0 +1,65 @@
+package org.crosswalk.store;
+
+/** The key spaces of a peer's store. A key's first byte is its space's code, which never changes. */
+public enum Space {
+    /** name: a single number. */
+    COUNTER('c'),
+    /** clock: an own transaction. */
+    LOG('l'),
+    /** a client's id for a transaction: its stamp. */
+    REQUEST('q'),
+    /** row id: its adverts, news, passes and visible values. */
+    ROW('r'),
+    /** row id, time: what had ended in that row by then. */
+    ARCHIVE('z'),
+    /** table, column, value, key: the row has passed this value at some time. */
+    JOIN_INDEX('i'),
+    /** row id, staged row id: the staged row was resolved by reading that row. */
+    READER('d'),
+    /** mapping: the chase was stopped there. */
+    STOPPED('x'),
+    /** clock: the messages of an own transaction that has not been launched. */
+    LAUNCH('a'),
+    /** neighbour, sequence number: a message that is not yet acknowledged. */
+    OUTBOX('o'),
+    /** origin: the clock up to which its transactions are sealed. */
+    SEAL('e'),
+    /** position: a claim or a closing, in the order in which they became known here. */
+    BOARD('b'),
+    /** sender, addressee, sequence number: where an open claim is on the board. */
+    CLAIM('m'),
+    /** sender, addressee: the latest closing on that link, and where it is on the board. */
+    CLOSING('g'),
+    /** transaction, sender, addressee, sequence number: an open claim that may keep it from showing here. */
+    OBSTACLE('k'),
+    /** transaction, serial number: rows and edits that have arrived under it and are not yet shown. */
+    PENDING('p'),
+    /** transaction: whom it waits for. */
+    WAITING('w'),
+    /** transaction, serial number: rows whose history names it. */
+    TOUCHED('t'),
+    /** table, rule, values: the key of the visible row that has them. */
+    UNIQUE('u'),
+    /** table, foreign key, values, key: a visible row that refers to them. */
+    CHILD('f'),
+    /** dispute: its transactions and what it was judged on. */
+    DISPUTE('j'),
+    /** fact, dispute: the dispute was judged on this fact. */
+    WATCH('v'),
+    /** transaction: why it is held. */
+    HOLD('h'),
+    /** number: a step of the visible tables. */
+    STEP('s'),
+    /** neighbour, position: a piece of its encrypted log. */
+    DEPOSIT('n');
+
+    private final char code;
+
+    Space(char code) {
+        this.code = code;
+    }
+
+    public Encoder key() {
+        return new Encoder().octet(code);
+    }
+}
