@@ -44,7 +44,7 @@ final class Driver implements Receiver {
         this.links = links;
         this.steps = steps;
         this.meters = meters;
-        this.syncer = new Syncer(store, meters);
+        this.syncer = new Syncer(store::sync, meters);
         this.status = engine.status();
     }
 

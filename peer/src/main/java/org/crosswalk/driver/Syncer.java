@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.crosswalk.store.Store;
 
 /**
  * Releases the effects of turns in order, each after the sync that it needs. It syncs on a thread of its own, so the
@@ -17,13 +16,13 @@ final class Syncer {
 
     private record Turn(boolean mustSync, Runnable effects) {}
 
-    private final Store store;
+    private final Runnable sync;
     private final Meters meters;
     private final BlockingQueue<Turn> queue = new ArrayBlockingQueue<>(MAX_TURNS_AHEAD);
     private final AtomicInteger unreleased = new AtomicInteger();
 
-    Syncer(Store store, Meters meters) {
-        this.store = store;
+    Syncer(Runnable sync, Meters meters) {
+        this.sync = sync;
         this.meters = meters;
     }
 
@@ -44,7 +43,7 @@ final class Syncer {
             queue.drainTo(turns);
             if (turns.stream().anyMatch(Turn::mustSync)) {
                 long startNs = System.nanoTime();
-                store.sync();
+                sync.run();
                 meters.syncs.addSince(startNs);
             }
             turns.forEach(turn -> turn.effects().run());

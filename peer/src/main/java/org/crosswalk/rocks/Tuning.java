@@ -4,7 +4,6 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
-import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -16,7 +15,7 @@ final class Tuning implements AutoCloseable {
     private static final long CACHE_BYTES = Long.getLong("crosswalk.cacheMiB", 32) * MIB;
     private static final long MEMTABLE_BYTES = Long.getLong("crosswalk.memtableMiB", 16) * MIB;
 
-    private final Cache cache = new LRUCache(CACHE_BYTES, 1, false, 0.5);
+    private final Cache cache = new LRUCache(CACHE_BYTES, 1);
     private final BloomFilter filter = new BloomFilter(10);
 
     final Options options = new Options()
@@ -43,15 +42,9 @@ final class Tuning implements AutoCloseable {
             .setMaxLogFileSize(MIB)
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0)
-            .setTableFormatConfig(new BlockBasedTableConfig()
-                    .setBlockCache(cache)
-                    .setFilterPolicy(filter)
-                    // Indexes and filters are cached piece by piece, so that memory does not grow with the data.
-                    .setCacheIndexAndFilterBlocks(true)
-                    .setCacheIndexAndFilterBlocksWithHighPriority(true)
-                    .setPinL0FilterAndIndexBlocksInCache(true)
-                    .setIndexType(IndexType.kTwoLevelIndexSearch)
-                    .setPartitionFilters(true));
+            // Indexes and filters stay in memory outside the cache. They take about two bytes a key.
+            .setTableFormatConfig(
+                    new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
 
     @Override
     public void close() {

@@ -1,0 +1,115 @@
+package org.crosswalk.credentials;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.crosswalk.credentials.Keyring.Access;
+import org.crosswalk.process.TestNetwork;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IssuerTest {
+    @TempDir
+    Path folder;
+
+    private TestNetwork network;
+    private Credentials north;
+    private Credentials south;
+
+    @BeforeEach
+    void issue() throws IOException {
+        network = new TestNetwork(folder.resolve("network"))
+                .campus("north")
+                .campus("south")
+                .students("north", "south");
+        issuer(network).ensure(List.of("north"));
+        north = Credentials.of(network.folder(), "north");
+        south = Credentials.of(network.folder(), "south");
+    }
+
+    @Test
+    void peersShareTheNetworkKeyAndNothingElse() throws IOException {
+        assertThat(north.networkKey()).hasSize(32).isEqualTo(south.networkKey());
+        assertThat(north.peerKey()).hasSize(32).isNotEqualTo(south.peerKey());
+        Keyring keyring = new Keyring(north);
+        assertThat(keyring.access(north.token())).isEqualTo(Access.WRITE);
+        assertThat(keyring.access(north.readToken())).isEqualTo(Access.READ);
+        assertThat(keyring.access(south.token())).isEqualTo(Access.NONE);
+        assertThat(keyring.access("")).isEqualTo(Access.NONE);
+        assertPrivate(north);
+    }
+
+    @Test
+    void aPeerThatIsAddedLaterJoinsTheSameAuthority() throws Exception {
+        String token = north.token();
+        issuer(network.laptop("west")).ensure(List.of("west"));
+        Credentials west = Credentials.of(network.folder(), "west");
+        Tls.certificate(west.folder().resolve("tls.crt"))
+                .verify(Tls.certificate(north.folder().resolve("ca.crt")).getPublicKey());
+        assertThat(west.networkKey()).isEqualTo(north.networkKey());
+        assertThat(north.token()).isEqualTo(token);
+    }
+
+    @Test
+    void replacingRevokesTheOldCredentialsAndKeepsTheKeyOfTheLog() throws Exception {
+        Keyring atNorth = new Keyring(north);
+        Keyring atSouth = new Keyring(south);
+        String oldToken = north.token();
+        byte[] peerKey = north.peerKey();
+        var oldCertificate = Tls.certificate(north.folder().resolve("tls.crt"));
+        assertThat(atNorth.refresh()).isFalse();
+
+        issuer(network).replace("north");
+
+        assertThat(atNorth.refresh() && atSouth.refresh()).isTrue();
+        assertThat(atNorth.access(oldToken)).isEqualTo(Access.NONE);
+        assertThat(atNorth.access(north.token())).isEqualTo(Access.WRITE);
+        assertThat(atSouth.isRevoked(oldCertificate)).isTrue();
+        assertThat(atSouth.isRevoked(Tls.certificate(north.folder().resolve("tls.crt"))))
+                .isFalse();
+        assertThat(north.peerKey()).isEqualTo(peerKey);
+        assertPrivate(north);
+    }
+
+    @Test
+    void aBundleHasOnePeersSecretsAndCannotMakeMore() throws IOException {
+        TestNetwork bundle = new TestNetwork(folder.resolve("bundle"));
+        Bundles.write(network.folder(), "north", bundle.folder());
+
+        assertThat(bundle.read()).isEqualTo(network.read());
+        assertThat(bundle.folder().resolve("secrets").toFile().list()).containsExactly("north");
+        assertPrivate(Credentials.of(bundle.folder(), "north"));
+        issuer(bundle).ensure(List.of("north"));
+        assertThatThrownBy(() -> issuer(bundle).ensure(List.of("south"))).hasMessageContaining("crosswalk bundle");
+    }
+
+    @Test
+    void onlyAPeersFirstBundleStartsAsNew() throws IOException {
+        Bundles.write(network.folder(), "north", folder.resolve("first"));
+        Bundles.write(network.folder(), "north", folder.resolve("second"));
+        assertThat(Credentials.of(folder.resolve("first"), "north").hasRunBefore())
+                .isFalse();
+        assertThat(Credentials.of(folder.resolve("second"), "north").hasRunBefore())
+                .isTrue();
+    }
+
+    private static Issuer issuer(TestNetwork network) {
+        return new Issuer(network.folder(), network.read());
+    }
+
+    private static void assertPrivate(Credentials credentials) throws IOException {
+        try (var paths = Files.walk(credentials.folder())) {
+            for (Path path : paths.toList()) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                        .as("%s", path)
+                        .endsWith("------");
+            }
+        }
+    }
+}

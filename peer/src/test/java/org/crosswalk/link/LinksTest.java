@@ -1,0 +1,193 @@
+package org.crosswalk.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.process.TestNetwork.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.logging.Logger;
+import org.crosswalk.credentials.Credentials;
+import org.crosswalk.credentials.Issuer;
+import org.crosswalk.engine.Ready;
+import org.crosswalk.network.Network;
+import org.crosswalk.process.TestNetwork;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class LinksTest {
+    private static final Logger LOG = Logger.getLogger("link");
+
+    @TempDir
+    Path folder;
+
+    private final List<End> ends = new ArrayList<>();
+    private final List<String> log = new CopyOnWriteArrayList<>();
+    private Network network;
+
+    @BeforeEach
+    void define() throws IOException {
+        network = new TestNetwork(folder)
+                .campus("north")
+                .campus("south")
+                .campus("west")
+                .laptop("a_laptop")
+                .laptop("z_laptop")
+                .students("north", "south")
+                .students("a_laptop", "north")
+                .students("north", "z_laptop")
+                .read();
+        new Issuer(folder, network).ensure(network.peers().keySet());
+        LOG.setFilter(event -> !log.add(event.getMessage()));
+    }
+
+    @AfterEach
+    void close() {
+        ends.forEach(End::close);
+        LOG.setFilter(null);
+    }
+
+    @Test
+    void carriesFramesOfEverySizeInOrder() throws Exception {
+        End north = end("north").open();
+        End south = end("south").open();
+        awaitSteady(north, south);
+        Random random = new Random(1);
+        List<byte[]> sent = new ArrayList<>();
+        for (int size : new int[] {0, 1, 16_379, 16_384, Connection.MAX_FRAME_BYTES, 7}) {
+            sent.add(new byte[size]);
+            random.nextBytes(sent.getLast());
+            north.send("south", sent.getLast());
+        }
+        for (byte[] frame : sent) {
+            assertThat(Arrays.equals(south.frames.take(), frame)).isTrue();
+        }
+    }
+
+    @Test
+    void aLaptopDialsOutWhicheverEndChooses() throws Exception {
+        End first = end("a_laptop").open();
+        End last = end("z_laptop").open();
+        end("north").open();
+        first.awaitLink("north");
+        last.awaitLink("north");
+    }
+
+    @Test
+    void endsThatDialAtOnceKeepTheSameConnection() throws Exception {
+        End north = end("north");
+        End south = end("south");
+        for (byte round = 0; round < 5; round++) {
+            north.open();
+            south.open();
+            awaitSteady(north, south);
+            south.send("north", new byte[] {round});
+            assertThat(north.frames.take()).containsExactly(round);
+            north.links.shut();
+            south.links.shut();
+            north.awaitNoLink();
+            south.awaitNoLink();
+        }
+    }
+
+    @Test
+    void shutLinksLetNothingInAndDropTheFramesOfOldConnections() throws Exception {
+        End north = end("north").open();
+        End laptop = end("a_laptop").open();
+        north.awaitLink("a_laptop");
+        long old = north.connections.get("a_laptop");
+        north.links.shut();
+        laptop.awaitNoLink();
+        Thread.sleep(1500);
+        assertThat(north.connects).hasValue(1);
+
+        north.open().awaitLink("a_laptop");
+        north.links.send(List.of(new Ready.Frame("a_laptop", old, new byte[] {1})));
+        north.send("a_laptop", new byte[] {2});
+        assertThat(laptop.frames.take()).containsExactly(2);
+    }
+
+    @Test
+    void aQuietLinkStaysAndAFrozenOneIsDroppedAndComesBack() throws Exception {
+        End north = end("north").open();
+        End laptop = end("a_laptop").open();
+        north.awaitLink("a_laptop");
+        Thread.sleep(4500);
+        assertThat(north.connects).hasValue(1);
+
+        Semaphore thaw = new Semaphore(0);
+        laptop.sockets.run(thaw::acquireUninterruptibly);
+        north.awaitNoLink();
+        assertThat(log).contains("disconnected from a_laptop: it has gone silent");
+        thaw.release();
+        north.awaitLink("a_laptop");
+        // The end that was paused must not blame the other.
+        assertThat(log).doesNotContain("disconnected from north: it has gone silent");
+    }
+
+    @Test
+    void aPeerCannotPoseAsAnother() throws Exception {
+        End north = end("north").open();
+        ends.add(new End(network, "south", Credentials.of(folder, "west")).open());
+        awaitLog("no link to south: west answers at its address");
+        awaitLog("a link was not accepted: west is not a neighbour");
+        assertThat(north.connects).hasValue(0);
+    }
+
+    @Test
+    void aCertificateOfAnotherAuthorityIsRefused(@TempDir Path other) throws Exception {
+        new Issuer(other, network).ensure(List.of("a_laptop"));
+        Files.copy(
+                folder.resolve("secrets/north/ca.crt"),
+                other.resolve("secrets/a_laptop/ca.crt"),
+                StandardCopyOption.REPLACE_EXISTING);
+        End north = end("north").open();
+        ends.add(new End(other, network, "a_laptop").open());
+        awaitLog("a link was not accepted");
+        assertThat(north.connects).hasValue(0);
+    }
+
+    @Test
+    void aRevokedPeerIsCutOffUntilItHasNewCredentials() throws Exception {
+        End north = end("north").open();
+        End laptop = end("a_laptop").open();
+        north.awaitLink("a_laptop");
+        new Issuer(folder, network).replace("a_laptop");
+        north.keyring.refresh();
+        awaitLog("a link was not accepted: the certificate of a_laptop is revoked");
+        assertThat(north.connections).isEmpty();
+        laptop.keyring.refresh();
+        north.awaitLink("a_laptop");
+    }
+
+    private End end(String name) throws IOException {
+        ends.add(new End(folder, network, name));
+        return ends.getLast();
+    }
+
+    /** On a slow machine the second of two connections may come late enough to replace the first. */
+    private static void awaitSteady(End north, End south) throws Exception {
+        await("the link is steady", () -> {
+            int connects = north.connects.get() + south.connects.get();
+            Thread.sleep(300);
+            return north.connections.containsKey("south")
+                    && south.connections.containsKey("north")
+                    && connects == north.connects.get() + south.connects.get();
+        });
+    }
+
+    private void awaitLog(String start) throws Exception {
+        await("the log says: " + start, () -> log.stream().anyMatch(line -> line.startsWith(start)));
+    }
+}

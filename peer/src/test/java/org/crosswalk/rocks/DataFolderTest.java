@@ -1,0 +1,80 @@
+package org.crosswalk.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.crosswalk.process.NativeLibraries;
+import org.crosswalk.store.Store.Write;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+    private static final byte[] KEY = {1};
+    private static final byte[] VALUE = RocksStoreTest.bytes(new Random(1), 200_000);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void belongsToOnePeerAndOneProcessAtATime() throws IOException {
+        try (DataFolder _ = DataFolder.open(folder, "north")) {
+            assertThatThrownBy(() -> DataFolder.open(folder, "north")).hasMessageContaining("in use");
+        }
+        assertThatThrownBy(() -> DataFolder.open(folder, "south")).hasMessageContaining("data of north, not of south");
+        DataFolder.open(folder, "north").close();
+    }
+
+    @Test
+    void refusesAnotherFormat() throws IOException {
+        Files.writeString(folder.resolve(DataFolder.LABEL), "format=99\npeer=north\n");
+        assertThatThrownBy(() -> DataFolder.open(folder, "north")).hasMessageContaining("data format 99");
+    }
+
+    @Test
+    void isRestoredFromABackupAsItWasThen() throws IOException {
+        Backups.restore(backup(), folder.resolve("restored"));
+        try (DataFolder data = DataFolder.open(folder.resolve("restored"), "north");
+                RocksStore store = RocksStore.open(data.store())) {
+            assertThat(store.get(KEY)).isEqualTo(VALUE);
+        }
+    }
+
+    @Test
+    void isNotRestoredOverData() throws IOException {
+        Path backup = backup();
+        assertThatThrownBy(() -> Backups.restore(backup, folder.resolve("live")))
+                .hasMessageContaining("holds data");
+    }
+
+    @Test
+    void getsNoStoreFromABackupThatIsDamagedOrCutShort() throws IOException {
+        Path damaged = backup();
+        Path cut = Files.write(folder.resolve("cut.zip"), Arrays.copyOf(Files.readAllBytes(damaged), 150_000));
+        RocksStoreTest.flipByte(damaged, 100_000);
+        for (Path backup : List.of(damaged, cut)) {
+            assertThatThrownBy(() -> Backups.restore(backup, folder.resolve("restored")))
+                    .hasMessageContaining("is not a whole backup");
+            assertThat(folder.resolve("restored/store")).doesNotExist();
+        }
+    }
+
+    private Path backup() throws IOException {
+        NativeLibraries.load();
+        Path file = folder.resolve("north.zip");
+        try (DataFolder data = DataFolder.open(folder.resolve("live"), "north");
+                RocksStore store = RocksStore.open(data.store())) {
+            store.write(List.of(new Write(KEY, VALUE)));
+            Path copy = data.emptyScratch();
+            store.copyTo(copy);
+            store.write(List.of(new Write(KEY, null)));
+            Backups.write(data, copy, Files.newOutputStream(file));
+        }
+        return file;
+    }
+}
