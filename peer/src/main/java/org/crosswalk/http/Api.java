@@ -32,7 +32,7 @@ public final class Api {
     private final Upload.Budget budget = new Upload.Budget();
     private volatile @Nullable Router router;
 
-    private Api(Keyring keyring, boolean plain) {
+    Api(Keyring keyring, boolean plain) {
         this.keyring = keyring;
         this.plain = plain;
     }
@@ -65,10 +65,14 @@ public final class Api {
 
     /** Serves the peer's API until the sockets are closed. */
     public void serve(Network network, String name, Keeper keeper) {
-        router = new Router(routes(network, name, keeper), keyring);
+        serve(routes(network, name, keeper));
     }
 
-    private void accept(Channel channel) {
+    void serve(List<Route> routes) {
+        router = new Router(routes, keyring);
+    }
+
+    void accept(Channel channel) {
         Router ready = router;
         if (ready == null) {
             var _ = channel.close();

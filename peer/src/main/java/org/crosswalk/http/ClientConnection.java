@@ -2,6 +2,7 @@ package org.crosswalk.http;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -19,12 +20,16 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one client's requests, one at a time. A request is judged by its head before any of its body is kept. */
 final class ClientConnection extends ChannelInboundHandlerAdapter {
     /** Many clients read no answer until they have sent all, so the body of a refused request is read and dropped. */
     private static final long MAX_DROPPED_BYTES = 4L * Upload.MAX_BYTES;
+
+    private static final int LINGER_SECONDS = 30;
 
     private record Admitted(HttpRequest head, QueryStringDecoder uri, Route route) {}
 
@@ -37,6 +42,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Admitted receiving;
     private boolean answering;
     private boolean keepAlive;
+    private boolean lingering;
     private long droppedBytes;
 
     ClientConnection(Router router, Upload.Budget budget) {
@@ -46,8 +52,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        parked.add((HttpObject) message);
-        proceed(context);
+        if (lingering) {
+            ReferenceCountUtil.release(message);
+        } else {
+            parked.add((HttpObject) message);
+            proceed(context);
+        }
     }
 
     private void proceed(ChannelHandlerContext context) {
@@ -146,7 +156,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                         answering = false;
                         proceed(context);
                     } else {
-                        var _ = context.close();
+                        linger(context);
                     }
                 });
             }
@@ -156,6 +166,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 stream.writer().accept(context.channel());
             }
         }
+    }
+
+    /** Closing while the client is still sending would reset the connection, and it would never read its answer. */
+    private void linger(ChannelHandlerContext context) {
+        lingering = true;
+        dropParked();
+        context.channel().config().setAutoRead(true);
+        var _ = ((DuplexChannel) context.channel()).shutdownOutput();
+        Future<?> limit = context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+        context.channel().closeFuture().addListener(_ -> limit.cancel(false));
     }
 
     @Override
@@ -175,6 +195,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         if (!answering) {
             upload.release();
         }
+        dropParked();
+    }
+
+    private void dropParked() {
         parked.forEach(ReferenceCountUtil::release);
         parked.clear();
     }

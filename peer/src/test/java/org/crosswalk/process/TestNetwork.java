@@ -3,12 +3,15 @@ package org.crosswalk.process;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
 
@@ -53,6 +56,16 @@ public record TestNetwork(Path folder) {
 
     public Network read() {
         return NetworkReader.read(folder);
+    }
+
+    /** A transaction whose id is fixed by its content. */
+    public static byte[] insertStudents(int firstId, int count) {
+        return IntStream.range(firstId, firstId + count)
+                .mapToObj(id ->
+                        "{\"op\": \"insert\", \"table\": \"student\", \"row\": {\"id\": %d, \"name\": \"student %1$d\"}}"
+                                .formatted(id))
+                .collect(Collectors.joining(",", "{\"id\": \"" + firstId + "+" + count + "\", \"edits\": [", "]}"))
+                .getBytes(StandardCharsets.UTF_8);
     }
 
     public static int freePort() {
