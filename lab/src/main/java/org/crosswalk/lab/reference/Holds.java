@@ -1,0 +1,55 @@
+package org.crosswalk.lab.reference;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Finds one peer's held set: it holds whatever is blamed, and then lifts whatever can be lifted. */
+record Holds(Site site) {
+    Meaning settle() {
+        Set<Unit> blamed = new LinkedHashSet<>();
+        boolean grew;
+        do {
+            grew = blamed.addAll(faults(blamed).blamed());
+        } while (grew);
+
+        boolean lifted;
+        do {
+            lifted = false;
+            for (Unit unit :
+                    blamed.stream().sorted(Unit.byStanding(site::generalRank)).toList()) {
+                Set<Unit> others = new LinkedHashSet<>(blamed);
+                others.remove(unit);
+                if (!held(others).contains(unit) && faults(others).blamed().isEmpty()) {
+                    blamed.remove(unit);
+                    lifted = true;
+                }
+            }
+        } while (lifted);
+
+        Set<String> ids = new TreeSet<>();
+        held(blamed).forEach(unit -> ids.add(Reference.id(site.catalogue(), unit.stamp())));
+        return new Meaning(faults(blamed).tables(), ids);
+    }
+
+    private Faults faults(Set<Unit> blamed) {
+        return new Faults(site, held(blamed));
+    }
+
+    /** The blamed units, and those that {@code strict_order} holds behind them. */
+    private Set<Unit> held(Set<Unit> blamed) {
+        Set<Unit> held = new HashSet<>(blamed);
+        site.rows().stream()
+                .flatMap(row -> row.history().spells().stream())
+                .flatMap(spell -> Stream.concat(Stream.of(spell.start()), Stream.ofNullable(spell.end())))
+                .filter(unit -> site.trust().strictOrder().contains(site.origin(unit.stamp())))
+                .filter(unit -> blamed.stream()
+                        .anyMatch(
+                                first -> first.stamp().origin() == unit.stamp().origin()
+                                        && first.stamp().isBefore(unit.stamp())))
+                .forEach(held::add);
+        return held;
+    }
+}

@@ -1,0 +1,118 @@
+package org.crosswalk.lab.reference;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.network.Trust;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Plan;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+
+/** One peer's rows, of all four kinds. */
+final class Site {
+    private final Catalogue catalogue;
+    private final String name;
+    private final Plan plan;
+    private final Map<RowId, Row> rows = new LinkedHashMap<>();
+
+    Site(Catalogue catalogue, String name, Plan plan) {
+        this.catalogue = catalogue;
+        this.name = name;
+        this.plan = plan;
+    }
+
+    Catalogue catalogue() {
+        return catalogue;
+    }
+
+    String name() {
+        return name;
+    }
+
+    Plan plan() {
+        return plan;
+    }
+
+    Trust trust() {
+        return catalogue.network().peer(name).trust();
+    }
+
+    String originOf(Entry entry) {
+        return origin(entry.source());
+    }
+
+    String origin(Stamp stamp) {
+        return stamp.equals(Stamp.FIRST) ? "" : catalogue.peer(stamp.origin());
+    }
+
+    boolean isOwn(Stamp stamp) {
+        return origin(stamp).equals(name);
+    }
+
+    int generalRank(Stamp stamp) {
+        return trust().general().rank().getOrDefault(origin(stamp), 0);
+    }
+
+    Collection<Row> rows() {
+        return rows.values();
+    }
+
+    List<Row> rows(RowId.Kind kind, Relation relation) {
+        return rows.values().stream()
+                .filter(row -> row.id().kind() == kind && row.id().owner() == relation.id())
+                .toList();
+    }
+
+    Row row(RowId id) {
+        return rows.computeIfAbsent(id, _ -> new Row(this, id));
+    }
+
+    Row alias(Value placeholder) {
+        return row(RowId.alias(placeholder));
+    }
+
+    /** The row that takes an entry which is meant for the row {@code id}. */
+    Row rowFor(RowId id, Entry entry) {
+        boolean staged = id.kind() == RowId.Kind.TABLE
+                && !new Fact(id, entry).bindables().isEmpty();
+        return row(staged ? id.as(RowId.Kind.STAGED) : id);
+    }
+
+    void send(RowId id, Entry entry) {
+        arrive(new Fact(rowFor(id, entry).id(), entry));
+    }
+
+    void arrive(Fact fact) {
+        withNulls(fact).forEach(each -> row(each.row()).arrive(each.entry()));
+    }
+
+    /** A fact, and the NULLs that arrive with it. */
+    List<Fact> withNulls(Fact fact) {
+        List<Fact> all = new ArrayList<>(List.of(fact));
+        Entry e = fact.entry();
+        if (fact.row().kind() == RowId.Kind.TABLE && e.column() == Relation.EXISTS && e.kind() == Entry.Kind.VALUE) {
+            for (int column :
+                    plan.nullable().getOrDefault(catalogue.relation(fact.row().owner()), Set.of())) {
+                Entry copy = new Entry(
+                        column,
+                        Entry.Kind.DEFAULT,
+                        Value.NULL,
+                        e.source(),
+                        e.target(),
+                        e.conversions() + 1,
+                        e.depth(),
+                        e.patch(),
+                        e.sharing());
+                all.add(new Fact(fact.row(), copy));
+            }
+        }
+        return all;
+    }
+}
