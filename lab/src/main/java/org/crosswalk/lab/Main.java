@@ -2,6 +2,7 @@ package org.crosswalk.lab;
 
 import org.crosswalk.lab.faults.FaultsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
+import org.crosswalk.lab.simulation.SimulateCommand;
 import org.crosswalk.lab.week.WeekCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,6 +18,7 @@ import picocli.CommandLine.ScopeType;
             CommandLine.HelpCommand.class,
             ScenarioCommand.class,
             FaultsCommand.class,
+            SimulateCommand.class,
             WeekCommand.class,
         })
 public final class Main {

@@ -31,12 +31,12 @@ public final class Cluster {
 
     private final Schedule schedule;
     private final Map<String, Host> hosts = new TreeMap<>();
+    private final byte[] networkKey = new byte[32];
     private long connections;
 
     /** No peer is started yet. */
     public Cluster(Network network, long seed, Timing timing, Observer observer) {
         schedule = new Schedule(seed);
-        byte[] networkKey = new byte[32];
         schedule.random().nextBytes(networkKey);
         for (String name : network.peers().keySet()) {
             hosts.put(name, new Host(network, name, networkKey, schedule, timing, observer));
@@ -51,6 +51,10 @@ public final class Cluster {
                 }
             }
         }
+    }
+
+    public byte[] networkKey() {
+        return networkKey.clone();
     }
 
     public Host host(String peer) {

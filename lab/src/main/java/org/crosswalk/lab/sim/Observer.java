@@ -1,9 +1,14 @@
 package org.crosswalk.lab.sim;
 
+import java.util.List;
+import org.crosswalk.engine.Engine;
 import org.crosswalk.protocol.Step;
 
 /** Sees what a cluster does, as it happens. Whatever it throws ends the run. */
 public interface Observer {
+    /** An engine has just taken a turn, and may be read. The steps are not yet published, and a power cut may undo them. */
+    default void turned(String peer, Engine engine, List<Step> steps) {}
+
     /** A step has become readable, and {@code tables} already has it. */
     default void stepped(String peer, Step step, Tables tables) {}
 

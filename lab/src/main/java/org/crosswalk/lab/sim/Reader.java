@@ -48,6 +48,7 @@ final class Reader {
 
     /** Returns what publishes the turn that the engine has just taken. */
     Runnable turned(Engine engine, List<Step> steps) {
+        observer.turned(peer.name(), engine, steps);
         return engine.stepSeries() == series ? () -> publish(steps) : startOver(engine);
     }
 

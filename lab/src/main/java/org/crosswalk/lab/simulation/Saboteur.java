@@ -1,0 +1,121 @@
+package org.crosswalk.lab.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.MemoryStore;
+import org.crosswalk.lab.simulation.check.Attempt;
+import org.crosswalk.lab.simulation.script.Action;
+import org.crosswalk.lab.simulation.script.Harm;
+import org.crosswalk.network.Network;
+import org.jspecify.annotations.Nullable;
+
+/** Begins faults, and ends each when its time is up. One that cannot happen just then is skipped. */
+final class Saboteur {
+    private static final int FLAPS = 6;
+
+    private final Network network;
+    private final Cluster cluster;
+    private final List<Attempt> attempts;
+    private final Map<String, List<MemoryStore>> backups = new HashMap<>();
+    private long lastEndMs;
+    private @Nullable String lostItsDisk;
+
+    Saboteur(Network network, Cluster cluster, List<Attempt> attempts) {
+        this.network = network;
+        this.cluster = cluster;
+        this.attempts = attempts;
+    }
+
+    void begin(Action.Fault fault) {
+        Host host = cluster.host(fault.peer());
+        if (!host.isUp()) {
+            return;
+        }
+        lastEndMs = Math.max(lastEndMs, cluster.nowMs() + fault.durationMs());
+        switch (fault.harm()) {
+            case OFFLINE -> during(fault, () -> host.setOffline(true), ifUp(host, () -> host.setOffline(false)));
+            case PAUSE -> during(fault, host::pause, ifUp(host, host::resume));
+            case KILL -> during(fault, host::kill, host::start);
+            case CUT_POWER -> during(fault, host::cutPower, host::start);
+            case WIPE -> replaceDisk(fault, new MemoryStore());
+            case RESTORE -> {
+                List<MemoryStore> kept = backups.getOrDefault(host.name(), List.of());
+                if (!kept.isEmpty()) {
+                    replaceDisk(fault, kept.get(kept.size() / 2));
+                }
+            }
+            case CUT, CUT_ONE_WAY, FLAP, HANG_UP -> harmLink(fault);
+        }
+    }
+
+    boolean hasLostItsDisk(String peer) {
+        return peer.equals(lostItsDisk);
+    }
+
+    void waitUntilAllHaveEnded() {
+        cluster.runFor(Math.max(0, lastEndMs + 1 - cluster.nowMs()));
+        // A peer that was down when its offline spell ended, or crashed just after, still thinks it is offline.
+        cluster.hosts().stream()
+                .filter(host -> host.engine().status().offline())
+                .forEach(host -> host.setOffline(false));
+    }
+
+    void settled() {
+        lostItsDisk = null;
+        cluster.hosts()
+                .forEach(host -> backups.computeIfAbsent(host.name(), _ -> new ArrayList<>())
+                        .add(host.disk().copy()));
+    }
+
+    private void harmLink(Action.Fault fault) {
+        if (!network.neighbours(fault.peer()).contains(fault.other())) {
+            return;
+        }
+        if (fault.harm() == Harm.HANG_UP) {
+            cluster.hangUp(fault.peer(), fault.other());
+            return;
+        }
+        int changes = fault.harm() == Harm.FLAP ? 2 * FLAPS : 2;
+        for (int i = 0; i < changes; i++) {
+            boolean cut = i % 2 == 0;
+            cluster.after(fault.durationMs() * i / (changes - 1), () -> {
+                cluster.setCut(fault.peer(), fault.other(), cut);
+                if (fault.harm() != Harm.CUT_ONE_WAY) {
+                    cluster.setCut(fault.other(), fault.peer(), cut);
+                }
+            });
+        }
+    }
+
+    /** One disk at most between two quiet phases, since two may be all that a transaction is on. */
+    private void replaceDisk(Action.Fault fault, MemoryStore disk) {
+        if (lostItsDisk != null) {
+            return;
+        }
+        lostItsDisk = fault.peer();
+        Host host = cluster.host(fault.peer());
+        attempts.reversed().stream()
+                .filter(attempt -> attempt.peer().equals(host.name())
+                        && attempt.transaction().isPresent())
+                .limit(host.engine().status().onOneDisk())
+                .forEach(Attempt::loseItsDisk);
+        during(fault, () -> host.restore(disk), host::start);
+    }
+
+    private void during(Action.Fault fault, Runnable begin, Runnable end) {
+        begin.run();
+        cluster.after(fault.durationMs(), end);
+    }
+
+    private static Runnable ifUp(Host host, Runnable action) {
+        return () -> {
+            if (host.isUp()) {
+                action.run();
+            }
+        };
+    }
+}

@@ -1,0 +1,63 @@
+package org.crosswalk.lab.simulation;
+
+import java.util.List;
+import java.util.Optional;
+import org.crosswalk.definition.DefinitionException;
+import org.crosswalk.lab.simulation.script.Action;
+import org.crosswalk.lab.simulation.script.Case;
+import org.crosswalk.lab.simulation.script.Change;
+import org.crosswalk.lab.simulation.script.Mark;
+import org.crosswalk.network.Network;
+
+/** Makes a failing case smaller, one part at a time, for as long as it fails in the same way. */
+final class Shrinker {
+    private static final int MOST_TRIES = 3_000;
+
+    private Shrinker() {}
+
+    static Verdict shrink(Verdict failed) {
+        Verdict smallest = failed;
+        List<Case> candidates = failed.played().smaller();
+        // Going on from the same position, and round again, spares trying first what has just been of no use.
+        int next = 0;
+        for (int tries = 0, inVain = 0; inVain < candidates.size() && tries < MOST_TRIES; tries++) {
+            next %= candidates.size();
+            Optional<Verdict> verdict =
+                    play(candidates.get(next)).filter(again -> again.kind().equals(failed.kind()));
+            if (verdict.isPresent()) {
+                smallest = verdict.get();
+                candidates = smallest.played().smaller();
+                inVain = 0;
+            } else {
+                next++;
+                inVain++;
+            }
+        }
+        return smallest;
+    }
+
+    /** Empty if the case no longer makes sense. */
+    private static Optional<Verdict> play(Case candidate) {
+        Network network;
+        try {
+            network = candidate.blueprint().read();
+        } catch (DefinitionException _) {
+            return Optional.empty();
+        }
+        return candidate.script().stream().allMatch(action -> suits(action, network))
+                ? Optional.of(Trial.play(candidate, network))
+                : Optional.empty();
+    }
+
+    private static boolean suits(Action action, Network network) {
+        return switch (action) {
+            case Action.Commit(String peer, List<Change> changes, Mark mark) ->
+                network.peers().containsKey(peer)
+                        && changes.stream().allMatch(change -> change.suits(network.peer(peer)))
+                        && (mark == null || network.peer(peer).tables().keySet().containsAll(mark.sides()));
+            case Action.Fault fault -> network.peers().containsKey(fault.peer());
+            case Action.Skew skew -> network.peers().containsKey(skew.peer());
+            case Action.Draw _, Action.Wait _, Action.Settle _ -> true;
+        };
+    }
+}

@@ -1,0 +1,86 @@
+package org.crosswalk.lab.simulation;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import org.crosswalk.lab.simulation.script.Feature;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "simulate", description = "Plays random networks, edits and faults, and checks every promise.")
+public final class SimulateCommand implements Callable<Integer> {
+    private static final int SEEDS_AT_A_TIME = 2_000;
+
+    @Option(
+            names = "--seeds",
+            paramLabel = "N",
+            description = "How many seeds to play (default: 1000, or 1 with --seed).")
+    private @Nullable Integer seeds;
+
+    @Option(names = "--seed", paramLabel = "FIRST", description = "The first seed (default: 0).")
+    private @Nullable Long firstSeed;
+
+    @Option(
+            names = "--features",
+            split = ",",
+            paramLabel = "FEATURE",
+            description = "Draw only from these: ${COMPLETION-CANDIDATES}.")
+    private List<Feature> only = new ArrayList<>();
+
+    @Option(names = "--without", split = ",", paramLabel = "FEATURE", description = "Never draw these.")
+    private List<Feature> without = new ArrayList<>();
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "How many seeds to play at once (default: one for each core).")
+    private int threads = Runtime.getRuntime().availableProcessors();
+
+    @Option(
+            names = "--shrink",
+            paramLabel = "N",
+            description = "How many failures of each kind to shrink and print (default: ${DEFAULT-VALUE}).")
+    private int shrink = 1;
+
+    @Option(names = "--print", description = "Print each case in full, as it was played.")
+    private boolean print;
+
+    @Override
+    public Integer call() throws InterruptedException, ExecutionException {
+        Set<Feature> allowed = only.isEmpty() ? EnumSet.allOf(Feature.class) : EnumSet.copyOf(only);
+        without.forEach(allowed::remove);
+        long first = Objects.requireNonNullElse(firstSeed, 0L);
+        int count = Objects.requireNonNullElse(seeds, firstSeed == null ? 1_000 : 1);
+        Findings findings = new Findings(shrink);
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            for (long from = first; from < first + count; from += SEEDS_AT_A_TIME) {
+                List<Future<Verdict>> verdicts = LongStream.range(from, Math.min(from + SEEDS_AT_A_TIME, first + count))
+                        .mapToObj(seed -> pool.submit(() -> Trial.play(seed, allowed)))
+                        .toList();
+                for (Future<Verdict> verdict : verdicts) {
+                    findings.add(verdict.get());
+                    if (print) {
+                        System.out.println(verdict.get().describe());
+                    }
+                }
+                System.err.println(findings.score());
+            }
+            for (Future<String> report : findings.examples().stream()
+                    .map(failed -> pool.submit(() -> Findings.report(failed)))
+                    .toList()) {
+                System.out.println(report.get());
+            }
+        }
+        System.out.println(findings);
+        return findings.isClean() ? 0 : 1;
+    }
+}

@@ -1,0 +1,126 @@
+package org.crosswalk.lab.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.crosswalk.lab.reference.TooLargeException;
+import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.lab.simulation.check.Checker;
+import org.crosswalk.lab.simulation.check.Scene;
+import org.crosswalk.lab.simulation.script.Action;
+import org.crosswalk.lab.simulation.script.Case;
+import org.crosswalk.lab.simulation.script.Dice;
+import org.crosswalk.lab.simulation.script.Feature;
+import org.crosswalk.lab.simulation.script.Mark;
+import org.crosswalk.lab.simulation.script.RandomEdits;
+import org.crosswalk.network.Network;
+import org.crosswalk.protocol.Status;
+
+/** Plays one case under all checkers. */
+final class Trial {
+    private static final long ANSWER_WITHIN_MS = 120_000;
+
+    private final Case plan;
+    private final Cluster cluster;
+    private final List<Checker> checkers = new ArrayList<>();
+    private final Scene scene;
+    private final Clients clients;
+    private final Saboteur saboteur;
+    private final List<Action> played = new ArrayList<>();
+    private final Map<String, Long> tally = new TreeMap<>();
+
+    private Trial(Case plan, Network network) {
+        this.plan = plan;
+        cluster =
+                new Cluster(network, plan.seed(), Timing.drawn(new SplittableRandom(~plan.seed())), new Jury(checkers));
+        scene = new Scene(network, cluster);
+        checkers.addAll(Checker.all(scene));
+        clients = new Clients(network, cluster, scene.attempts(), checkers);
+        saboteur = new Saboteur(network, cluster, scene.attempts());
+    }
+
+    static Verdict play(long seed, Set<Feature> allowed) {
+        Case drawn = Case.drawn(seed, allowed);
+        return play(drawn, drawn.blueprint().read());
+    }
+
+    static Verdict play(Case plan, Network network) {
+        try {
+            return new Trial(plan, network).play();
+        } catch (RuntimeException | StackOverflowError e) {
+            return new Verdict(plan, List.of(), e, Map.of());
+        }
+    }
+
+    private Verdict play() {
+        Throwable failure = null;
+        try {
+            cluster.startAll();
+            settle();
+            plan.script().forEach(this::act);
+            if (played.isEmpty() || !(played.getLast() instanceof Action.Settle)) {
+                settle();
+            }
+        } catch (TooLargeException _) {
+            count("cases too large for the reference", 1);
+        } catch (AssertionError | RuntimeException | StackOverflowError e) {
+            failure = e;
+        }
+        long committed = scene.attempts().stream()
+                .filter(attempt -> attempt.transaction().isPresent())
+                .count();
+        count("transactions committed", committed);
+        count("transactions refused", scene.attempts().size() - committed);
+        return new Verdict(plan.with(played), scene.attempts(), failure, tally);
+    }
+
+    private void act(Action action) {
+        if (!(action instanceof Action.Draw)) {
+            played.add(action);
+        }
+        switch (action) {
+            case Action.Draw(String peer, long seed, Mark mark) ->
+                act(new Action.Commit(
+                        peer,
+                        RandomEdits.drawn(
+                                new Dice(seed, plan.features()),
+                                cluster.host(peer).tables()),
+                        mark));
+            case Action.Commit commit -> clients.send(commit, !saboteur.hasLostItsDisk(commit.peer()));
+            case Action.Fault fault -> {
+                count("faults", 1);
+                checkers.forEach(Checker::disturbed);
+                saboteur.begin(fault);
+            }
+            case Action.Skew(String peer, long aheadMs) -> cluster.host(peer).skewClock(aheadMs);
+            case Action.Wait(long durationMs) -> cluster.runFor(durationMs);
+            case Action.Settle _ -> settle();
+        }
+    }
+
+    private void settle() {
+        saboteur.waitUntilAllHaveEnded();
+        if (!cluster.runUntil(clients::areAnswered, ANSWER_WITHIN_MS)) {
+            throw new AssertionError("a transaction is still unanswered, long after the last fault");
+        }
+        long workMs = cluster.runUntilQuiet();
+        checkers.forEach(checker -> checker.settled(workMs));
+        saboteur.settled();
+
+        List<Status> statuses =
+                cluster.hosts().stream().map(host -> host.engine().status()).toList();
+        count("quiet phases", 1);
+        count("quiet phases with holds", statuses.stream().anyMatch(status -> status.held() > 0) ? 1 : 0);
+        count(
+                "quiet phases with placeholders",
+                statuses.stream().anyMatch(status -> status.placeholders() > 0) ? 1 : 0);
+    }
+
+    private void count(String what, long more) {
+        tally.merge(what, more, Long::sum);
+    }
+}

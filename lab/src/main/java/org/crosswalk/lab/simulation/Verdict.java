@@ -1,0 +1,56 @@
+package org.crosswalk.lab.simulation;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.crosswalk.lab.simulation.check.Attempt;
+import org.crosswalk.lab.simulation.check.Violation;
+import org.crosswalk.lab.simulation.script.Case;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one run ended.
+ *
+ * @param played the case as far as it was played, with the edits that were drawn; it replays exactly
+ * @param failure what was wrong, if anything
+ * @param tally what the run got to test, for telling a strong run from an idle one
+ */
+record Verdict(
+        Case played, List<Attempt> attempts, @Nullable Throwable failure, Map<String, Long> tally) {
+    /** The checker that objected, or where the engine threw. Shrinking keeps to one kind. Empty if all is well. */
+    String kind() {
+        if (failure == null) {
+            return "";
+        } else if (failure instanceof Violation violation) {
+            return violation.checker();
+        }
+        Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+        return cause.getClass().getSimpleName() + " in "
+                + frames(cause).findFirst().orElse("the JDK");
+    }
+
+    String describe() {
+        StringBuilder text = new StringBuilder(played.toString());
+        text.append("answers: ")
+                .append(attempts.stream()
+                        .map(attempt -> attempt.transaction().orElse(attempt.isAnswered() ? "refused" : "none"))
+                        .toList());
+        if (failure != null) {
+            text.append('\n').append(kind()).append(": ").append(failure.getMessage());
+            if (!(failure instanceof Violation)) {
+                frames(Objects.requireNonNullElse(failure.getCause(), failure))
+                        .limit(8)
+                        .forEach(frame -> text.append("\n  at ").append(frame));
+            }
+        }
+        return text.toString();
+    }
+
+    private static Stream<String> frames(Throwable thrown) {
+        return Arrays.stream(thrown.getStackTrace())
+                .filter(frame -> frame.getClassName().startsWith("org.crosswalk."))
+                .map(frame -> frame.getFileName() + ":" + frame.getLineNumber());
+    }
+}

@@ -1,0 +1,36 @@
+package org.crosswalk.lab.simulation.check;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.crosswalk.lab.reference.Meaning;
+import org.crosswalk.lab.sim.Constraints;
+import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Compares a peer's tables with the reference's. */
+final class Difference {
+    private Difference() {}
+
+    /** One line for each row that differs; empty if none does. */
+    static String between(Meaning expected, Tables actual) {
+        StringBuilder text = new StringBuilder();
+        expected.tables().forEach((table, rows) -> {
+            Set<List<Value>> keys = new LinkedHashSet<>(rows.keySet());
+            keys.addAll(actual.rows(table).keySet());
+            for (List<Value> key : keys) {
+                List<Value> shown = actual.rows(table).get(key);
+                if (!Objects.equals(rows.get(key), shown)) {
+                    text.append("\n  %s: expected %s, actual %s".formatted(table, text(rows.get(key)), text(shown)));
+                }
+            }
+        });
+        return text.toString();
+    }
+
+    static String text(@Nullable List<Value> row) {
+        return row == null ? "no row" : Constraints.text(row);
+    }
+}

@@ -1,0 +1,107 @@
+package org.crosswalk.lab.simulation.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.lab.simulation.script.Change;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.value.Value;
+
+/**
+ * Promise 3: by the time a transaction is acknowledged, its origin has shown all of its edits together. Rows that the
+ * same transaction may rightly change again, through a placeholder, a cascade or a mapping within the peer, are left out.
+ */
+final class OwnEditsShowAtOnce implements Checker {
+    private final Scene scene;
+    private final Map<Attempt, List<Tables>> shownSinceSent = new HashMap<>();
+
+    OwnEditsShowAtOnce(Scene scene) {
+        this.scene = scene;
+    }
+
+    @Override
+    public void submitted(Attempt attempt) {
+        shownSinceSent.put(
+                attempt,
+                new ArrayList<>(
+                        List.of(scene.cluster().host(attempt.peer()).tables().copy())));
+    }
+
+    @Override
+    public void stepped(String peer, Step step, Tables tables) {
+        startedOver(peer, tables);
+    }
+
+    @Override
+    public void startedOver(String peer, Tables tables) {
+        shownSinceSent.forEach((attempt, shown) -> {
+            if (attempt.peer().equals(peer) && !attempt.isAnswered()) {
+                shown.add(tables.copy());
+            }
+        });
+    }
+
+    @Override
+    public void acknowledged(Attempt attempt, String transaction) {
+        List<Change> plain = IntStream.range(0, attempt.changes().size())
+                .filter(i -> isFinal(attempt, i))
+                .mapToObj(attempt.changes()::get)
+                .toList();
+        List<Tables> shown = Objects.requireNonNull(shownSinceSent.remove(attempt));
+        if (!attempt.mayBeLost()
+                && shown.stream().noneMatch(tables -> plain.stream().allMatch(change -> shows(tables, change)))) {
+            Tables last = shown.getLast();
+            Change missing = plain.stream()
+                    .filter(change -> !shows(last, change))
+                    .findFirst()
+                    .orElseThrow();
+            String row = Difference.text(last.rows(missing.table()).get(missing.key()));
+            throw new Violation(this, "%s was acknowledged, but after %s it shows %s".formatted(attempt, missing, row));
+        }
+    }
+
+    private boolean isFinal(Attempt attempt, int index) {
+        Change change = attempt.changes().get(index);
+        Table table = table(scene.network().peer(attempt.peer()), change);
+        boolean mayCascade = table.foreignKeys().stream()
+                .anyMatch(key -> key.onDelete() == Table.Action.CASCADE || key.onUpdate() == Table.Action.CASCADE);
+        boolean isFilledHere = scene.network().mappings().stream()
+                .filter(mapping -> mapping.source().equals(attempt.peer())
+                        && mapping.target().equals(attempt.peer()))
+                .anyMatch(mapping ->
+                        mapping.head().stream().anyMatch(atom -> atom.table().equals(table)));
+        return !mayCascade
+                && !isFilledHere
+                && change.key().stream().allMatch(Value::isReal)
+                && !movesItsRow(table, change)
+                && attempt.changes().stream()
+                        .skip(index + 1L)
+                        .filter(later -> later.table().equals(change.table()))
+                        .noneMatch(later -> later.key().equals(change.key()) || movesItsRow(table, later));
+    }
+
+    private static boolean movesItsRow(Table table, Change change) {
+        return change.cells().keySet().stream().map(table::position).anyMatch(table.key()::contains);
+    }
+
+    private static boolean shows(Tables tables, Change change) {
+        List<Value> row = tables.rows(change.table()).get(change.key());
+        if (row == null || change.op() == Change.Op.DELETE) {
+            return row == null && change.op() == Change.Op.DELETE;
+        }
+        Table table = table(tables.peer(), change);
+        return change.cells().entrySet().stream()
+                .allMatch(cell -> cell.getValue() instanceof Value.Placeholder
+                        || cell.getValue().equals(row.get(table.position(cell.getKey()))));
+    }
+
+    private static Table table(Peer peer, Change change) {
+        return Objects.requireNonNull(peer.tables().get(change.table()));
+    }
+}

@@ -1,0 +1,84 @@
+package org.crosswalk.lab.simulation.check;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.lab.reference.Meaning;
+import org.crosswalk.lab.reference.Reference;
+import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.log.Transaction;
+import org.crosswalk.network.Network;
+import org.crosswalk.protocol.Hold;
+
+/** What checkers may look at: the network, the transactions that were sent, and what the reference makes of logs. */
+public final class Scene {
+    /** More than any case has. */
+    private static final int ALL = 10_000;
+
+    private final Network network;
+    private final Cluster cluster;
+    private final Reference reference;
+    private final List<Attempt> attempts = new ArrayList<>();
+    private final Map<Set<Transaction>, Map<String, Meaning>> meanings = new HashMap<>();
+
+    public Scene(Network network, Cluster cluster) {
+        this.network = network;
+        this.cluster = cluster;
+        reference = new Reference(network, cluster.networkKey());
+    }
+
+    /** In the order of their sending. */
+    public List<Attempt> attempts() {
+        return attempts;
+    }
+
+    public static List<Hold> holds(Engine engine) {
+        return engine.held(null, ALL);
+    }
+
+    Network network() {
+        return network;
+    }
+
+    Cluster cluster() {
+        return cluster;
+    }
+
+    List<Transaction> log(String peer) {
+        return cluster.host(peer).engine().log(0, ALL);
+    }
+
+    List<Transaction> logs() {
+        return network.peers().keySet().stream()
+                .flatMap(peer -> log(peer).stream())
+                .toList();
+    }
+
+    String id(Transaction transaction) {
+        return reference.id(transaction.stamp());
+    }
+
+    Meaning meaning(Collection<Transaction> transactions, String peer) {
+        return Objects.requireNonNull(meanings.computeIfAbsent(Set.copyOf(transactions), reference::of)
+                .get(peer));
+    }
+
+    /** Whether the marks that an origin makes on one side are copied to a peer, by peers that all trust it. */
+    boolean reaches(String origin, String side, String peer) {
+        Set<String> reached = new HashSet<>(Set.of(origin));
+        for (int round = 0; round < network.peers().size(); round++) {
+            network.mappings().stream()
+                    .filter(mapping -> mapping.head().getFirst().table().name().equals(side))
+                    .filter(mapping -> reached.contains(mapping.source()))
+                    .filter(mapping -> !network.peer(mapping.target()).trust().distrusts(side, origin))
+                    .forEach(mapping -> reached.add(mapping.target()));
+        }
+        return reached.contains(peer);
+    }
+}

@@ -1,0 +1,80 @@
+package org.crosswalk.lab.simulation.script;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A network and a script. Its seed also gives every delay of the run, and the network's key. */
+public record Case(long seed, Set<Feature> features, Blueprint blueprint, List<Action> script) {
+    private static final long YEAR_MS = 365L * 24 * 3_600_000;
+
+    public static Case drawn(long seed, Set<Feature> allowed) {
+        Dice dice = Dice.swarm(seed, allowed);
+        Blueprint blueprint = Blueprint.drawn(dice);
+        List<Action> script = new ArrayList<>();
+        for (int left = dice.between(2, 14); left > 0; ) {
+            int transactions = Math.min(left, dice.has(Feature.CONCURRENCY) ? dice.between(1, 6) : 1);
+            drawEpisode(dice, blueprint.peers(), transactions, script);
+            left -= transactions;
+        }
+        return new Case(seed, dice.features(), blueprint, script);
+    }
+
+    public Case with(List<Action> other) {
+        return new Case(seed, features, blueprint, other);
+    }
+
+    /** Every case that lacks just one action, edit or part of the definition. Not all of them make sense. */
+    public List<Case> smaller() {
+        return Stream.concat(
+                        Lists.smaller(script, Case::smaller).map(this::with),
+                        blueprint.smaller().map(less -> new Case(seed, features, less, script)))
+                .toList();
+    }
+
+    @Override
+    public String toString() {
+        return blueprint + script.stream().map(action -> "> " + action + "\n").collect(Collectors.joining());
+    }
+
+    private static void drawEpisode(Dice dice, List<String> peers, int transactions, List<Action> script) {
+        List<Harm> harms = Arrays.stream(Harm.values())
+                .filter(harm -> dice.has(harm.feature()))
+                .toList();
+        int faultPercent = harms.isEmpty() ? 0 : dice.among(0, 30, 60);
+        String busiest = dice.oneOf(peers);
+        for (int i = 0; i <= transactions; i++) {
+            while (dice.chance(faultPercent)) {
+                script.add(new Action.Fault(
+                        dice.oneOf(harms), dice.oneOf(peers), dice.oneOf(peers), 1L << dice.between(3, 16)));
+                script.add(pause(dice));
+            }
+            if (dice.uses(Feature.WRONG_CLOCKS, 15)) {
+                script.add(new Action.Skew(dice.oneOf(peers), dice.among(YEAR_MS, -YEAR_MS, 20_000L, -20_000L, 0L)));
+            }
+            if (i < transactions) {
+                Mark mark = dice.uses(Feature.MARKS, 85) ? Mark.drawn(dice, script.size()) : null;
+                script.add(new Action.Draw(dice.chance(40) ? busiest : dice.oneOf(peers), dice.seed(), mark));
+                script.add(pause(dice));
+            }
+        }
+        script.add(new Action.Settle());
+    }
+
+    /** Mostly about as long as a message takes, and now and then longer than any time-out. */
+    private static Action pause(Dice dice) {
+        return new Action.Wait((1L << dice.between(0, dice.chance(70) ? 8 : 14)) - 1);
+    }
+
+    private static Stream<Action> smaller(Action action) {
+        if (!(action instanceof Action.Commit(String peer, List<Change> changes, Mark mark))) {
+            return Stream.empty();
+        }
+        return Stream.concat(
+                Stream.of(new Action.Commit(peer, changes, null)).filter(_ -> mark != null),
+                Lists.smaller(changes, Change::smaller).map(fewer -> new Action.Commit(peer, fewer, mark)));
+    }
+}

@@ -1,0 +1,63 @@
+package org.crosswalk.lab.simulation.script;
+
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** The chance behind one case, and the features that the case may use. */
+public final class Dice {
+    private final SplittableRandom random;
+    private final Set<Feature> features;
+
+    public Dice(long seed, Set<Feature> features) {
+        random = new SplittableRandom(seed);
+        this.features = features;
+    }
+
+    /** Keeps a random share of the allowed features, since a bug is found sooner, and smaller, among few. */
+    static Dice swarm(long seed, Set<Feature> allowed) {
+        Dice dice = new Dice(seed, EnumSet.noneOf(Feature.class));
+        int percent = dice.among(15, 30, 50, 80);
+        Arrays.stream(Feature.values())
+                .filter(_ -> dice.chance(percent))
+                .filter(allowed::contains)
+                .forEach(dice.features::add);
+        return dice;
+    }
+
+    Set<Feature> features() {
+        return features;
+    }
+
+    boolean has(Feature feature) {
+        return features.contains(feature);
+    }
+
+    boolean uses(Feature feature, int percent) {
+        return has(feature) && chance(percent);
+    }
+
+    boolean chance(int percent) {
+        return random.nextInt(100) < percent;
+    }
+
+    /** Both ends are included. */
+    int between(int least, int most) {
+        return random.nextInt(least, most + 1);
+    }
+
+    long seed() {
+        return random.nextLong();
+    }
+
+    <T> T oneOf(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    @SafeVarargs
+    final <T> T among(T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}

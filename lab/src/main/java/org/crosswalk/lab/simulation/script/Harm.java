@@ -1,0 +1,26 @@
+package org.crosswalk.lab.simulation.script;
+
+/** The kinds of fault. */
+public enum Harm {
+    OFFLINE(Feature.OFFLINE),
+    CUT(Feature.CUTS),
+    CUT_ONE_WAY(Feature.CUTS),
+    FLAP(Feature.CUTS),
+    HANG_UP(Feature.CUTS),
+    PAUSE(Feature.PAUSES),
+    KILL(Feature.CRASHES),
+    CUT_POWER(Feature.CRASHES),
+    WIPE(Feature.WIPES),
+    /** Puts back the disk as it was at an earlier quiet phase. */
+    RESTORE(Feature.RESTORES);
+
+    private final Feature feature;
+
+    Harm(Feature feature) {
+        this.feature = feature;
+    }
+
+    Feature feature() {
+        return feature;
+    }
+}
