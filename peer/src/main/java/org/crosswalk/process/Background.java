@@ -20,6 +20,7 @@ import org.crosswalk.credentials.PrivateFiles;
  */
 record Background(Path folder, String name) {
     private static final String PID = ".pid";
+    private static final String OWN_ERROR = "crosswalk: ";
 
     /** A session of its own keeps the terminal's signals from a peer. macOS has only nohup. */
     private static final String DETACH = Files.exists(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup";
@@ -84,15 +85,17 @@ record Background(Path folder, String name) {
         return Files.exists(log()) ? Files.size(log()) : 0;
     }
 
-    /** The last lines that were logged after this offset, leaving out those of stack traces. */
+    /** The peer's own last error after this offset or, if the JVM itself failed, the last lines of its message. */
     String lastWords(long offset) throws IOException {
         try (InputStream in = Files.newInputStream(log())) {
             in.skipNBytes(Math.max(offset, logSize() - 16_384));
             List<String> lines = new String(in.readAllBytes(), UTF_8)
                     .lines()
                     .filter(line -> !line.isBlank() && !line.startsWith("\t"))
-                    .map(line -> line.replaceFirst("^crosswalk: ", ""))
                     .toList();
+            if (!lines.isEmpty() && lines.getLast().startsWith(OWN_ERROR)) {
+                return lines.getLast().substring(OWN_ERROR.length());
+            }
             return String.join("; ", lines.subList(Math.max(0, lines.size() - 2), lines.size()));
         }
     }

@@ -1,0 +1,312 @@
+openapi: 3.1.0
+info:
+  title: Crosswalk peer API
+  version: "1"
+  description: The shapes of a peer's HTTP API. What the calls mean, and their limits, are in api.md.
+servers:
+  - url: http://127.0.0.1:7001
+    description: The api address in the peer's peer.toml. Any address that is not loopback speaks HTTPS.
+security:
+  - token: []
+paths:
+  /v1/transactions:
+    post:
+      operationId: commit
+      summary: Commit all the edits or none
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [edits]
+              additionalProperties: false
+              properties:
+                id: {type: [string, "null"], minLength: 1, maxLength: 1000}
+                edits: {type: array, minItems: 1, maxItems: 100000, items: {$ref: "#/components/schemas/Edit"}}
+      responses:
+        "200":
+          description: The edits are on disk.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [transaction, stamp]
+                properties:
+                  transaction: {type: string}
+                  stamp: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/query:
+    post:
+      operationId: query
+      summary: Run read-only SQL on one snapshot
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sql]
+              additionalProperties: false
+              properties:
+                sql: {type: array, minItems: 1, items: {type: string}}
+      responses:
+        "200":
+          description: One result for each statement.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [columns, rows]
+                      properties:
+                        columns: {$ref: "#/components/schemas/Names"}
+                        rows: {type: array, items: {type: array, items: {$ref: "#/components/schemas/Value"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/changes:
+    get:
+      operationId: changes
+      summary: Stream the steps that change the tables
+      parameters:
+        - {name: table, in: query, description: Table names with commas between them., schema: {type: string}}
+        - {name: Last-Event-ID, in: header, schema: {type: string}}
+      responses:
+        "200":
+          description: Server-sent events. The schema is that of each event's data.
+          headers:
+            Last-Event-ID: {description: The event after which the stream starts., schema: {type: string}}
+          content:
+            text/event-stream:
+              schema:
+                type: object
+                required: [transactions, changes]
+                properties:
+                  transactions: {$ref: "#/components/schemas/Names"}
+                  changes: {type: array, items: {$ref: "#/components/schemas/KeyedRow"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/held:
+    get:
+      operationId: held
+      summary: List held transactions
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}}
+        - {name: after, in: query, description: The next of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [held]
+                properties:
+                  held: {type: array, items: {$ref: "#/components/schemas/Hold"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/why:
+    get:
+      operationId: why
+      summary: Explain a row
+      parameters:
+        - {name: table, in: query, required: true, schema: {type: string}}
+        - name: key
+          in: query
+          required: true
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cells"}}}
+      responses:
+        "200":
+          description: The row, and where it and its values came from.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/KeyedRow"
+                  - type: object
+                    required: [existence, cells]
+                    properties:
+                      existence: {$ref: "#/components/schemas/Sources"}
+                      cells:
+                        type: array
+                        items:
+                          type: object
+                          required: [column, sources]
+                          properties:
+                            column: {type: string}
+                            sources: {$ref: "#/components/schemas/Sources"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: Report the peer's state and links
+      responses:
+        "200":
+          description: The status, in every state of the peer.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offline:
+    put:
+      operationId: setOffline
+      summary: Go offline or online
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Offline"}}}
+      responses:
+        "200":
+          description: The choice is on disk.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Offline"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/network:
+    get:
+      operationId: network
+      summary: Describe this peer's tables and the network's mappings
+      responses:
+        "200":
+          description: See console.md.
+          content: {application/json: {schema: {type: object, required: [peer, tables, peers, mappings]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/health:
+    get:
+      operationId: health
+      summary: Say whether the peer takes edits and answers queries
+      responses:
+        "200":
+          description: It does.
+          content: {application/json: {schema: {type: object, properties: {healthy: {const: true}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup:
+    get:
+      operationId: backup
+      summary: Copy the peer's data
+      responses:
+        "200":
+          description: A file for crosswalk restore.
+          content: {application/zip: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Report metrics
+      responses:
+        "200":
+          description: The text format of Prometheus.
+          content: {text/plain: {}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The content of NETWORK/secrets/PEER/token or read-token.}
+  responses:
+    Error:
+      description: The statuses and codes are listed in api.md.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error:
+                type: object
+                required: [code, message]
+                properties:
+                  code: {type: string}
+                  message: {type: string}
+  schemas:
+    Names: {type: array, items: {type: string}}
+    Value:
+      oneOf:
+        - type: [number, string, boolean, "null"]
+        - type: object
+          required: [placeholder]
+          additionalProperties: false
+          properties:
+            placeholder: {type: string, pattern: "^[0-9a-fA-F]{32}$"}
+    Cells:
+      type: object
+      description: Values by column name.
+      additionalProperties: {$ref: "#/components/schemas/Value"}
+    Edit:
+      oneOf:
+        - type: object
+          required: [op, table, row]
+          additionalProperties: false
+          properties:
+            op: {enum: [insert, upsert]}
+            table: {type: string}
+            row: {$ref: "#/components/schemas/Cells"}
+        - type: object
+          required: [op, table, key, set]
+          additionalProperties: false
+          properties:
+            op: {const: update}
+            table: {type: string}
+            key: {$ref: "#/components/schemas/Cells"}
+            set: {$ref: "#/components/schemas/Cells"}
+        - type: object
+          required: [op, table, key]
+          additionalProperties: false
+          properties:
+            op: {const: delete}
+            table: {type: string}
+            key: {$ref: "#/components/schemas/Cells"}
+    KeyedRow:
+      type: object
+      required: [table, key, row]
+      properties:
+        table: {type: string}
+        key: {$ref: "#/components/schemas/Cells"}
+        row: {oneOf: [{$ref: "#/components/schemas/Cells"}, {type: "null"}]}
+    Hold:
+      type: object
+      required: [transaction, reason, message, table, key]
+      properties:
+        transaction: {type: string}
+        reason: {enum: [foreign_key, unique, not_null, check, type, row_held, waiting_for_peer]}
+        message: {type: string}
+        table: {type: string}
+        key: {$ref: "#/components/schemas/Cells"}
+    Sources:
+      type: array
+      items:
+        type: object
+        required: [value, origin, transaction, stamp, route, state]
+        properties:
+          value: {$ref: "#/components/schemas/Value"}
+          origin: {type: string}
+          transaction: {type: string}
+          stamp: {type: string}
+          route: {$ref: "#/components/schemas/Names"}
+          state: {enum: [shown, agrees, lost, overridden, held, arriving]}
+    Status:
+      type: object
+      required: [peer, state, waiting_for, offline, held, placeholders, stopped, on_one_disk, idle, activity, links]
+      properties:
+        peer: {type: string}
+        state: {enum: [ready, recovering, failed]}
+        problem: {type: string}
+        waiting_for: {$ref: "#/components/schemas/Names"}
+        offline: {type: boolean}
+        held: {type: integer}
+        placeholders: {type: integer}
+        stopped: {$ref: "#/components/schemas/Names"}
+        on_one_disk: {type: integer}
+        idle: {type: boolean}
+        activity: {type: integer}
+        links:
+          type: array
+          items:
+            type: object
+            required: [peer, connected, backlog]
+            properties:
+              peer: {type: string}
+              connected: {type: boolean}
+              backlog: {type: integer}
+    Offline:
+      type: object
+      required: [offline]
+      additionalProperties: false
+      properties:
+        offline: {type: boolean}
