@@ -118,6 +118,8 @@ class QueryTest {
 
     @Test
     void hugeStatementsAreRefused() {
+        String named = "SELECT '" + "x".repeat(500_000) + "' AS a WHERE a IN (a" + ",a".repeat(9000) + ")";
+        assertThat(failure(tables, named)).hasMessage("the query is too large");
         assertThat(failure(tables, "SELECT " + "(".repeat(200) + "1" + ")".repeat(200)))
                 .hasMessageContaining("nested");
         assertThat(failure(tables, "SELECT " + "NOT ".repeat(50_000) + "1").reason())

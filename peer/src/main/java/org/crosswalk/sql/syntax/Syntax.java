@@ -21,6 +21,7 @@ public final class Syntax {
     /** A tree takes some hundred bytes for each token, in a peer whose heap is small. */
     private static final int MAX_QUERY_TOKENS = 100_000;
 
+    private static final int MAX_QUERY_CHARS = 2_000_000;
     private static final int MAX_DEPTH = 100;
     private static final Set<String> NOT_QUERIES = Set.of(
             "insert update delete replace create drop alter truncate attach detach pragma vacuum begin commit rollback"
@@ -30,6 +31,9 @@ public final class Syntax {
 
     /** Throws a {@link StatementException} unless the text is one query. */
     public static SqlParser.QueryContext query(String text) {
+        if (text.length() > MAX_QUERY_CHARS) {
+            throw new StatementException("a query may have " + MAX_QUERY_CHARS + " characters");
+        }
         return parse(text, MAX_QUERY_TOKENS, SqlParser::onlyQuery, "a query is one SELECT, and cannot write")
                 .query();
     }

@@ -36,9 +36,10 @@ record Expressions(Program program, Scope scope) {
 
     Term term(SqlParser.OperandContext operand) {
         Value constant = Literals.constant(operand);
-        if (constant != null) {
-            return Term.of(constant);
-        }
+        return program.counted(constant == null ? computed(operand) : Term.of(constant));
+    }
+
+    private Term computed(SqlParser.OperandContext operand) {
         Functions functions = new Functions(program);
         return switch (operand) {
             case SqlParser.ReferenceContext name ->

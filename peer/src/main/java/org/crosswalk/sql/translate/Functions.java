@@ -26,6 +26,7 @@ import org.crosswalk.value.Values;
 /** The operators and the functions of single rows. Those that mappings have too are computed by the same code. */
 record Functions(Program program) {
     private static final int MAX_REPLACED_CHARS = 1 << 20;
+    private static final int MAX_SOUGHT_CHARS = 1000;
 
     Term binary(String sign, Term left, Term right) {
         if (sign.equals("||")) {
@@ -201,6 +202,9 @@ record Functions(Program program) {
         String to = Values.plain(arguments[2]);
         if (from.isEmpty()) {
             return arguments[0];
+        }
+        if (from.length() > MAX_SOUGHT_CHARS) {
+            throw new StatementException("replace may look for " + MAX_SOUGHT_CHARS + " characters");
         }
         long hits = ((long) text.length() - text.replace(from, "").length()) / from.length();
         if (hits * to.length() > MAX_REPLACED_CHARS) {

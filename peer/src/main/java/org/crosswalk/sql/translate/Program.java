@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.value.Cast;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Type;
@@ -16,13 +17,25 @@ import org.jspecify.annotations.Nullable;
 
 /** What the translation of one statement gathers beside its text: fresh names, and the computations that it calls. */
 final class Program {
+    private static final int MAX_CHARS = 16 << 20;
+
     private final List<Computation> computations = new ArrayList<>();
     private final Map<String, Integer> numbers = new HashMap<>();
     private int names;
     private int buffers;
+    private long chars;
 
     String freshName() {
         return "t" + names++;
+    }
+
+    /** Counts a term against the size of the whole. A short query can name a long term many times over. */
+    Term counted(Term term) {
+        chars += term.sql().length();
+        if (chars > MAX_CHARS) {
+            throw new StatementException("the query is too large");
+        }
+        return term;
     }
 
     Computation computation(int number) {

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates one SELECT with its clauses. */
 record Selects(Program program, Scope outer) {
+    private static final int MAX_COLUMNS = 2000;
+
     Relation select(SqlParser.SelectContext select, SqlParser.@Nullable OrderByContext order) {
         From from = select.from() == null ? From.NOTHING : From.translate(select.from(), program, outer);
         Scope scope = outer.withColumns(from.columns());
@@ -20,6 +22,9 @@ record Selects(Program program, Scope outer) {
                 results.add(new Scope.Column(name(output), new Expressions(program, scope).term(output.expr())));
             } else {
                 results.addAll(star((SqlParser.StarContext) item, scope));
+            }
+            if (results.size() > MAX_COLUMNS) {
+                throw new StatementException("a SELECT may have " + MAX_COLUMNS + " columns");
             }
         }
         results.forEach(_ -> program.countBuffer());
