@@ -21,8 +21,8 @@ import org.crosswalk.value.Value;
 
 /** Runs transactions one at a time, each in phases, over the rows of all peers. */
 final class Chase {
-    /** How many times one history may try a row of a body, which takes about a second. */
-    private static final long MOST_TRIES = 5_000_000;
+    /** How many times one history may try a row, an entry or an alias, which takes about a second. */
+    private static final long MOST_TRIES = 2_000_000;
 
     /** One peer has sent another an entry that names this placeholder. */
     record Told(String from, String to, Value placeholder) {}
@@ -63,7 +63,7 @@ final class Chase {
             deriveFromNothing();
         } while (rows().stream().anyMatch(Row::changed));
 
-        Set<Fact> direct = new Unification(origin, names).inTables(transaction);
+        Set<Fact> direct = new Unification(origin, names, this::countTry).inTables(transaction);
         rows().forEach(row -> row.endTransaction(transaction.stamp(), direct));
     }
 
@@ -79,7 +79,7 @@ final class Chase {
             before = arrivals();
             for (Site site : sites.values()) {
                 site.plan().rules().forEach(rule -> fire(site, rule));
-                new Unification(site, names).step();
+                new Unification(site, names, this::countTry).step();
             }
             told.forEach(this::tell);
         } while (arrivals() > before);

@@ -21,7 +21,7 @@ import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /** Moves one peer's staged entries to its tables through the aliases, and binds placeholders. */
-record Unification(Site site, Names names) {
+record Unification(Site site, Names names, Runnable onTry) {
     /** A value after following aliases, and the last entry on the way that was not a default. */
     private record Resolved(Value value, @Nullable Entry by) {}
 
@@ -155,6 +155,7 @@ record Unification(Site site, Names names) {
 
     /** Several entries of an alias may pass in one phase, so a value may resolve in several ways. */
     private Set<Resolved> resolve(Value value, boolean byCarriers, List<Value> way, @Nullable Entry by) {
+        onTry.run();
         if (!Names.isBindable(value)) {
             return Set.of(new Resolved(value, by));
         }
