@@ -2,6 +2,7 @@ package org.crosswalk.process;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.logging.Logger;
 import org.crosswalk.client.Addresses;
@@ -60,9 +61,14 @@ public final class RunningPeer implements AutoCloseable {
         }
     }
 
-    /** Returns true when the peer is closed, and false if it can no longer be looked after. */
+    /** For a process that runs this peer alone, whose heap it looks after meanwhile. Returns true when the peer is
+     * closed, and false if it can no longer be watched.
+     */
     public boolean awaitEnd() throws InterruptedException {
-        watcher.join();
+        Heap heap = new Heap();
+        while (!watcher.join(Duration.ofSeconds(5))) {
+            heap.shrinkIfSlack();
+        }
         return closing;
     }
 
