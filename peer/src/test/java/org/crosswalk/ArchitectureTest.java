@@ -19,7 +19,7 @@ class ArchitectureTest {
             .importPackages("org.crosswalk");
 
     private static final String[] CORE = Stream.of(
-                    "value", "network", "protocol", "log", "exchange", "completion", "admission", "engine")
+                    "value", "network", "protocol", "store", "plan", "log", "exchange", "completion", "admission", "engine")
             .map(name -> "org.crosswalk." + name + "..")
             .toArray(String[]::new);
 
@@ -47,15 +47,14 @@ class ArchitectureTest {
     }
 
     @Test
-    void theCoreKnowsOnlyItselfAndTheStoreInterface() {
+    void theCoreKnowsOnlyItself() {
         classes()
                 .that()
                 .resideInAnyPackage(CORE)
                 .should()
                 .onlyDependOnClassesThat(DescribedPredicate.describe(
-                        "are in the core, are part of Store, or are no part of Crosswalk",
+                        "are in the core, or are no part of Crosswalk",
                         type -> !type.getName().startsWith("org.crosswalk.")
-                                || type.getName().matches("org\\.crosswalk\\.store\\.Store(\\$.*)?")
                                 || Stream.of(CORE)
                                         .anyMatch(core -> type.getName().startsWith(core.replace("..", ".")))))
                 .check(PRODUCT);

@@ -1,6 +1,7 @@
 package org.crosswalk.exchange;
 
 import java.util.HexFormat;
+import org.crosswalk.plan.Catalogue;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 
@@ -23,6 +24,21 @@ public record Stamp(long clock, int origin) implements Comparable<Stamp> {
     /** The bytes sort as the stamps do. */
     public Encoder write(Encoder out) {
         return out.fixed64(clock).fixed32(origin);
+    }
+
+    public static Stamp readByOrigin(Decoder in) {
+        int origin = in.fixed32();
+        return new Stamp(in.fixed64(), origin);
+    }
+
+    /** The bytes keep each origin's stamps together, in order. */
+    public Encoder writeByOrigin(Encoder out) {
+        return out.fixed32(origin).fixed64(clock);
+    }
+
+    /** The id by which clients know the transaction. */
+    public String name(Catalogue catalogue) {
+        return catalogue.peer(origin) + ":" + clock;
     }
 
     public boolean isBefore(Stamp other) {

@@ -2,10 +2,24 @@ package org.crosswalk.log;
 
 import java.util.List;
 import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Reader;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Writer;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
 
 /** A committed transaction as its origin logs it: the entries that it makes, in rows of its tables or in aliases. */
 public record Transaction(Stamp stamp, List<Write> writes) {
     public record Write(RowId row, List<Entry> entries) {}
+
+    public static Transaction read(Decoder in) {
+        Reader reader = new Reader(in);
+        return new Transaction(Stamp.read(in), in.list(() -> new Write(RowId.read(in), in.list(reader::entry))));
+    }
+
+    public Encoder write(Encoder out) {
+        Writer writer = new Writer(out);
+        return stamp.write(out).list(writes, write -> write.row().write(out).list(write.entries(), writer::entry));
+    }
 }

@@ -31,11 +31,7 @@ public sealed interface Term {
             if (value instanceof Value.Placeholder && converts()) {
                 return names.name(Names.Sort.LOOSE, role, slots().stream().map(slot -> slots[slot]).toList());
             }
-            try {
-                return type.fit(value);
-            } catch (ValueException e) {
-                return value;
-            }
+            return type.fitOrKeep(value);
         }
 
         @Override

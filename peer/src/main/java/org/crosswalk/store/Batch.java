@@ -2,7 +2,10 @@ package org.crosswalk.store;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,6 +19,8 @@ public final class Batch {
 
     private final Store store;
     private final NavigableMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+    private final Map<String, Long> counters = new HashMap<>();
+    private final Set<String> changedCounters = new HashSet<>();
 
     public Batch(Store store) {
         this.store = store;
@@ -47,12 +52,24 @@ public final class Batch {
     }
 
     public long counter(String name) {
-        byte[] value = get(Space.COUNTER.key().text(name));
-        return value == null ? 0 : new Decoder(value).number();
+        return counters.computeIfAbsent(name, _ -> {
+            byte[] value = store.get(Space.COUNTER.key().text(name).toBytes());
+            return value == null ? 0 : new Decoder(value).number();
+        });
     }
 
     public void setCounter(String name, long value) {
-        put(Space.COUNTER.key().text(name), new Encoder().number(value));
+        if (counter(name) != value) {
+            counters.put(name, value);
+            changedCounters.add(name);
+        }
+    }
+
+    /** Adds to a counter, and returns its new value. */
+    public long count(String name, long more) {
+        long value = counter(name) + more;
+        setCounter(name, value);
+        return value;
     }
 
     /** Visits every key with this prefix. Keys that the visitor writes may or may not be visited. */
@@ -73,6 +90,8 @@ public final class Batch {
     }
 
     public void commit() {
+        changedCounters.forEach(name -> put(Space.COUNTER.key().text(name), new Encoder().number(counter(name))));
+        changedCounters.clear();
         if (!writes.isEmpty()) {
             List<Store.Write> all = new ArrayList<>(writes.size());
             writes.forEach((key, value) -> all.add(new Store.Write(key, isDeleted(value) ? null : value)));

@@ -42,6 +42,8 @@ public enum Space {
     UNIQUE('u'),
     /** table, foreign key, values, key: a visible row that refers to them. */
     CHILD('f'),
+    /** table, column, value, key: the row has had this value in a column that a foreign key refers to. */
+    FORMER('y'),
     /** dispute: its transactions and what it was judged on. */
     DISPUTE('j'),
     /** fact, dispute: the dispute was judged on this fact. */

@@ -54,6 +54,15 @@ public record Type(Kind kind, int size, int scale) {
         };
     }
 
+    /** As {@link #fit}, but a value that does not fit is returned as it is. */
+    public Value fitOrKeep(Value value) {
+        try {
+            return fit(value);
+        } catch (ValueException e) {
+            return value;
+        }
+    }
+
     private Value fitDecimal(Value value) {
         BigDecimal number = Numbers.decimal(value);
         if (size == 0) {

@@ -1,0 +1,94 @@
+package org.crosswalk.admission;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Rows;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.protocol.Step;
+
+/** Turns what has become complete into one atomic change of the tables that breaks no constraint. */
+public final class Admission {
+    /** The transactions whose effects a step shows, and what it changes. */
+    public record Result(SortedSet<Stamp> transactions, List<Step.Change> changes) {}
+
+    private final Exchange.Parts parts;
+    private final Holds holds;
+    private final Disputes disputes;
+    private final Trial.Court court;
+
+    public Admission(Exchange.Parts parts, Tables tables, Holds holds, Predicate<Stamp> isWaiting) {
+        this.parts = parts;
+        this.holds = holds;
+        disputes = new Disputes(parts.batch());
+        court = new Trial.Court(tables, parts.rows(), parts.policy(), new Touched(parts.batch()), isWaiting);
+    }
+
+    /**
+     * @param opened the rows whose history has grown
+     * @param released the transactions that have stopped waiting for a peer
+     */
+    public Result admit(Map<RowId, Rows.Opened> opened, List<Stamp> released) {
+        Map<Stamp, Set<RowId>> named = new HashMap<>();
+        opened.forEach((row, what) -> what.named().forEach(stamp -> named.computeIfAbsent(stamp, _ -> new LinkedHashSet<>()).add(row)));
+        court.touched().add(named);
+        Set<RowId> rows = new LinkedHashSet<>(opened.keySet());
+        released.forEach(stamp -> court.touched().from(stamp, false).values().forEach(rows::addAll));
+        Set<Stamp> wereHeld = new TreeSet<>();
+        Trial trial;
+        Map<RowId, View> views;
+        do {
+            trial = new Trial(court);
+            for (RowId row : opened.keySet()) {
+                court.tables().noteFormer(trial.scene.actor(row).history);
+            }
+            views = trial.run(rows);
+        } while (reopen(trial, named.keySet(), rows, wereHeld));
+        Verdict verdict = Verdict.of(trial, parts.catalogue(), parts.policy());
+        wereHeld.removeAll(verdict.holds().keySet());
+        wereHeld.forEach(holds::remove);
+        verdict.holds().forEach(holds::put);
+        verdict.disputes().forEach(disputes::add);
+        Map<RowId, Step.Change> changes = court.tables().show(views);
+
+        SortedSet<Stamp> shown = new TreeSet<>(wereHeld);
+        // A row that several transactions have changed back to what it was still shows them all.
+        opened.forEach((row, what) -> shown.addAll(changes.containsKey(row) || what.carriers().size() > 1 ? what.carriers() : Set.of()));
+        shown.removeIf(stamp -> verdict.holds().containsKey(stamp) && !parts.policy().isOwn(stamp));
+        return new Result(shown, new ArrayList<>(changes.values()));
+    }
+
+    /** The row as clients see it, with the entries behind it. */
+    public Inspection inspect(RowId row) {
+        History history = History.of(court.tables().relation(row), parts.rows().get(row), parts.policy());
+        View view = new View(history, holds::has, false);
+        boolean isLent = view.values() == null && court.tables().get(row) != null;
+        return new Inspection(isLent ? new View(history, holds::has, true) : view, parts.rows().get(row), parts.catalogue());
+    }
+
+    /** Brings the standing disputes that a trial bears on into the next one, and returns whether there were any. */
+    private boolean reopen(Trial trial, Set<Stamp> named, Set<RowId> rows, Set<Stamp> wereHeld) {
+        if (disputes.isEmpty()) {
+            return false;
+        }
+        Footprint footprint = new Footprint();
+        named.forEach(stamp -> footprint.add(stamp, parts.policy()));
+        trial.accused().keySet().forEach(unit -> footprint.add(unit.stamp(), parts.policy()));
+        trial.scene.actors().values().forEach(actor -> footprint.add(actor, court.tables()));
+        Set<Long> touched = disputes.watching(footprint.probes());
+        for (long id : touched) {
+            Disputes.Dispute dispute = disputes.remove(id);
+            dispute.accused().forEach(stamp -> rows.addAll(trial.rowsOf(stamp)));
+            wereHeld.addAll(dispute.held());
+        }
+        return !touched.isEmpty();
+    }
+}

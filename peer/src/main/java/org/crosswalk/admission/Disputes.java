@@ -1,0 +1,81 @@
+package org.crosswalk.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.BloomFilter;
+import com.google.common.hash.Funnels;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+
+/**
+ * The standing disputes: groups of transactions whose holds were decided together. Each watches the facts that it was
+ * decided on, and is tried again only when a change probes one, so a clean change costs the same however many there are.
+ */
+final class Disputes {
+    record Dispute(List<Stamp> accused, List<Stamp> held, List<Long> watches) {}
+
+    private static final String WATCHES = "watches";
+    private static final long MIN_CAPACITY = 20_000;
+
+    private final Batch batch;
+    private BloomFilter<Long> watched;
+    private long room;
+
+    Disputes(Batch batch) {
+        this.batch = batch;
+        watched = filter();
+    }
+
+    boolean isEmpty() {
+        return batch.counter(WATCHES) == 0;
+    }
+
+    Set<Long> watching(Set<Long> facts) {
+        Set<Long> found = new TreeSet<>();
+        for (long fact : facts) {
+            if (watched.mightContain(fact)) {
+                batch.forEach(Space.WATCH.key().fixed64(fact), (key, _) -> found.add(new Decoder(key, 9).number()));
+            }
+        }
+        return found;
+    }
+
+    /** Takes a dispute out, to be tried again. */
+    Dispute remove(long id) {
+        Decoder in = new Decoder(requireNonNull(batch.get(Space.DISPUTE.key().number(id))));
+        Dispute dispute = new Dispute(in.list(() -> Stamp.read(in)), in.list(() -> Stamp.read(in)), in.list(in::fixed64));
+        batch.delete(Space.DISPUTE.key().number(id));
+        dispute.watches().forEach(fact -> batch.delete(Space.WATCH.key().fixed64(fact).number(id)));
+        batch.count(WATCHES, -dispute.watches().size());
+        return dispute;
+    }
+
+    void add(Dispute dispute) {
+        long id = batch.count("disputes", 1);
+        Encoder out = new Encoder();
+        out.list(dispute.accused(), stamp -> stamp.write(out)).list(dispute.held(), stamp -> stamp.write(out));
+        batch.put(Space.DISPUTE.key().number(id), out.list(dispute.watches(), out::fixed64));
+        for (long fact : dispute.watches()) {
+            batch.put(Space.WATCH.key().fixed64(fact).number(id), Batch.NOTHING);
+            room -= watched.put(fact) ? 1 : 0;
+        }
+        batch.count(WATCHES, dispute.watches().size());
+        if (room < 0) {
+            watched = filter();
+        }
+    }
+
+    /** A filter cannot forget, so it is made anew when it is full. */
+    private BloomFilter<Long> filter() {
+        room = Math.max(MIN_CAPACITY, batch.counter(WATCHES));
+        BloomFilter<Long> filter = BloomFilter.create(Funnels.longFunnel(), 2 * room, 0.005);
+        batch.forEach(Space.WATCH.key(), (key, _) -> filter.put(Decoder.ofKey(key).fixed64()));
+        return filter;
+    }
+}

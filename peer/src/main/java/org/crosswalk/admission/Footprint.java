@@ -1,0 +1,88 @@
+package org.crosswalk.admission;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.crosswalk.exchange.Policy;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Value;
+
+/**
+ * How a part of a trial bears on the rest of the tables, as two sets of hashed facts. Two parts are independent unless one
+ * probes what the other watches. Merely sharing a parent does not tie them, or a popular course would tie everything.
+ */
+record Footprint(Set<Long> watches, Set<Long> probes) {
+    private enum Kind {
+        TRANSACTION,
+        ROW,
+        /** A row is in this slot at some times and not at others. */
+        FILLED,
+        /** A child needs a parent in this slot. */
+        NEEDED,
+        UNIQUE
+    }
+
+    Footprint() {
+        this(new HashSet<>(), new HashSet<>());
+    }
+
+    /** Under strict order, an origin's transactions stand or fall together. */
+    void add(Stamp stamp, Policy policy) {
+        Encoder fact = start(Kind.TRANSACTION);
+        addBoth(policy.isStrict(stamp) ? fact.fixed32(stamp.origin()) : stamp.write(fact));
+    }
+
+    void add(Scene.Actor actor, Tables tables) {
+        RowId row = actor.history.id();
+        Relation relation = actor.history.relation();
+        addBoth(row.write(start(Kind.ROW)));
+        for (List<Value> state : actor.states) {
+            for (List<Integer> unique : relation.table().uniques()) {
+                Slot slot = Slot.of(relation, unique, state);
+                if (slot != null) {
+                    addBoth(slot.write(start(Kind.UNIQUE)));
+                }
+            }
+            for (Reference reference : tables.toParents(relation)) {
+                Slot parent = reference.parentOf(state);
+                if (parent != null) {
+                    add(parent, Kind.NEEDED, Kind.FILLED);
+                }
+            }
+        }
+        for (Reference reference : tables.toChildren(relation)) {
+            List<Integer> columns = reference.key().parentColumns();
+            for (List<Value> state : actor.states) {
+                Slot slot = state == null && columns.equals(relation.table().key())
+                        ? new Slot(relation, columns, row.key())
+                        : Slot.of(relation, columns, state);
+                if (slot != null && !actor.states.stream().allMatch(slot::holds)) {
+                    add(slot, Kind.FILLED, Kind.NEEDED);
+                }
+            }
+        }
+    }
+
+    private void add(Slot slot, Kind watched, Kind probed) {
+        watches.add(hash(slot.write(start(watched))));
+        probes.add(hash(slot.write(start(probed))));
+    }
+
+    private void addBoth(Encoder fact) {
+        long hash = hash(fact);
+        watches.add(hash);
+        probes.add(hash);
+    }
+
+    private static Encoder start(Kind kind) {
+        return new Encoder().octet(kind.ordinal());
+    }
+
+    private static long hash(Encoder fact) {
+        return Hashing.komihash5_0().hashBytesToLong(fact.toBytes());
+    }
+}

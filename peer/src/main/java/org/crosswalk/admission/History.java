@@ -1,0 +1,45 @@
+package org.crosswalk.admission;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.crosswalk.exchange.Advert;
+import org.crosswalk.exchange.Candidate;
+import org.crosswalk.exchange.Candidates;
+import org.crosswalk.exchange.Gate;
+import org.crosswalk.exchange.Lifetime;
+import org.crosswalk.exchange.Policy;
+import org.crosswalk.exchange.Row;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Relation;
+
+/**
+ * What complete transactions have done to one row. It is the same in whatever order they came.
+ *
+ * @param spells by column, and within it the better entry first
+ * @param arrivingInsert the earliest transaction whose insert of the row has come but is not complete, or the last stamp
+ */
+record History(Relation relation, RowId id, List<Spell> spells, Stamp arrivingInsert) {
+    static History of(Relation relation, Row row, Policy policy) {
+        List<Spell> spells = new ArrayList<>();
+        for (Candidate candidate : Candidates.of(row, policy, Gate::visible)) {
+            Stamp source = candidate.entry().source();
+            Lifetime life = candidate.standing().byTransaction();
+            for (int i = 0; i < life.spells() && !candidate.entry().isMarker(); i++) {
+                Stamp start = life.start(i).stamp();
+                Stamp end = life.end(i).stamp();
+                spells.add(new Spell(
+                        candidate,
+                        new Unit(source, policy.isOwn(source)),
+                        new Unit(start, policy.isOwn(start) && start.equals(source) && candidate.isEnteredHere()),
+                        end.equals(Stamp.LAST) ? null : new Unit(end, candidate.overriders().contains(end))));
+            }
+        }
+        Stamp arriving = Stamp.LAST;
+        for (Advert advert : row.adverts()) {
+            boolean inserts = advert.entry().column() == Relation.EXISTS && !advert.entry().isMarker();
+            arriving = inserts && !advert.gate().visible() && advert.bornIn().isBefore(arriving) ? advert.bornIn() : arriving;
+        }
+        return new History(relation, row.id(), spells, arriving);
+    }
+}

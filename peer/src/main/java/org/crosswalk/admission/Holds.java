@@ -1,0 +1,97 @@
+package org.crosswalk.admission;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.jspecify.annotations.Nullable;
+
+/** The list of transactions that a peer does not show, in the order of their stamps. */
+public final class Holds {
+    /** Which parts of a transaction are held, and why. One that waits for a peer is held whole. */
+    record Reason(boolean direct, boolean derived, String code, String message, RowId row) {}
+
+    private static final String COUNT = "held";
+    private static final String WAITING = "waiting_for_peer";
+
+    private final Catalogue catalogue;
+    private final Batch batch;
+
+    public Holds(Catalogue catalogue, Batch batch) {
+        this.catalogue = catalogue;
+        this.batch = batch;
+    }
+
+    public long count() {
+        return batch.counter(COUNT);
+    }
+
+    void put(Stamp stamp, Reason reason) {
+        batch.count(COUNT, get(stamp) == null ? 1 : 0);
+        Encoder out = new Encoder().flag(reason.direct()).flag(reason.derived()).text(reason.code()).text(reason.message());
+        batch.put(key(stamp), reason.row().write(out));
+    }
+
+    public void putWaiting(Stamp stamp, String message, RowId row) {
+        put(stamp, new Reason(true, true, WAITING, message, row));
+    }
+
+    /** Takes a transaction off the list if it is there only because it waited for a peer. */
+    public void removeWaiting(Stamp stamp) {
+        Reason reason = get(stamp);
+        if (reason != null && reason.code().equals(WAITING)) {
+            remove(stamp);
+        }
+    }
+
+    void remove(Stamp stamp) {
+        if (get(stamp) != null) {
+            batch.count(COUNT, -1);
+            batch.delete(key(stamp));
+        }
+    }
+
+    /** @throws IllegalArgumentException if the cursor is not one that an earlier page gave */
+    public List<Hold> page(@Nullable String afterCursor, int limit) {
+        List<Hold> page = new ArrayList<>();
+        Encoder first = afterCursor == null ? Space.HOLD.key() : Space.HOLD.key().raw(HexFormat.of().parseHex(afterCursor)).octet(0);
+        batch.scan(Space.HOLD.key(), first, (key, value) -> {
+            Reason reason = read(value);
+            page.add(new Hold(
+                    Stamp.read(Decoder.ofKey(key)).name(catalogue),
+                    reason.code(),
+                    reason.message(),
+                    catalogue.relation(reason.row().owner()).table(),
+                    reason.row().key(),
+                    HexFormat.of().formatHex(key, 1, key.length)));
+            return page.size() < limit;
+        });
+        return page;
+    }
+
+    boolean has(Unit unit) {
+        Reason reason = get(unit.stamp());
+        return reason != null && (unit.isDirect() ? reason.direct() : reason.derived());
+    }
+
+    private @Nullable Reason get(Stamp stamp) {
+        byte[] value = count() == 0 ? null : batch.get(key(stamp));
+        return value == null ? null : read(value);
+    }
+
+    private static Reason read(byte[] value) {
+        Decoder in = new Decoder(value);
+        return new Reason(in.flag(), in.flag(), in.text(), in.text(), RowId.read(in));
+    }
+
+    private static Encoder key(Stamp stamp) {
+        return stamp.write(Space.HOLD.key());
+    }
+}

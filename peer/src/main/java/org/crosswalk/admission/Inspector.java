@@ -1,0 +1,189 @@
+package org.crosswalk.admission;
+
+import static java.util.Objects.requireNonNull;
+import static org.crosswalk.plan.Relation.EXISTS;
+
+import com.google.common.collect.Comparators;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.crosswalk.exchange.Policy;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
+
+/** One look for the faults that changed rows cause in a scene, and for whom to blame. */
+final class Inspector {
+    private final Scene scene;
+    private final Policy policy;
+    private final Comparator<Unit> blame;
+    private final List<Fault> faults = new ArrayList<>(0);
+    private final Map<RowId, Optional<View>> loans = new HashMap<>();
+    private final Map<RowId, View> lent = new LinkedHashMap<>();
+    private final Set<RowId> borrowers = new LinkedHashSet<>();
+
+    Inspector(Scene scene, Policy policy, Collection<RowId> changed) {
+        this.scene = scene;
+        this.policy = policy;
+        blame = Comparator.<Unit>comparingInt(unit -> closeness(policy, unit)).thenComparing(Comparator.naturalOrder());
+        for (RowId row : changed) {
+            Scene.Actor actor = scene.actor(row);
+            inspect(actor.view);
+            inspectChildren(actor);
+        }
+    }
+
+    /** 0 for the edits of an own transaction, 1 for what they derive, 2 for a remote one. */
+    static int closeness(Policy policy, Unit unit) {
+        return unit.isDirect() ? 0 : policy.isOwn(unit.stamp()) ? 1 : 2;
+    }
+
+    List<Fault> faults() {
+        return faults;
+    }
+
+    /** The parents that show only because a child needs them. */
+    Map<RowId, View> lent() {
+        return lent;
+    }
+
+    Set<RowId> borrowers() {
+        return borrowers;
+    }
+
+    private void inspect(View view) {
+        RowId row = view.history.id();
+        Relation relation = view.history.relation();
+        if (view.values() == null) {
+            view.editsOfHiddenInsert().forEach(editor -> faults.add(new Fault(Violation.rowHeld(relation, row.key()), editor, row, List.of(row))));
+            return;
+        }
+        for (Violation violation : view.violations()) {
+            Unit blamed = violation.columns().equals(List.of(EXISTS)) ? requireNonNull(view.shown(EXISTS)).start() : culprit(view, violation.columns());
+            faults.add(new Fault(violation, blamed, row, List.of(row)));
+        }
+        for (List<Integer> unique : relation.table().uniques()) {
+            Slot slot = Slot.of(relation, unique, view.values());
+            if (slot != null) {
+                inspectUnique(slot);
+            }
+        }
+        scene.tables.toParents(relation).forEach(reference -> inspectParent(view, reference));
+    }
+
+    private void inspectUnique(Slot slot) {
+        List<RowId> rivals = scene.overlay.find(slot);
+        if (rivals.size() < 2) {
+            return;
+        }
+        Map<RowId, Unit> culprits = new HashMap<>();
+        rivals.removeIf(row -> !slot.holds(scene.actor(row).view.values()));
+        rivals.forEach(row -> culprits.put(row, culprit(scene.actor(row).view, slot.columns())));
+        Comparator<Unit> standing = Comparator.<Unit>comparingInt(unit -> closeness(policy, unit))
+                .thenComparingLong(unit -> -(long) policy.rank(slot.relation().id(), unit.stamp()))
+                .thenComparing(Comparator.naturalOrder());
+        rivals.sort(Comparator.comparing((RowId row) -> requireNonNull(culprits.get(row)), standing)
+                .thenComparing(RowId::key, Comparators.lexicographical(Values::compare)));
+        for (int i = 1; i < rivals.size(); i++) {
+            RowId loser = rivals.get(i);
+            faults.add(new Fault(Violation.unique(slot), requireNonNull(culprits.get(loser)), loser, List.of(loser, rivals.getFirst())));
+        }
+    }
+
+    private void inspectParent(View child, Reference reference) {
+        Slot slot = reference.parentOf(child.values());
+        if (slot == null || !scene.overlay.find(slot).isEmpty()) {
+            return;
+        }
+        RowId row = child.history.id();
+        View loan = slot.isKey() ? loan(RowId.of(slot.relation(), slot.values())) : null;
+        if (loan != null) {
+            lent.put(loan.history.id(), loan);
+            borrowers.add(row);
+            return;
+        }
+        List<RowId> involved = new ArrayList<>(List.of(row));
+        Unit remover = null;
+        RowId removed = row;
+        for (RowId parent : scene.tables.findFormer(slot)) {
+            involved.add(parent);
+            Unit end = scene.actor(parent).view.remover(spell -> spell.column() == EXISTS || has(slot, spell));
+            if (end != null && View.later(remover, end).equals(end)) {
+                remover = end;
+                removed = parent;
+            }
+        }
+        Unit writer = culprit(child, reference.key().columns());
+        Violation violation = Violation.orphan(reference, slot.values());
+        faults.add(remover != null && blame.compare(remover, writer) > 0
+                ? new Fault(violation, remover, removed, involved)
+                : new Fault(violation, writer, row, involved));
+    }
+
+    private static boolean has(Slot slot, Spell spell) {
+        int position = slot.columns().indexOf(spell.column());
+        return position >= 0 && slot.values().get(position).equals(spell.entry().value());
+    }
+
+    private void inspectChildren(Scene.Actor parent) {
+        for (Reference reference : scene.tables.toChildren(parent.history.relation())) {
+            Set<Slot> deserted = new LinkedHashSet<>();
+            parent.states.stream().map(reference::childrenOf).filter(Objects::nonNull).forEach(deserted::add);
+            deserted.remove(reference.childrenOf(parent.view.values()));
+            for (Slot slot : deserted) {
+                scene.overlay.find(slot).forEach(child -> inspectParent(scene.actor(child).view, reference));
+            }
+        }
+    }
+
+    /**
+     * A course is sent once, with its first exam. If that exam is held, the course is lent to the others, which would each
+     * have brought it. Null if the row cannot be lent.
+     */
+    private @Nullable View loan(RowId row) {
+        return loans.computeIfAbsent(row, _ -> Optional.of(scene.lent(row)).filter(this::isSound)).orElse(null);
+    }
+
+    private boolean isSound(View loan) {
+        List<Value> values = loan.values();
+        if (values == null || !loan.violations().isEmpty()) {
+            return false;
+        }
+        RowId row = loan.history.id();
+        Relation relation = loan.history.relation();
+        scene.note(scene.actor(row), loan);
+        for (Reference reference : scene.tables.toParents(relation)) {
+            Slot slot = reference.parentOf(values);
+            if (slot != null && scene.overlay.find(slot).isEmpty()) {
+                return false;
+            }
+        }
+        for (List<Integer> unique : relation.table().uniques()) {
+            Slot slot = Slot.of(relation, unique, values);
+            if (slot != null && scene.overlay.candidates(slot).stream().anyMatch(other -> !other.equals(row) && claims(other, slot))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean claims(RowId row, Slot slot) {
+        List<Value> values = scene.actor(row).view.values();
+        return slot.holds(values != null ? values : scene.lent(row).values());
+    }
+
+    private Unit culprit(View view, List<Integer> columns) {
+        List<Integer> cells = columns.stream().filter(column -> view.history.relation().keyPosition(column) < 0).toList();
+        return view.writers(cells).stream().max(blame).orElseThrow();
+    }
+}

@@ -1,0 +1,92 @@
+package org.crosswalk.admission;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.crosswalk.exchange.Policy;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Rows;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** The tables under the holds that are being tried. A row that has not been brought on stays as it is visible now. */
+final class Scene {
+    /** A row that has been brought on, with the states that it has been in, the visible one first. */
+    static final class Actor {
+        final History history;
+        final List<@Nullable List<Value>> states = new ArrayList<>(2);
+        View view;
+
+        private Actor(History history, @Nullable List<Value> visible, View view) {
+            this.history = history;
+            this.view = view;
+            states.add(visible);
+        }
+    }
+
+    final Tables tables;
+    final Overlay overlay;
+    private final Rows rows;
+    private final Policy policy;
+    private final Predicate<Unit> isHeld;
+    private final Map<RowId, Actor> actors = new LinkedHashMap<>();
+
+    @SuppressWarnings("NullAway") // The overlay calls back only once the scene is complete.
+    Scene(Tables tables, Rows rows, Policy policy, Predicate<Unit> isHeld) {
+        this.tables = tables;
+        this.rows = rows;
+        this.policy = policy;
+        this.isHeld = isHeld;
+        overlay = new Overlay(tables, this::values);
+    }
+
+    /** Brings a row on, if it is not yet. */
+    Actor actor(RowId row) {
+        Actor actor = actors.get(row);
+        if (actor == null) {
+            History history = History.of(tables.relation(row), rows.get(row), policy);
+            actor = new Actor(history, tables.get(row), new View(history, isHeld, false));
+            actors.put(row, actor);
+            note(actor, actor.view);
+        }
+        return actor;
+    }
+
+    /** Looks at these rows again, after the holds on them have changed. */
+    void refresh(Collection<RowId> changed) {
+        for (RowId row : changed) {
+            Actor actor = actors.get(row);
+            if (actor == null) {
+                actor(row);
+            } else {
+                actor.view = new View(actor.history, isHeld, false);
+                note(actor, actor.view);
+            }
+        }
+    }
+
+    /** The row as it would be if it were lent to a child. */
+    View lent(RowId row) {
+        return new View(actor(row).history, isHeld, true);
+    }
+
+    @Nullable
+    List<Value> values(RowId row) {
+        Actor actor = actors.get(row);
+        return actor == null ? tables.get(row) : actor.view.values();
+    }
+
+    Map<RowId, Actor> actors() {
+        return actors;
+    }
+
+    void note(Actor actor, View view) {
+        if (!actor.states.contains(view.values())) {
+            actor.states.add(view.values());
+            overlay.note(actor.history.id(), view.values());
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package org.crosswalk.admission;
+
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+
+/** For each transaction, the rows whose history names it. It is kept for good, since a late one can cause any to be held. */
+final class Touched {
+    private final Batch batch;
+
+    Touched(Batch batch) {
+        this.batch = batch;
+    }
+
+    void add(Map<Stamp, Set<RowId>> rows) {
+        long serial = batch.count("touched", 1);
+        rows.forEach((stamp, ids) -> {
+            Encoder out = new Encoder();
+            batch.put(stamp.writeByOrigin(Space.TOUCHED.key()).number(serial), out.list(ids, id -> id.write(out)));
+        });
+    }
+
+    /** The rows of this transaction and, if asked, those of its origin's later ones. */
+    NavigableMap<Stamp, Set<RowId>> from(Stamp stamp, boolean withLater) {
+        NavigableMap<Stamp, Set<RowId>> found = new TreeMap<>();
+        Encoder first = stamp.writeByOrigin(Space.TOUCHED.key());
+        batch.scan(withLater ? Space.TOUCHED.key().fixed32(stamp.origin()) : first, first, (key, value) -> {
+            Decoder in = new Decoder(value);
+            found.computeIfAbsent(Stamp.readByOrigin(Decoder.ofKey(key)), _ -> new LinkedHashSet<>()).addAll(in.list(() -> RowId.read(in)));
+            return true;
+        });
+        return found;
+    }
+}

@@ -1,0 +1,136 @@
+package org.crosswalk.admission;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.crosswalk.exchange.Policy;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Rows;
+import org.crosswalk.exchange.Stamp;
+
+/**
+ * Decides from scratch what to hold, around some rows. First every fault holds whom it blames, all at once, until there
+ * is none. Then each held unit appeals, in order of standing. The result depends on the histories alone.
+ */
+final class Trial {
+    /** What every trial works with. A transaction that waits for a peer is hidden like a held one, but has no appeal. */
+    record Court(Tables tables, Rows rows, Policy policy, Touched touched, Predicate<Stamp> isWaiting) {}
+
+    final Scene scene;
+    private final Court court;
+    private final NavigableMap<Unit, Fault> held = new TreeMap<>();
+    /** Every unit that was ever blamed, with the rows of the faults that it had a part in. */
+    private final Map<Unit, Set<RowId>> accused = new TreeMap<>();
+
+    private final Map<Stamp, NavigableMap<Stamp, Set<RowId>>> touched = new HashMap<>();
+    private final Set<RowId> borrowers = new LinkedHashSet<>();
+
+    @SuppressWarnings("NullAway") // The scene calls back only once the trial is complete.
+    Trial(Court court) {
+        this.court = court;
+        scene = new Scene(court.tables(), court.rows(), court.policy(), this::isHeld);
+    }
+
+    /** Returns each row that it has looked at, as that is to show. */
+    Map<RowId, View> run(Set<RowId> rows) {
+        for (List<Fault> faults = inspect(rows); !faults.isEmpty(); ) {
+            Set<RowId> changed = new LinkedHashSet<>();
+            for (Fault fault : faults) {
+                changed.addAll(fault.involved());
+                accused.computeIfAbsent(fault.blamed(), _ -> new LinkedHashSet<>()).addAll(fault.involved());
+                if (held.putIfAbsent(fault.blamed(), fault) == null) {
+                    changed.addAll(rowsOf(fault.blamed().stamp()));
+                }
+            }
+            faults = inspect(changed);
+        }
+        boolean hasLifted = !held.isEmpty();
+        while (hasLifted) {
+            hasLifted = false;
+            for (Unit unit : byStanding()) {
+                hasLifted |= appeal(unit);
+            }
+        }
+        Map<RowId, View> lent = new Inspector(scene, court.policy(), borrowers).lent();
+        Map<RowId, View> views = new LinkedHashMap<>();
+        scene.actors().forEach((row, actor) -> views.put(row, lent.getOrDefault(row, actor.view)));
+        return views;
+    }
+
+    Map<Unit, Fault> held() {
+        return held;
+    }
+
+    Map<Unit, Set<RowId>> accused() {
+        return accused;
+    }
+
+    Set<RowId> borrowers() {
+        return borrowers;
+    }
+
+    /** The rows of a transaction, by transaction, and under strict order those of all that are held with it. */
+    NavigableMap<Stamp, Set<RowId>> touchedBy(Stamp stamp) {
+        return touched.computeIfAbsent(stamp, _ -> court.touched().from(stamp, court.policy().isStrict(stamp)));
+    }
+
+    Set<RowId> rowsOf(Stamp stamp) {
+        Set<RowId> rows = new LinkedHashSet<>();
+        touchedBy(stamp).values().forEach(rows::addAll);
+        return rows;
+    }
+
+    boolean isHeld(Unit unit) {
+        return (!held.isEmpty() && (held.containsKey(unit) || isBehindHold(unit))) || court.isWaiting().test(unit.stamp());
+    }
+
+    private boolean isBehindHold(Unit unit) {
+        return court.policy().isStrict(unit.stamp())
+                && held.headMap(unit).keySet().stream().anyMatch(other -> other.stamp().origin() == unit.stamp().origin());
+    }
+
+    private List<Unit> byStanding() {
+        List<Unit> units = new ArrayList<>(held.keySet());
+        units.sort(Comparator.<Unit>comparingInt(unit -> Inspector.closeness(court.policy(), unit))
+                .thenComparingLong(unit -> -(long) court.policy().rank(unit.stamp())));
+        return units;
+    }
+
+    private boolean appeal(Unit unit) {
+        if (isBehindHold(unit)) {
+            return false;
+        }
+        Set<RowId> rows = rowsOf(unit.stamp());
+        held.remove(unit);
+        List<Fault> faults = inspect(rows);
+        if (faults.isEmpty()) {
+            return true;
+        }
+        faults.forEach(fault -> accused.computeIfAbsent(unit, _ -> new LinkedHashSet<>()).addAll(fault.involved()));
+        held.put(unit, faults.stream().min(Comparator.comparing(fault -> fault.violation().reason())).orElseThrow());
+        scene.refresh(rows);
+        return false;
+    }
+
+    /** A loan depends on much, so every row that has ever needed one is inspected each time. */
+    private List<Fault> inspect(Collection<RowId> changed) {
+        scene.refresh(changed);
+        Collection<RowId> rows = changed;
+        if (!borrowers.isEmpty()) {
+            rows = new LinkedHashSet<>(changed);
+            rows.addAll(borrowers);
+        }
+        Inspector inspector = new Inspector(scene, court.policy(), rows);
+        borrowers.addAll(inspector.borrowers());
+        return inspector.faults();
+    }
+}

@@ -1,0 +1,343 @@
+package org.crosswalk.completion;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.crosswalk.exchange.Delivery;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.network.Network;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.protocol.Status;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+
+/** Carries exchange's deliveries to and from the neighbours, and finds out when each transaction has run its course. */
+public final class Completion {
+    /** Takes the frame for one connection. */
+    public interface Wire {
+        void send(String neighbour, long connection, Encoder frame);
+    }
+
+    private static final int DELIVERIES_PER_MESSAGE = 200;
+    private static final int DELIVERIES_PER_TURN = 2_000;
+    private static final int CLAIMS_PER_FRAME = 2_000;
+    private static final long TICK_MS = 250;
+    private static final long START_GRACE_MS = 3_000;
+    private static final long GOSSIP_MS_PER_LINK = 60;
+
+    private final int self;
+    private final Exchange exchange;
+    private final Gatekeeper gatekeeper;
+    private final Map<Integer, Link> links = new LinkedHashMap<>();
+    private final Debts debts = new Debts();
+    private final Customs customs;
+    private final Board board;
+    private final Gossip gossip;
+    private final Launcher launcher;
+    private final Estate estate;
+    private final Closer closer;
+    private int connections;
+    private long nowMs;
+    private long activity;
+    private boolean mustSync;
+
+    public Completion(String name, Exchange.Parts parts, Exchange exchange, Gatekeeper gatekeeper) {
+        this.exchange = exchange;
+        this.gatekeeper = gatekeeper;
+        self = Ids.of(name);
+        customs = new Customs(parts.catalogue(), name);
+        board = new Board(parts.batch());
+        gossip = new Gossip(parts.seals());
+        launcher = new Launcher(parts.batch(), self, debts);
+        estate = new Estate(self, parts.seals());
+        Network network = parts.catalogue().network();
+        for (String neighbour : network.neighbours(name)) {
+            Link link = new Link(neighbour, network.neighbours(neighbour).size() == 1, self, parts.batch());
+            link.stalledSinceMs = START_GRACE_MS;
+            links.put(link.id, link);
+            for (Outbox.Unsettled message : link.outbox.unsettled.values()) {
+                debts.sent(message.wave());
+                if (message.wave().depth() == 1) {
+                    launcher.resume(message.claim());
+                }
+            }
+        }
+        closer = new Closer(self, board, links.values());
+    }
+
+    /** Sets the time, which counts from this peer's start. */
+    public void setTime(long now) {
+        nowMs = now;
+    }
+
+    public void connected(String neighbour, long connection) {
+        if (connections == 0) {
+            // It was this peer that was away, so the others get their time to answer.
+            links.values().forEach(link -> link.stalledSinceMs = Math.max(link.stalledSinceMs, nowMs));
+        }
+        Link link = link(neighbour);
+        connections += link.isConnected ? 0 : 1;
+        link.connect(connection, nowMs);
+        activity++;
+    }
+
+    public void disconnected(String neighbour) {
+        Link link = link(neighbour);
+        connections -= link.isConnected ? 1 : 0;
+        link.isConnected = false;
+        link.stalledSinceMs = nowMs;
+        link.toAcknowledge.clear();
+        activity++;
+    }
+
+    /** Decodes and checks a frame, which throws if it is malformed, and returns how to take it in. That gives its clock. */
+    public LongSupplier read(String neighbour, Decoder in) {
+        Link link = link(neighbour);
+        Frame frame = Frame.read(in);
+        customs.check(frame, link);
+        List<Link.Inbound> messages = new ArrayList<>();
+        for (Frame.Numbered numbered : frame.messages()) {
+            messages.add(new Link.Inbound(numbered.sequence(), Message.read(numbered.message())));
+            customs.check(messages.getLast().message(), link);
+        }
+        return () -> {
+            receive(link, frame);
+            link.inbox.addAll(messages);
+            return frame.clock();
+        };
+    }
+
+    /** Queues what an own transaction has derived for the neighbours. */
+    public void commit(Stamp transaction, Map<String, List<Delivery>> outgoing) {
+        launcher.commit(transaction, letters(new Message.Wave(transaction, 1), outgoing), connections > 0, this::send);
+        changed();
+    }
+
+    /** Takes in a bounded amount from the neighbours in turn, and then settles, claims, seals and closes what it can. */
+    public void work() {
+        for (int budget = DELIVERIES_PER_TURN, before = 0; budget > 0 && budget != before; ) {
+            before = budget;
+            for (Link link : links.values()) {
+                budget -= link.inbox.isEmpty() ? 0 : take(link, link.inbox.remove());
+            }
+        }
+        if (connections > 0) {
+            launcher.launchQueued(this::send);
+        }
+        for (Link link : links.values()) {
+            if (!link.outbox.unsettled.isEmpty() && link.isStuck(nowMs)) {
+                claimAll(link);
+            }
+            if (!estate.isEmpty() && link.isAbsent(nowMs) && link.inbox.isEmpty()) {
+                // Only its neighbour knows what is still queued for a leaf, unless that has no other business.
+                boolean mayAct = links.size() > 1 || link.isLeaf;
+                estate.execute(link, mayAct ? this::publish : _ -> {}, mayAct ? this::seal : _ -> {});
+            }
+        }
+        for (List<Closing> due = closer.due(); !due.isEmpty(); due = closer.due()) {
+            due.forEach(this::publish);
+        }
+        seal(launcher.seal());
+        gatekeeper.tick(nowMs);
+    }
+
+    /** Sends what is due, and returns whether the turn's writes must be durable before that leaves. */
+    public boolean flush(long clock, Wire wire) {
+        for (Link link : links.values()) {
+            if (link.isConnected && (isUrgent(link) || (hasSeals(link) && nowMs >= gossipAtMs(link)))) {
+                flush(link, clock, wire);
+            }
+        }
+        boolean result = mustSync;
+        mustSync = false;
+        return result;
+    }
+
+    public long wakeAtMs() {
+        long wake = isSettled() ? Long.MAX_VALUE : nowMs + TICK_MS;
+        for (Link link : links.values()) {
+            wake = !link.inbox.isEmpty() ? nowMs : link.isConnected && hasSeals(link) ? Math.min(wake, gossipAtMs(link)) : wake;
+        }
+        return gatekeeper.hasDue() || (connections > 0 && launcher.queued() > 0 && launcher.hasRoom()) ? nowMs : wake;
+    }
+
+    public boolean isIdle() {
+        return isSettled()
+                && !gatekeeper.hasDue()
+                && (connections == 0 || launcher.queued() == 0)
+                && links.values().stream()
+                        .allMatch(link -> link.inbox.isEmpty() && !(link.isConnected && (link.outbox.size() > 0 || hasSeals(link))));
+    }
+
+    public long activity() {
+        return activity;
+    }
+
+    /** A backlog counts a link's own messages and the transactions that are not launched yet. */
+    public List<Status.Link> status() {
+        return links.values().stream()
+                .map(link -> new Status.Link(link.name, link.isConnected, link.outbox.size() + launcher.queued()))
+                .toList();
+    }
+
+    private void receive(Link link, Frame frame) {
+        link.heardAtMs = nowMs;
+        if (link.outbox.noteTaken(frame.taken())) {
+            link.stalledSinceMs = nowMs;
+        }
+        frame.claims().forEach(this::publish);
+        frame.closings().forEach(this::publish);
+        frame.seals().forEach(this::seal);
+        for (long sequence : frame.acknowledged()) {
+            Outbox.Unsettled settled = link.outbox.acknowledge(sequence);
+            if (settled != null) {
+                debts.settled(settled.wave());
+            }
+            activity++;
+        }
+        frame.wills().forEach(estate::add);
+    }
+
+    /** Returns how much work that was. */
+    private int take(Link link, Link.Inbound inbound) {
+        Message message = inbound.message();
+        Stamp carrier = message.wave().carrier();
+        if (link.take(inbound.sequence())) {
+            Set<Long> edits = new HashSet<>();
+            message.deliveries().forEach(delivery -> delivery.forEachGate(gate -> edits.addAll(gate.edits())));
+            Exchange.Result result = exchange.receive(carrier, message.deliveries());
+            gatekeeper.arrive(carrier, result.arrivals(), edits, link);
+            letters(message.wave().next(), result.outgoing()).forEach(this::send);
+        }
+        debts.taken(link, inbound.sequence(), message.wave());
+        changed();
+        return message.deliveries().size() + 1;
+    }
+
+    private static List<Launcher.Letter> letters(Message.Wave wave, Map<String, List<Delivery>> outgoing) {
+        List<Launcher.Letter> letters = new ArrayList<>();
+        outgoing.forEach((neighbour, deliveries) -> {
+            for (List<Delivery> some : Lists.partition(deliveries, DELIVERIES_PER_MESSAGE)) {
+                Message message = new Message(wave, some);
+                letters.add(new Launcher.Letter(Ids.of(neighbour), message, message.toBytes()));
+            }
+        });
+        return letters;
+    }
+
+    private Claim send(Launcher.Letter letter) {
+        Link link = requireNonNull(links.get(letter.neighbour()));
+        if (link.isConnected && link.outbox.isAllTaken()) {
+            link.stalledSinceMs = nowMs;
+        }
+        Set<Stamp> named = new HashSet<>();
+        letter.message().deliveries().forEach(delivery -> delivery.forEachGate(gate -> named.addAll(gate.needs())));
+        named.add(letter.message().wave().carrier());
+        named.forEach(transaction -> gossip.await(link, transaction));
+        debts.sent(letter.message().wave());
+        changed();
+        return link.outbox.add(letter.message(), letter.bytes()).claim();
+    }
+
+    private void claimAll(Link link) {
+        link.claimedAtMs = nowMs;
+        for (Outbox.Unsettled message : link.outbox.claimAll()) {
+            if (!link.isLeaf) {
+                publish(message.claim());
+            }
+            debts.settled(message.wave());
+        }
+        changed();
+    }
+
+    private void publish(Claim claim) {
+        if (board.add(claim)) {
+            gatekeeper.claimed(claim);
+            closer.note(claim);
+            changed();
+        }
+    }
+
+    private void publish(Closing closing) {
+        if (board.add(closing, gatekeeper::closed)) {
+            changed();
+        }
+    }
+
+    private void seal(Stamp last) {
+        if (gossip.advance(last)) {
+            gatekeeper.sealed(last.origin());
+            estate.sealed(last.origin());
+            activity++;
+        }
+    }
+
+    private void flush(Link link, long clock, Wire wire) {
+        Frame frame = new Frame(clock, link.takenOnConnection);
+        link.takenTold = link.takenOnConnection;
+        if (link.boardTold < board.last()) {
+            board.read(link.boardTold, claim -> {
+                frame.claims().add(claim);
+                if (frame.claims().size() == CLAIMS_PER_FRAME) {
+                    Frame part = new Frame(clock, frame.taken());
+                    part.claims().addAll(frame.claims());
+                    frame.claims().clear();
+                    wire.send(link.name, link.connection, part.write(new Encoder()));
+                }
+            }, frame.closings()::add);
+            link.boardTold = board.last();
+        }
+        if (hasSeals(link)) {
+            gossip.tell(link, frame.seals());
+            link.sealsToldAtMs = nowMs;
+        }
+        frame.acknowledged().addAll(link.toAcknowledge);
+        link.toAcknowledge.clear();
+        link.outbox.send(frame.messages());
+        if (!frame.messages().isEmpty()) {
+            launcher.bequeath(link, links, frame.wills());
+        }
+        wire.send(link.name, link.connection, frame.write(new Encoder()));
+    }
+
+    private boolean isUrgent(Link link) {
+        return !link.toAcknowledge.isEmpty()
+                || link.outbox.canSend()
+                || link.takenTold != link.takenOnConnection
+                || link.boardTold < board.last()
+                || (link.awaitsSeal && hasSeals(link));
+    }
+
+    /** No claims are published for a leaf. Instead it hears of no seal until it has all that was queued for it. */
+    private boolean hasSeals(Link link) {
+        return link.sealsTold < gossip.last() && !(link.isLeaf && link.outbox.isBehind());
+    }
+
+    private long gossipAtMs(Link link) {
+        return link.sealsToldAtMs + Math.min(GOSSIP_MS_PER_LINK * links.size(), 2_000);
+    }
+
+    private boolean isSettled() {
+        return links.values().stream().allMatch(link -> link.outbox.unsettled.isEmpty())
+                && estate.isEmpty()
+                && !closer.isBusy()
+                && !gatekeeper.isExpecting();
+    }
+
+    private void changed() {
+        activity++;
+        mustSync = true;
+    }
+
+    private Link link(String neighbour) {
+        return requireNonNull(links.get(Ids.of(neighbour)), neighbour);
+    }
+}

@@ -1,0 +1,56 @@
+package org.crosswalk.completion;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+
+/**
+ * What one peer tells a neighbour in one turn. It is taken in field by field, so that no peer learns of an acknowledgement
+ * or a seal before the claims that it rests on.
+ *
+ * @param taken the last of the neighbour's messages that has been taken in on this connection
+ * @param wills claims that the neighbour is to make if the sender vanishes before it has sealed its own transactions
+ */
+record Frame(
+        long clock,
+        long taken,
+        List<Claim> claims,
+        List<Closing> closings,
+        List<Stamp> seals,
+        List<Long> acknowledged,
+        List<Claim> wills,
+        List<Numbered> messages) {
+
+    @SuppressWarnings("ArrayRecordComponent")
+    record Numbered(long sequence, byte[] message) {}
+
+    /** A frame to be filled. */
+    Frame(long clock, long taken) {
+        this(clock, taken, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    }
+
+    static Frame read(Decoder in) {
+        return new Frame(
+                in.number(),
+                in.number(),
+                in.list(() -> Claim.read(in)),
+                in.list(() -> Closing.read(in)),
+                in.list(() -> Stamp.read(in)),
+                in.list(in::number),
+                in.list(() -> Claim.read(in)),
+                in.list(() -> new Numbered(in.number(), in.bytes())));
+    }
+
+    Encoder write(Encoder out) {
+        return out.number(clock)
+                .number(taken)
+                .list(claims, claim -> claim.write(out))
+                .list(closings, closing -> closing.write(out))
+                .list(seals, seal -> seal.write(out))
+                .list(acknowledged, out::number)
+                .list(wills, will -> will.write(out))
+                .list(messages, numbered -> out.number(numbered.sequence()).bytes(numbered.message()));
+    }
+}

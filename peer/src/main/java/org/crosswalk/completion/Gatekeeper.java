@@ -1,0 +1,232 @@
+package org.crosswalk.completion;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Gate;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Rows;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the gates of a transaction once it is sealed, in its origin's order, unless a part that may come here is stuck. */
+public final class Gatekeeper {
+    /** The rows whose history has grown, the transactions that this is due to, and those of them that had waited. */
+    public record Opening(Map<RowId, Rows.Opened> rows, List<Stamp> released) {}
+
+    /** A transaction that has something behind its gate, or a claim on it, and has yet to be judged. */
+    private static final class Pending {
+        final List<Long> parcels = new ArrayList<>(2);
+
+        @Nullable
+        Link cameBy;
+
+        long lastNewsMs;
+        boolean isListed;
+    }
+
+    private static final int ROWS_PER_STEP = 5_000;
+    /** After this long without its seal or any more of it, a transaction is listed as held. */
+    private static final long OVERDUE_MS = 8_000;
+
+    private final String self;
+    private final Exchange.Parts parts;
+    private final Parcels parcels;
+    private final Obstacles obstacles;
+    private final Waiting waiting;
+    private final Map<Integer, NavigableMap<Stamp, Pending>> pending = new HashMap<>();
+    /** The first pending transaction of each origin, if it is sealed. */
+    private final TreeSet<Stamp> due = new TreeSet<>();
+
+    private long nowMs;
+
+    public Gatekeeper(String self, Exchange.Parts parts, Waiting waiting) {
+        this.self = self;
+        this.parts = parts;
+        this.waiting = waiting;
+        parcels = new Parcels(parts.batch());
+        obstacles = new Obstacles(parts.batch(), new Reach(parts.catalogue(), self));
+        parts.batch().forEach(Space.SEAL.key(), (_, value) -> parts.seals().advance(Stamp.read(new Decoder(value))));
+        parcels.forEach((transaction, serial) -> pend(transaction).parcels.add(serial));
+        obstacles.forEachTransaction(this::pend);
+    }
+
+    /** Notes what an own transaction has put behind other gates, and opens the rest at once. */
+    public Opening commit(Stamp transaction, Set<Exchange.Arrival> arrivals) {
+        arrive(transaction, arrivals, List.of(), null);
+        Map<RowId, Rows.Opened> opened = new LinkedHashMap<>();
+        arrivals.forEach(arrival -> open(arrival.row(), transaction, opened));
+        return new Opening(opened, List.of());
+    }
+
+    /** Judges the transactions that are due, the oldest first, until that makes a large step. */
+    public Opening next() {
+        Map<Stamp, Set<RowId>> cleared = new LinkedHashMap<>();
+        List<Stamp> released = new ArrayList<>();
+        for (int rows = 0; !due.isEmpty() && rows < ROWS_PER_STEP; ) {
+            Stamp transaction = due.removeFirst();
+            boolean hasWaited = waiting.has(transaction);
+            Set<RowId> behind = judge(transaction, hasWaited);
+            rows += behind == null ? 1 : behind.size() + 1;
+            if (behind != null) {
+                cleared.put(transaction, behind);
+                released.addAll(hasWaited ? List.of(transaction) : List.of());
+            }
+            sealed(transaction.origin());
+        }
+        Map<RowId, Rows.Opened> opened = new LinkedHashMap<>();
+        cleared.forEach((transaction, rows) -> rows.forEach(row -> open(row, transaction, opened)));
+        return new Opening(opened, released);
+    }
+
+    public boolean hasDue() {
+        return !due.isEmpty();
+    }
+
+    /** Whether a seal is awaited that is not yet overdue. */
+    boolean isExpecting() {
+        return pending.values().stream().anyMatch(ofOrigin -> !ofOrigin.lastEntry().getValue().isListed);
+    }
+
+    void arrive(Stamp carrier, Set<Exchange.Arrival> arrivals, Collection<Long> edits, @Nullable Link link) {
+        Map<Stamp, Set<RowId>> rows = new LinkedHashMap<>();
+        if (!parts.policy().isOwn(carrier)) {
+            rows.put(carrier, new LinkedHashSet<>());
+        }
+        for (Exchange.Arrival arrival : arrivals) {
+            for (Stamp need : arrival.gate().needs()) {
+                if (!need.equals(carrier) && !isShown(need, arrival.gate())) {
+                    rows.computeIfAbsent(need, _ -> new LinkedHashSet<>()).add(arrival.row());
+                }
+            }
+            if (link != null) {
+                rows.computeIfAbsent(carrier, _ -> new LinkedHashSet<>()).add(arrival.row());
+            }
+        }
+        rows.forEach((transaction, behind) -> {
+            Pending entry = pend(transaction);
+            entry.parcels.add(parcels.add(transaction, behind, transaction.equals(carrier) ? edits : List.of()));
+            entry.cameBy = transaction.equals(carrier) ? link : entry.cameBy;
+        });
+    }
+
+    /** A transaction that has been shown stays shown, whatever is claimed afterwards. */
+    void claimed(Claim claim) {
+        Stamp carrier = claim.carrier();
+        boolean matters = !parts.policy().isOwn(carrier) && !isShown(carrier, Gate.OPEN) && !parts.policy().distrusts(self, carrier);
+        if (matters && obstacles.add(claim)) {
+            pend(carrier);
+        }
+    }
+
+    void closed(Claim claim) {
+        if (obstacles.remove(claim)) {
+            pend(claim.carrier());
+        }
+    }
+
+    /** To be called when an origin's seal has advanced. */
+    void sealed(int origin) {
+        NavigableMap<Stamp, Pending> ofOrigin = pending.get(origin);
+        if (ofOrigin != null && parts.seals().has(ofOrigin.firstKey())) {
+            due.add(ofOrigin.firstKey());
+        }
+    }
+
+    /** Lists as held what came by a link that is now down, or has long had no seal. */
+    void tick(long now) {
+        nowMs = now;
+        for (NavigableMap<Stamp, Pending> ofOrigin : pending.values()) {
+            Pending last = ofOrigin.lastEntry().getValue();
+            Link link = last.cameBy;
+            long patienceMs = link != null && link.isAbsent(now) ? 3 * Link.GRACE_MS : OVERDUE_MS;
+            if (!last.isListed && now - last.lastNewsMs >= patienceMs) {
+                ofOrigin.forEach(this::listOverdue);
+            }
+        }
+    }
+
+    private void listOverdue(Stamp transaction, Pending entry) {
+        if (!entry.isListed && !parts.policy().isOwn(transaction) && !parts.seals().has(transaction)) {
+            Link link = entry.cameBy;
+            String peer = link != null && !link.isConnected ? link.name : parts.catalogue().peer(transaction.origin());
+            parcels.open(transaction, entry.parcels).rows().stream()
+                    .findFirst()
+                    .ifPresent(row -> waiting.list(transaction, "waiting for word from " + peer + " that all of it has arrived", row));
+        }
+        entry.isListed = true;
+    }
+
+    /** Returns the rows behind the gate of a sealed transaction if it may be shown; else holds it. */
+    private @Nullable Set<RowId> judge(Stamp transaction, boolean hasWaited) {
+        NavigableMap<Stamp, Pending> ofOrigin = pending.getOrDefault(transaction.origin(), new TreeMap<>());
+        Pending entry = ofOrigin.remove(transaction);
+        if (ofOrigin.isEmpty()) {
+            pending.remove(transaction.origin());
+        }
+        Stamp seal = new Stamp(parts.seals().clock(transaction.origin()), transaction.origin());
+        parts.batch().put(Space.SEAL.key().fixed32(seal.origin()), seal.write(new Encoder()));
+        List<Long> serials = hasWaited || entry == null ? parcels.serials(transaction) : entry.parcels;
+        Parcels.Contents contents = parcels.open(transaction, serials);
+        List<Claim> claims = obstacles.of(transaction);
+        Obstacles.Block block = obstacles.block(claims, contents.edits());
+        Stamp ahead = parts.policy().isStrict(transaction) ? waiting.first(transaction.origin()) : null;
+        RowId row = contents.rows().stream().findFirst().orElse(block == null ? null : RowId.of(block.table(), List.of()));
+        Catalogue catalogue = parts.catalogue();
+        if (row != null && (block != null || (ahead != null && ahead.isBefore(transaction)))) {
+            String message = block != null
+                    ? "a part of it is waiting to get from " + catalogue.peer(block.claim().sender()) + " to " + catalogue.peer(block.claim().addressee())
+                    : "strict_order names its origin, and an earlier transaction of that waits for a peer";
+            waiting.add(transaction, message, row);
+            return null;
+        }
+        claims.forEach(obstacles::remove);
+        parcels.remove(transaction, serials);
+        waiting.remove(transaction);
+        Stamp next = transaction.equals(ahead) ? waiting.first(transaction.origin()) : null;
+        if (next != null) {
+            pend(next);
+        }
+        return contents.rows();
+    }
+
+    private void open(RowId row, Stamp transaction, Map<RowId, Rows.Opened> opened) {
+        Rows.Opened more = parts.rows().open(row, this::mayOpen);
+        if (!more.carriers().isEmpty()) {
+            more.carriers().add(transaction);
+            opened.put(row, more);
+        }
+    }
+
+    private boolean mayOpen(Gate gate) {
+        return isShown(gate.carrier(), gate) && gate.needs().stream().allMatch(need -> isShown(need, gate));
+    }
+
+    private boolean isShown(Stamp transaction, Gate gate) {
+        if (parts.policy().isOwn(transaction) && !gate.returned()) {
+            return true;
+        }
+        NavigableMap<Stamp, Pending> ofOrigin = pending.get(transaction.origin());
+        return parts.seals().has(transaction) && (ofOrigin == null || !ofOrigin.containsKey(transaction)) && !waiting.has(transaction);
+    }
+
+    private Pending pend(Stamp transaction) {
+        Pending entry = pending.computeIfAbsent(transaction.origin(), _ -> new TreeMap<>()).computeIfAbsent(transaction, _ -> new Pending());
+        entry.lastNewsMs = nowMs;
+        sealed(transaction.origin());
+        return entry;
+    }
+}

@@ -1,0 +1,103 @@
+package org.crosswalk.completion;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.store.Batch;
+
+/** One peer's side of its dealings with one neighbour. */
+final class Link {
+    record Inbound(long sequence, Message message) {}
+
+    /** How long a lost connection has to come back before it counts as an absence. */
+    static final long GRACE_MS = 1_000;
+    /** How long a connected neighbour may take in nothing. */
+    private static final long PATIENCE_MS = 4_000;
+    /** How long it may leave what it has taken in unacknowledged, without a word. */
+    private static final long SILENCE_MS = 20_000;
+
+    final String name;
+    final int id;
+    /** A peer with one neighbour leads nowhere else, so nobody waits for it. */
+    final boolean isLeaf;
+
+    final Outbox outbox;
+    final Queue<Inbound> inbox = new ArrayDeque<>();
+    final List<Long> toAcknowledge = new ArrayList<>();
+    private final Batch batch;
+    private final String takenCounter;
+
+    boolean isConnected;
+    long connection;
+    /** Since when it has been cut off or, if it is connected, has had messages to take and taken none. */
+    long stalledSinceMs;
+
+    long heardAtMs;
+    long claimedAtMs;
+
+    // What the current connection has been told.
+    long boardTold;
+    long sealsTold;
+    long willsTold;
+    long takenTold;
+    long takenOnConnection;
+    long sealsToldAtMs;
+    boolean awaitsSeal;
+
+    Link(String name, boolean isLeaf, int self, Batch batch) {
+        this.name = name;
+        this.isLeaf = isLeaf;
+        this.batch = batch;
+        id = Ids.of(name);
+        outbox = new Outbox(batch, self, id);
+        takenCounter = "taken " + id;
+    }
+
+    void connect(long number, long nowMs) {
+        isConnected = true;
+        connection = number;
+        stalledSinceMs = nowMs;
+        heardAtMs = nowMs;
+        claimedAtMs = nowMs;
+        boardTold = 0;
+        sealsTold = 0;
+        willsTold = 0;
+        takenTold = 0;
+        takenOnConnection = 0;
+        awaitsSeal = true;
+        outbox.rewind();
+    }
+
+    /** The last of the neighbour's messages that has been taken in. */
+    long taken() {
+        return batch.counter(takenCounter);
+    }
+
+    /** Notes that a message is being taken in, and returns false if it was before. */
+    boolean take(long sequence) {
+        takenOnConnection = sequence;
+        boolean isNew = sequence > taken();
+        if (isNew) {
+            batch.setCounter(takenCounter, sequence);
+        }
+        return isNew;
+    }
+
+    boolean isAbsent(long nowMs) {
+        return !isConnected && nowMs - stalledSinceMs >= GRACE_MS;
+    }
+
+    /** Whether to stop waiting for its acknowledgements. Being wrong about this costs time, and nothing else. */
+    boolean isStuck(long nowMs) {
+        if (!isConnected) {
+            return isAbsent(nowMs);
+        }
+        if (outbox.isBehind()) {
+            // New messages queue behind its backlog, however briskly it works through that.
+            return nowMs - claimedAtMs >= GRACE_MS;
+        }
+        return outbox.isAllTaken() ? nowMs - heardAtMs >= SILENCE_MS : nowMs - stalledSinceMs >= PATIENCE_MS;
+    }
+}

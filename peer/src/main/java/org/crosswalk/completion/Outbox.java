@@ -1,0 +1,159 @@
+package org.crosswalk.completion;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages for one neighbour. Each stays in the store until it is acknowledged. It is <em>settled</em> once it is
+ * acknowledged or claimed, and only the unsettled are in memory, so a long absence costs none.
+ */
+final class Outbox {
+    record Unsettled(Message.Wave wave, Claim claim) {}
+
+    private record InFlight(long sequence, int bytes) {}
+
+    private static final int WINDOW_BYTES = 256 * 1024;
+
+    private final Batch batch;
+    private final int self;
+    private final int neighbour;
+    private final String lastCounter;
+    private final String claimedCounter;
+    private final String sizeCounter;
+    final NavigableMap<Long, Unsettled> unsettled = new TreeMap<>();
+    private final Queue<InFlight> inFlight = new ArrayDeque<>();
+    private int inFlightBytes;
+    private long sent;
+    private long taken;
+
+    Outbox(Batch batch, int self, int neighbour) {
+        this.batch = batch;
+        this.self = self;
+        this.neighbour = neighbour;
+        lastCounter = "outbox last " + neighbour;
+        claimedCounter = "outbox claimed " + neighbour;
+        sizeCounter = "outbox size " + neighbour;
+        batch.scan(prefix(), key(batch.counter(claimedCounter) + 1), (key, bytes) -> {
+            Message message = Message.read(bytes);
+            note(sequence(key), message.wave(), Claim.partsOf(message));
+            return true;
+        });
+    }
+
+    long last() {
+        return batch.counter(lastCounter);
+    }
+
+    long size() {
+        return batch.counter(sizeCounter);
+    }
+
+    Unsettled add(Message message, byte[] bytes) {
+        long sequence = batch.count(lastCounter, 1);
+        batch.count(sizeCounter, 1);
+        batch.put(key(sequence), bytes);
+        return note(sequence, message.wave(), Claim.partsOf(message));
+    }
+
+    /** Returns the message if that settles it. */
+    @Nullable
+    Unsettled acknowledge(long sequence) {
+        Unsettled message = unsettled.remove(sequence);
+        if (message != null || batch.get(key(sequence)) != null) {
+            batch.delete(key(sequence));
+            batch.count(sizeCounter, -1);
+        }
+        return message;
+    }
+
+    /** Settles every message without an acknowledgement, and returns them. */
+    List<Unsettled> claimAll() {
+        List<Unsettled> claimed = List.copyOf(unsettled.values());
+        unsettled.clear();
+        batch.setCounter(claimedCounter, last());
+        return claimed;
+    }
+
+    /** A new connection starts again from the first message that is not acknowledged. */
+    void rewind() {
+        inFlight.clear();
+        inFlightBytes = 0;
+        sent = next(0) - 1;
+        taken = sent;
+    }
+
+    /** Returns whether the neighbour has got further. */
+    boolean noteTaken(long sequence) {
+        while (!inFlight.isEmpty() && inFlight.element().sequence() <= sequence) {
+            inFlightBytes -= inFlight.remove().bytes();
+        }
+        boolean isProgress = sequence > taken;
+        taken = inFlight.isEmpty() ? sent : Math.max(taken, sequence);
+        return isProgress;
+    }
+
+    boolean isAllTaken() {
+        return taken >= last();
+    }
+
+    /** Whether the neighbour has yet to take in messages that were claimed. */
+    boolean isBehind() {
+        return taken < batch.counter(claimedCounter);
+    }
+
+    boolean canSend() {
+        return sent < last() && inFlightBytes < WINDOW_BYTES;
+    }
+
+    void send(List<Frame.Numbered> frame) {
+        while (canSend()) {
+            byte[] bytes = batch.get(key(++sent));
+            if (bytes == null) {
+                sent = next(sent) - 1;
+                noteTaken(0);
+            } else {
+                frame.add(new Frame.Numbered(sent, bytes));
+                inFlight.add(new InFlight(sent, bytes.length));
+                inFlightBytes += bytes.length;
+            }
+        }
+    }
+
+    /** The first stored message from this one on, or the one after the last. */
+    private long next(long from) {
+        long[] next = {last() + 1};
+        if (size() > 0) {
+            batch.scan(prefix(), key(from), (key, _) -> {
+                next[0] = sequence(key);
+                return false;
+            });
+        }
+        return next[0];
+    }
+
+    private Unsettled note(long sequence, Message.Wave wave, List<Claim.Part> parts) {
+        Unsettled message = new Unsettled(wave, new Claim(self, neighbour, sequence, wave.carrier(), parts));
+        unsettled.put(sequence, message);
+        return message;
+    }
+
+    private Encoder prefix() {
+        return Space.OUTBOX.key().fixed32(neighbour);
+    }
+
+    private Encoder key(long sequence) {
+        return prefix().fixed64(sequence);
+    }
+
+    private static long sequence(byte[] key) {
+        return new Decoder(key, key.length - Long.BYTES).fixed64();
+    }
+}

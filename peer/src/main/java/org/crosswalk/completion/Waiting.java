@@ -1,0 +1,73 @@
+package org.crosswalk.completion;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.crosswalk.admission.Holds;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.jspecify.annotations.Nullable;
+
+/** The sealed transactions that this peer holds because a part of them is stuck. */
+public final class Waiting {
+    private static final String COUNT = "waiting";
+    private static final int MAX_REMEMBERED = 4_096;
+
+    private final Batch batch;
+    private final Holds holds;
+    private final Map<Stamp, Boolean> remembered = new HashMap<>();
+
+    public Waiting(Batch batch, Holds holds) {
+        this.batch = batch;
+        this.holds = holds;
+    }
+
+    public boolean has(Stamp transaction) {
+        if (batch.counter(COUNT) == 0) {
+            return false;
+        }
+        if (remembered.size() > MAX_REMEMBERED) {
+            remembered.clear();
+        }
+        return remembered.computeIfAbsent(transaction, _ -> batch.get(key(transaction)) != null);
+    }
+
+    void add(Stamp transaction, String message, RowId row) {
+        batch.count(COUNT, has(transaction) ? 0 : 1);
+        batch.put(key(transaction), Batch.NOTHING);
+        remembered.remove(transaction);
+        list(transaction, message, row);
+    }
+
+    /** Only tells clients, of a transaction that is hidden anyway because it has no seal. */
+    void list(Stamp transaction, String message, RowId row) {
+        holds.putWaiting(transaction, message, row);
+    }
+
+    void remove(Stamp transaction) {
+        if (has(transaction)) {
+            batch.count(COUNT, -1);
+            batch.delete(key(transaction));
+            remembered.remove(transaction);
+        }
+        holds.removeWaiting(transaction);
+    }
+
+    /** The earliest of an origin. */
+    @Nullable
+    Stamp first(int origin) {
+        Stamp[] first = new Stamp[1];
+        batch.scan(Space.WAITING.key().fixed32(origin), Space.WAITING.key().fixed32(origin), (key, _) -> {
+            first[0] = Stamp.readByOrigin(Decoder.ofKey(key));
+            return false;
+        });
+        return first[0];
+    }
+
+    private static Encoder key(Stamp transaction) {
+        return transaction.writeByOrigin(Space.WAITING.key());
+    }
+}

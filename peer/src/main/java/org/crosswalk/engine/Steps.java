@@ -1,0 +1,84 @@
+package org.crosswalk.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.crosswalk.admission.Admission;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Value;
+
+/** The latest steps of the visible tables, kept for readers that have fallen behind. */
+final class Steps {
+    private static final String SERIES = "step series";
+    private static final String LAST = "last step";
+    private static final String FORGOTTEN = "forgotten steps";
+
+    private final Batch batch;
+    private final Catalogue catalogue;
+    private final String self;
+
+    Steps(Batch batch, Catalogue catalogue, String self, long nonce) {
+        this.batch = batch;
+        this.catalogue = catalogue;
+        this.self = self;
+        if (series() == 0) {
+            batch.setCounter(SERIES, nonce >>> 1 | 1);
+        }
+    }
+
+    long series() {
+        return batch.counter(SERIES);
+    }
+
+    long last() {
+        return batch.counter(LAST);
+    }
+
+    Step add(Admission.Result result) {
+        List<String> transactions = result.transactions().stream().map(stamp -> stamp.name(catalogue)).toList();
+        Step step = new Step(batch.count(LAST, 1), transactions, result.changes());
+        Encoder out = new Encoder();
+        out.list(transactions, out::text).list(step.changes(), change -> {
+            List<Value> row = change.row();
+            out.fixed32(catalogue.relation(self, change.table().name()).id()).flag(row != null).values(row != null ? row : change.key());
+        });
+        batch.put(key(step.number()), out);
+        return step;
+    }
+
+    Optional<List<Step>> after(long number, int limit) {
+        if (number < batch.counter(FORGOTTEN) || number > last()) {
+            return Optional.empty();
+        }
+        List<Step> steps = new ArrayList<>();
+        batch.scan(Space.STEP.key(), key(number + 1), (key, value) -> {
+            Decoder in = new Decoder(value);
+            steps.add(new Step(Decoder.ofKey(key).fixed64(), in.list(in::text), in.list(() -> change(in))));
+            return steps.size() < limit;
+        });
+        return Optional.of(steps);
+    }
+
+    void forget(long upTo) {
+        while (batch.counter(FORGOTTEN) < Math.min(upTo, last())) {
+            batch.delete(key(batch.count(FORGOTTEN, 1)));
+        }
+    }
+
+    private Step.Change change(Decoder in) {
+        Relation relation = catalogue.relation(in.fixed32());
+        boolean exists = in.flag();
+        List<Value> values = in.values();
+        return new Step.Change(relation.table(), exists ? relation.keyOf(values) : values, exists ? values : null);
+    }
+
+    private static Encoder key(long number) {
+        return Space.STEP.key().fixed64(number);
+    }
+}

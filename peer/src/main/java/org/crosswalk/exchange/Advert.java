@@ -1,0 +1,50 @@
+package org.crosswalk.exchange;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** An entry with one whole derivation. It lives from {@code born} until {@link News} closes a token of its witness. */
+public final class Advert {
+    static final long[] NO_TOKENS = {};
+
+    final Entry entry;
+    final Time born;
+    /** The sorted tokens of every {@link Pass}, at any peer, that the derivation rests on. */
+    final long[] witness;
+    /** The ids of the mappings that carried the entry here. */
+    final List<Integer> route;
+
+    Gate gate;
+
+    Advert(Entry entry, Time born, long[] witness, List<Integer> route, Gate gate) {
+        this.entry = entry;
+        this.born = born;
+        this.witness = witness;
+        this.route = route;
+        this.gate = gate;
+    }
+
+    public Entry entry() {
+        return entry;
+    }
+
+    public Stamp bornIn() {
+        return born.stamp();
+    }
+
+    public List<Integer> route() {
+        return route;
+    }
+
+    public Gate gate() {
+        return gate;
+    }
+
+    boolean restsOn(long token) {
+        return Arrays.binarySearch(witness, token) >= 0;
+    }
+
+    boolean repeats(Advert other) {
+        return Arrays.equals(witness, other.witness) && born.equals(other.born) && entry.equals(other.entry);
+    }
+}

@@ -1,0 +1,55 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** One entry of a row, with all the adverts that bring it and the times that follow from them. */
+public final class Candidate {
+    final Entry entry;
+    final List<Advert> adverts = new ArrayList<>(2);
+    /** The life of each advert. */
+    final List<Lifetime> lives = new ArrayList<>(2);
+    /** When it arrives and is not cut. */
+    Lifetime live = Lifetime.NONE;
+    /** When it is live and no echo of a better entry. */
+    Lifetime standing = Lifetime.NONE;
+    /** The own transactions whose markers cut it. */
+    List<Stamp> overriders = List.of();
+
+    Lifetime carries = Lifetime.NONE;
+    Lifetime joins = Lifetime.NONE;
+
+    Candidate(Entry entry) {
+        this.entry = entry;
+    }
+
+    public Entry entry() {
+        return entry;
+    }
+
+    public Lifetime standing() {
+        return standing;
+    }
+
+    public List<Stamp> overriders() {
+        return overriders;
+    }
+
+    /** The mappings of the shortest way by which it last came. It is empty if the entry was made here. */
+    public List<Integer> route() {
+        int best = 0;
+        for (int i = 1; i < adverts.size(); i++) {
+            int order = lives.get(i).end(0).compareTo(lives.get(best).end(0));
+            best = order > 0 || (order == 0 && adverts.get(i).route.size() < adverts.get(best).route.size()) ? i : best;
+        }
+        return adverts.get(best).route;
+    }
+
+    public boolean isEnteredHere() {
+        return adverts.stream().anyMatch(advert -> advert.route.isEmpty());
+    }
+
+    Lifetime passing(int role) {
+        return role == Pass.CARRIES ? carries : joins;
+    }
+}

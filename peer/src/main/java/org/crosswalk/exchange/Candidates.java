@@ -1,0 +1,125 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+
+/** Works out, from the adverts and news of a row, when each of its entries is live and when it stands. */
+public final class Candidates {
+    private record Target(int column, Stamp source) {}
+
+    private Candidates() {}
+
+    /** The entries that ever arrive, by {@link Policy#order}, counting only what is behind gates that pass the test. */
+    public static List<Candidate> of(Row row, Policy policy, Predicate<Gate> counts) {
+        Map<Long, Time> closed = row.news.isEmpty() ? Map.of() : new HashMap<>();
+        for (News news : row.news) {
+            if (counts.test(news.gate())) {
+                closed.merge(news.token(), news.at(), Time::min);
+            }
+        }
+        Comparator<Entry> order = policy.order(row.id);
+        List<Advert> adverts = new ArrayList<>(row.adverts);
+        adverts.sort((a, b) -> {
+            int byEntry = order.compare(a.entry, b.entry);
+            int byBirth = byEntry != 0 ? byEntry : a.born.compareTo(b.born);
+            return byBirth != 0 ? byBirth : Integer.compare(a.witness.length, b.witness.length);
+        });
+        List<Candidate> candidates = new ArrayList<>(adverts.size());
+        boolean hasMarkers = false;
+        for (Advert advert : adverts) {
+            Lifetime life = counts.test(advert.gate) ? life(advert, closed) : Lifetime.NONE;
+            if (!life.isEmpty()) {
+                if (candidates.isEmpty() || !candidates.getLast().entry.equals(advert.entry)) {
+                    candidates.add(new Candidate(advert.entry));
+                }
+                Candidate candidate = candidates.getLast();
+                candidate.adverts.add(advert);
+                candidate.lives.add(life);
+                candidate.live = candidate.live.or(life);
+                hasMarkers |= advert.entry.isMarker();
+            }
+        }
+        if (hasMarkers && row.id.kind() != RowId.Kind.EXPORT) {
+            cut(row.id, candidates, policy);
+        }
+        contests(candidates).forEach(Candidates::stand);
+        return candidates;
+    }
+
+    /** Splits the candidates of a row into those that compete with each other. */
+    static List<List<Candidate>> contests(List<Candidate> candidates) {
+        List<List<Candidate>> contests = new ArrayList<>(candidates.size());
+        for (int start = 0, end = 1; start < candidates.size(); end++) {
+            if (end == candidates.size() || Policy.contest(candidates.get(start).entry, candidates.get(end).entry) != 0) {
+                contests.add(candidates.subList(start, end));
+                start = end;
+            }
+        }
+        return contests;
+    }
+
+    private static Lifetime life(Advert advert, Map<Long, Time> closed) {
+        Time end = Time.NEVER;
+        for (int i = 0; !closed.isEmpty() && i < advert.witness.length; i++) {
+            end = end.min(closed.getOrDefault(advert.witness[i], end));
+        }
+        return Lifetime.of(advert.born, end);
+    }
+
+    private static void cut(RowId row, List<Candidate> candidates, Policy policy) {
+        Map<Target, List<Candidate>> targets = new HashMap<>();
+        List<Candidate> cuttable = candidates.stream()
+                .filter(candidate -> !candidate.entry.isMarker() && !(candidate.entry.value() instanceof Value.Null))
+                .toList();
+        for (Candidate candidate : cuttable) {
+            Target target = new Target(candidate.entry.column(), candidate.entry.source());
+            targets.computeIfAbsent(target, _ -> new ArrayList<>(1)).add(candidate);
+        }
+        for (Candidate marker : candidates) {
+            Stamp editor = marker.entry.source();
+            List<Candidate> named = marker.entry.isMarker()
+                    ? targets.getOrDefault(new Target(marker.entry.column(), marker.entry.target()), List.of())
+                    : List.of();
+            if (named.isEmpty()) {
+                continue;
+            }
+            // A derived marker may rest on the very entry that it cuts, so it cannot act in its own phase.
+            boolean isLogged = marker.adverts.getFirst().witness.length == 0;
+            Lifetime cut = Lifetime.of(isLogged ? marker.live.start(0) : marker.live.start(0).next(), Time.NEVER);
+            if (policy.isOwn(editor)) {
+                named.forEach(candidate -> override(candidate, editor, cut));
+            } else if (policy.isOwn(marker.entry.target()) && policy.acceptsDeletes(row.owner(), editor)) {
+                for (Candidate own : marker.entry.column() == Relation.EXISTS ? cuttable : List.<Candidate>of()) {
+                    if (policy.isOwn(own.entry.source()) && own.entry.source().isBefore(editor)) {
+                        own.live = own.live.minus(cut);
+                    }
+                }
+                named.forEach(candidate -> candidate.live = candidate.live.minus(cut));
+            }
+        }
+    }
+
+    private static void override(Candidate candidate, Stamp editor, Lifetime cut) {
+        candidate.live = candidate.live.minus(cut);
+        candidate.overriders = new ArrayList<>(candidate.overriders);
+        candidate.overriders.add(editor);
+    }
+
+    private static void stand(List<Candidate> contest) {
+        if (contest.size() == 1) {
+            contest.getFirst().standing = contest.getFirst().live;
+            return;
+        }
+        Map<Stamp, Lifetime> better = new HashMap<>();
+        for (Candidate candidate : contest) {
+            candidate.standing = candidate.live.minus(better.getOrDefault(candidate.entry.source(), Lifetime.NONE));
+            better.merge(candidate.entry.source(), candidate.live, Lifetime::or);
+        }
+    }
+}

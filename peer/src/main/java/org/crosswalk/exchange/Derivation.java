@@ -1,0 +1,124 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The passes that a conclusion rests on, as a stack for a search to push and pop, and what must be sent about them. */
+final class Derivation {
+    /** {@code born} is null if the advert was sent before, and only news is due. */
+    record Effect(@Nullable Time born, Gate gate, List<News> news) {}
+
+    private final Seals seals;
+    private final Gate carrier;
+    private final Time since;
+    private final List<Row> rows = new ArrayList<>();
+    private final List<Pass> passes = new ArrayList<>();
+
+    /** Nothing has changed before the time {@code since}. */
+    Derivation(Seals seals, Gate carrier, Time since) {
+        this.seals = seals;
+        this.carrier = carrier;
+        this.since = since;
+    }
+
+    /** False for a pass that had ended, for everybody, before anything changed. */
+    boolean concerns(Row row, Pass pass) {
+        return row.oldNews == 0 || !row.end(pass, row.oldNews, gate -> gate.isSealed(seals)).isBefore(since);
+    }
+
+    void push(Row row, Pass pass) {
+        rows.add(row);
+        passes.add(pass);
+    }
+
+    void pop() {
+        rows.removeLast();
+        passes.removeLast();
+    }
+
+    List<Pass> passes() {
+        return passes;
+    }
+
+    /** What the current round has changed about this derivation, or all about it if {@code afresh}; null if nothing. */
+    @Nullable
+    Effect effect(boolean afresh) {
+        boolean isNew = afresh;
+        boolean isStirred = afresh;
+        Time born = Time.FIRST;
+        for (Pass pass : passes) {
+            isNew |= pass.isNew;
+            isStirred |= pass.isStirred;
+            born = born.max(pass.born);
+        }
+        if (!isStirred) {
+            return null;
+        }
+        Gate gate = carrier;
+        for (Pass pass : passes) {
+            gate = gate.and(pass.gate, seals);
+        }
+        if (isNew && !born.isBefore(end(gate, true))) {
+            return null;
+        }
+        List<News> news = news(born, gate, isNew);
+        return isNew ? new Effect(born, gate, news) : news.isEmpty() ? null : new Effect(null, gate, news);
+    }
+
+    void deliver(Effect effect, Entry entry, List<Integer> route, Delivery delivery) {
+        if (effect.born() != null) {
+            long[] witness = new long[passes.size()];
+            for (int i = 0; i < witness.length; i++) {
+                witness[i] = passes.get(i).token;
+            }
+            Arrays.sort(witness);
+            for (Pass pass : passes) {
+                witness = Tokens.union(pass.advert.witness, witness);
+            }
+            delivery.adverts().add(new Advert(entry, effect.born(), witness, route, effect.gate()));
+        }
+        delivery.news().addAll(effect.news());
+    }
+
+    /** Sends one pass on as it is. */
+    void forward(Row row, Pass pass, boolean afresh, Supplier<Delivery> delivery) {
+        push(row, pass);
+        Effect effect = effect(afresh);
+        if (effect != null) {
+            deliver(effect, pass.entry(), pass.advert.route, delivery.get());
+        }
+        pop();
+    }
+
+    /** All the news of a new derivation. Of an old one, this round's news that cuts it shorter than it was known to be. */
+    private List<News> news(Time born, Gate gate, boolean isNew) {
+        List<News> due = List.of();
+        for (int i = 0; i < passes.size(); i++) {
+            Row row = rows.get(i);
+            for (int n = isNew ? 0 : row.oldNews; n < row.news.size(); n++) {
+                News item = row.news.get(n);
+                if (passes.get(i).isEndedBy(item)) {
+                    Gate both = gate.and(item.gate(), seals);
+                    if (isNew || born.max(item.at()).isBefore(end(both, false))) {
+                        due = due.isEmpty() ? new ArrayList<>() : due;
+                        due.add(item.behind(both));
+                    }
+                }
+            }
+        }
+        return due;
+    }
+
+    /** When it ends for a peer at which this gate, and nothing more, is open. */
+    private Time end(Gate world, boolean withThisRound) {
+        Time end = Time.NEVER;
+        for (int i = 0; i < passes.size(); i++) {
+            Row row = rows.get(i);
+            end = end.min(row.end(passes.get(i), withThisRound ? row.news.size() : row.oldNews, gate -> gate.isWithin(world, seals)));
+        }
+        return end;
+    }
+}

@@ -1,0 +1,186 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Plan;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.store.Batch;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes in the deliveries of one transaction, and works in rounds until nothing more follows here: add them to their rows,
+ * pick what those pass, and run the rules on what that changed. It never waits for anything.
+ */
+public final class Exchange {
+    /** Something has arrived in a row of a table, and may be shown once its gate opens. */
+    public record Arrival(RowId row, Gate gate) {}
+
+    public record Result(Set<Arrival> arrivals, Map<String, List<Delivery>> outgoing) {}
+
+    /** The parts of a peer that exchange shares with others. */
+    public record Parts(Catalogue catalogue, Batch batch, Rows rows, Policy policy, Seals seals) {}
+
+    private final String self;
+    private final Parts parts;
+    private final Map<Relation, Set<Integer>> nullable;
+    private final Picker picker;
+    private final Indexes indexes;
+    private final Stops stops;
+    private final Exports exports;
+    private final Chase chase;
+    private final Aliases aliases;
+    private final Unifier.Context unifying;
+
+    public Exchange(String self, Parts parts, Plan plan, Names names, long nonce) {
+        this.self = self;
+        this.parts = parts;
+        nullable = plan.nullable();
+        picker = new Picker(parts.policy(), parts.seals(), nonce);
+        indexes = new Indexes(parts.batch());
+        stops = new Stops(parts.batch());
+        Conclusions conclusions = new Conclusions(parts.catalogue(), names, parts.policy(), stops);
+        exports = new Exports(parts.rows(), picker, parts.seals(), conclusions);
+        chase = new Chase(self, plan.rules(), parts.rows(), indexes, conclusions, exports);
+        aliases = new Aliases(parts.catalogue(), parts.rows(), parts.policy());
+        unifying = new Unifier.Context(self, parts.batch(), parts.rows(), names, plan.identifiers());
+    }
+
+    /** Takes in the entries of an own transaction, by row. */
+    public Result commit(Stamp stamp, Map<RowId, List<Entry>> writes) {
+        Mail mail = new Mail();
+        int index = 0;
+        for (Map.Entry<RowId, List<Entry>> write : writes.entrySet()) {
+            Gate gate = Gate.of(stamp, List.of(Gate.edit(write.getKey().owner(), index++)));
+            for (Entry entry : write.getValue()) {
+                Advert advert = new Advert(entry, new Time(stamp, 0), Advert.NO_TOKENS, List.of(), gate);
+                mail.to(self, Mail.address(write.getKey(), entry)).adverts().add(advert);
+            }
+        }
+        return run(Gate.of(stamp, List.of()), mail);
+    }
+
+    /** Takes in what a neighbour has sent under one transaction. */
+    public Result receive(Stamp carrier, List<Delivery> deliveries) {
+        Mail mail = new Mail();
+        int peer = parts.policy().self();
+        for (Delivery delivery : deliveries) {
+            Delivery own = mail.to(self, delivery.row());
+            delivery.adverts().forEach(advert -> advert.gate = advert.gate.receivedBy(peer));
+            own.adverts().addAll(delivery.adverts());
+            delivery.news().forEach(news -> own.news().add(news.behind(news.gate().receivedBy(peer))));
+        }
+        return run(Gate.of(carrier, List.of()).receivedBy(peer), mail);
+    }
+
+    /** The names of the mappings at which the chase was stopped. */
+    public List<String> stopped() {
+        return stops.mappings().stream().map(id -> parts.catalogue().mapping(id).name()).sorted().toList();
+    }
+
+    private Result run(Gate carrier, Mail mail) {
+        Set<Arrival> arrivals = new LinkedHashSet<>();
+        for (List<Delivery> next = mail.take(self); !next.isEmpty(); next = mail.take(self)) {
+            List<Row> changed = new ArrayList<>(next.size());
+            Time since = Time.NEVER;
+            for (Delivery delivery : next) {
+                Row row = take(delivery, carrier, arrivals);
+                if (row != null) {
+                    changed.add(row);
+                    since = since.min(row.stir());
+                }
+            }
+            derive(changed, carrier, new Derivation(parts.seals(), carrier, since), mail);
+            changed.forEach(Row::endRound);
+        }
+        Map<String, List<Delivery>> outgoing = new LinkedHashMap<>();
+        Derivation afterwards = new Derivation(parts.seals(), carrier, Time.FIRST);
+        mail.peers().forEach(neighbour -> outgoing.put(neighbour, aliases.dispatch(neighbour, afterwards, mail)));
+        return new Result(arrivals, outgoing);
+    }
+
+    /** Adds a delivery to its row and picks anew. Returns null if it held nothing new. */
+    private @Nullable Row take(Delivery delivery, Gate carrier, Set<Arrival> arrivals) {
+        Row row = parts.rows().get(delivery.row());
+        int known = row.adverts.size();
+        for (Advert advert : delivery.adverts()) {
+            if (isNew(row, known, advert)) {
+                row.adverts.add(advert);
+                addNulls(row, advert);
+            }
+        }
+        delivery.news().forEach(news -> row.hear(news, row.oldNews, parts.seals()));
+        if (row.adverts.size() == known && row.news.size() == row.oldNews) {
+            return null;
+        }
+        parts.rows().change(row.id);
+        picker.pick(row, carrier);
+        if (row.id.kind() == RowId.Kind.TABLE) {
+            row.adverts.subList(known, row.adverts.size()).forEach(advert -> arrivals.add(new Arrival(row.id, advert.gate)));
+            row.news.subList(row.oldNews, row.news.size()).forEach(news -> arrivals.add(new Arrival(row.id, news.gate())));
+            if (!row.passes.isEmpty()) {
+                indexes.add(relation(row), row);
+            }
+        }
+        return row;
+    }
+
+    /** An echo rests on the passing of an entry that is at least as good, so it can never matter, and is not kept. */
+    private boolean isNew(Row row, int known, Advert advert) {
+        for (Pass pass : row.passes) {
+            Entry passed = pass.entry();
+            if (Policy.contest(passed, advert.entry) == 0 && passed.source().equals(advert.entry.source()) && advert.restsOn(pass.token)) {
+                int order = parts.policy().order(row.id).compare(passed, advert.entry);
+                if (order == 0 || (order < 0 && row.id.kind() != RowId.Kind.STAGED)) {
+                    return false;
+                }
+            }
+        }
+        for (int i = 0; i < known; i++) {
+            if (row.adverts.get(i).repeats(advert)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void addNulls(Row row, Advert advert) {
+        Entry exists = advert.entry;
+        if (row.id.kind() == RowId.Kind.TABLE && exists.column() == Relation.EXISTS && exists.kind() == Entry.Kind.VALUE) {
+            for (int column : nullable.getOrDefault(relation(row), Set.of())) {
+                Entry entry = new Entry(
+                        column, Entry.Kind.DEFAULT, Value.NULL, exists.source(), Stamp.FIRST, exists.conversions() + 1, exists.depth(), exists.patch(), exists.sharing());
+                row.adverts.add(new Advert(entry, advert.born, advert.witness, advert.route, advert.gate));
+            }
+        }
+    }
+
+    private void derive(List<Row> changed, Gate carrier, Derivation round, Mail mail) {
+        Set<RowId> staged = new LinkedHashSet<>();
+        for (Row row : changed) {
+            switch (row.id.kind()) {
+                case TABLE -> chase.follow(relation(row), row, round, mail);
+                case ALIAS -> aliases.follow(row, round, mail);
+                default -> staged.add(row.id);
+            }
+            if (row.isRead || row.id.kind() == RowId.Kind.ALIAS) {
+                Unifier.findReaders(row, parts.batch(), staged);
+            }
+        }
+        for (RowId id : staged) {
+            Row row = parts.rows().get(id);
+            new Unifier(unifying, relation(row), row, round, mail).resolve();
+        }
+        exports.settle(carrier, round, mail);
+    }
+
+    private Relation relation(Row row) {
+        return parts.catalogue().relation(row.id.owner());
+    }
+}

@@ -1,0 +1,119 @@
+package org.crosswalk.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.plan.Join;
+import org.crosswalk.plan.Rule;
+import org.crosswalk.value.Value;
+
+/**
+ * Sends a head row once, however many matches give it: a course is not sent again with each of its exams. An export keeps
+ * only the derivations that it passes. When one of those ends, the others are found by running the join again.
+ */
+final class Exports {
+    private record Grouped(Rule rule, List<Integer> group, Matcher matcher, Join join) {}
+
+    private final Rows rows;
+    private final Picker picker;
+    private final Seals seals;
+    private final Conclusions conclusions;
+    private final Map<Integer, Grouped> rules = new HashMap<>();
+    private Map<RowId, Delivery> offers = new LinkedHashMap<>();
+
+    Exports(Rows rows, Picker picker, Seals seals, Conclusions conclusions) {
+        this.rows = rows;
+        this.picker = picker;
+        this.seals = seals;
+        this.conclusions = conclusions;
+    }
+
+    void add(Rule rule, Matcher matcher, Indexes indexes) {
+        List<Integer> group = rule.group();
+        if (group != null) {
+            Join join = Join.within(rule, group);
+            indexes.require(rule, join, group);
+            rules.put(rule.id(), new Grouped(rule, group, matcher, join));
+        }
+    }
+
+    /** Where the current round puts what this match of a rule gives. */
+    Delivery offer(Rule rule, Value[] slots) {
+        List<Value> group = new ArrayList<>();
+        requireNonNull(rule.group()).forEach(slot -> group.add(slots[slot]));
+        return offers.computeIfAbsent(new RowId(RowId.Kind.EXPORT, rule.id(), group), Delivery::new);
+    }
+
+    /** Ends the round: sends on what the offers change. */
+    void settle(Gate carrier, Derivation round, Mail mail) {
+        if (offers.isEmpty()) {
+            return;
+        }
+        Map<RowId, Delivery> offered = offers;
+        offers = new LinkedHashMap<>();
+        for (Delivery offer : offered.values()) {
+            Row row = rows.get(offer.row());
+            Grouped grouped = requireNonNull(rules.get(offer.row().owner()));
+            Value[] slots = grouped.matcher().slots(grouped.group(), offer.row().key());
+            if (isUpset(row, offer)) {
+                Firing firing = new Firing(grouped.rule(), grouped.matcher(), conclusions, round, Firing.AFRESH, (_, _) -> offer);
+                grouped.matcher().within(slots, grouped.join(), round, firing);
+            } else if (offer.adverts().stream().allMatch(advert -> isCovered(row, advert))) {
+                continue;
+            }
+            take(rows.change(offer.row()), offer, carrier, grouped.rule(), slots, round, mail);
+        }
+    }
+
+    /** Whether a derivation that was not kept may now be needed. */
+    private static boolean isUpset(Row row, Delivery offer) {
+        for (Advert kept : row.adverts) {
+            if (offer.news().stream().anyMatch(news -> kept.restsOn(news.token()))
+                    || offer.adverts().stream().anyMatch(advert -> contradicts(advert.entry, kept.entry))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean contradicts(Entry a, Entry b) {
+        return a.source().origin() == b.source().origin() && Policy.contest(a, b) == 0 && !a.agreesWith(b);
+    }
+
+    private boolean isCovered(Row row, Advert advert) {
+        for (Pass pass : row.passes) {
+            Entry passed = pass.entry();
+            boolean isEarlier = passed.source().origin() == advert.entry.source().origin() && passed.source().isBefore(advert.entry.source());
+            if ((passed.equals(advert.entry) || (isEarlier && Passing.restates(advert.entry, passed)))
+                    && !advert.born.next().isBefore(pass.born)
+                    && pass.gate.isWithin(advert.gate, seals)
+                    && row.end(pass, row.news.size(), _ -> true).equals(Time.NEVER)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void take(Row row, Delivery offer, Gate carrier, Rule rule, Value[] slots, Derivation round, Mail mail) {
+        List<Advert> kept = List.copyOf(row.adverts);
+        offer.adverts().stream().filter(advert -> kept.stream().noneMatch(advert::repeats)).forEach(row.adverts::add);
+        offer.news().forEach(news -> row.hear(news, row.oldNews, seals));
+        picker.pick(row, carrier);
+        Set<Advert> passed = new HashSet<>();
+        row.passes.forEach(pass -> passed.add(pass.advert));
+        row.adverts.retainAll(passed);
+        row.news.subList(row.oldNews, row.news.size()).removeIf(news -> row.passes.stream().noneMatch(pass -> pass.isEndedBy(news)));
+        row.stir();
+        RowId head = conclusions.key(rule, slots).row();
+        for (Pass pass : row.passes) {
+            round.forward(row, pass, false, () -> mail.to(requireNonNull(rule.target()).peer(), Mail.address(head, pass.entry())));
+        }
+        row.endRound();
+    }
+}

@@ -1,0 +1,125 @@
+package org.crosswalk.exchange;
+
+import static org.crosswalk.plan.Relation.EXISTS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.crosswalk.plan.Rule;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Fires a rule on the matches of its body: for each head cell, on every choice of passes that the round has stirred. */
+final class Firing implements Matcher.Sink {
+    /** In place of an atom: fire on every choice of passes, as if all were new. */
+    static final int AFRESH = -1;
+
+    /** Gives the delivery for an entry, from where that entry belongs and from the slots of the match. */
+    interface Post extends BiFunction<RowId, Value[], Delivery> {}
+
+    private final Rule rule;
+    private final Matcher matcher;
+    private final Conclusions conclusions;
+    private final Derivation derivation;
+    private final int trigger;
+    private final Post post;
+    private Conclusions.@Nullable Key key;
+
+    /** {@code trigger} is the atom whose row has changed. Choices that an earlier atom has stirred are left to that one. */
+    Firing(Rule rule, Matcher matcher, Conclusions conclusions, Derivation derivation, int trigger, Post post) {
+        this.rule = rule;
+        this.matcher = matcher;
+        this.conclusions = conclusions;
+        this.derivation = derivation;
+        this.trigger = trigger;
+        this.post = post;
+    }
+
+    @Override
+    public void match(Row[] rows, Value[] slots) {
+        key = null;
+        if (conclusions.isWanted(rule, slots)) {
+            for (Rule.Cell cell : rule.cells()) {
+                if (trigger == AFRESH || isStirred(cell, trigger, rows[trigger])) {
+                    choose(cell, 0, rows, slots, trigger == AFRESH);
+                }
+            }
+        }
+    }
+
+    /** Whether the round has stirred a pass of this row in a column that the cell reads from this atom. */
+    static boolean isStirred(Rule.Cell cell, int atom, Row row) {
+        for (Pass pass : row.passes) {
+            for (int i = 0; pass.isStirred && i < cell.reads().size(); i++) {
+                if (cell.reads().get(i).atom() == atom && cell.reads().get(i).column() == pass.entry().column()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void choose(Rule.Cell cell, int next, Row[] rows, Value[] slots, boolean isTriggered) {
+        if (next == cell.reads().size()) {
+            if (isTriggered) {
+                conclude(cell, slots);
+            }
+            return;
+        }
+        Rule.Read read = cell.reads().get(next);
+        if (next > 0 && read.column() == EXISTS && read.atom() == cell.carrier().atom() && carrier().patch()) {
+            choose(cell, next + 1, rows, slots, isTriggered);
+            return;
+        }
+        Row row = rows[read.atom()];
+        for (Pass pass : row.passes) {
+            if (pass.entry().column() != read.column()
+                    || (pass.isStirred && read.atom() < trigger)
+                    || !(next == 0 ? mayCarry(cell, pass) : mayJoin(pass))
+                    || !derivation.concerns(row, pass)) {
+                continue;
+            }
+            Value[] bound = read.slot() < 0 || rule.structural().get(read.slot()) ? slots : slots.clone();
+            boolean isFailed = pass.entry().kind() == Entry.Kind.FAILED;
+            boolean meets = read.slot() < 0
+                    ? next == 0 || !isFailed
+                    : !(isFailed && rule.structural().get(read.slot())) && matcher.bind(bound, read.slot(), pass.entry().value());
+            if (meets) {
+                derivation.push(row, pass);
+                choose(cell, next + 1, rows, bound, isTriggered || (pass.isStirred && read.atom() == trigger));
+                derivation.pop();
+            }
+        }
+    }
+
+    private boolean mayCarry(Rule.Cell cell, Pass pass) {
+        boolean isDelete = pass.entry().isMarker() && pass.entry().column() == EXISTS;
+        return pass.has(Pass.CARRIES) && (!isDelete || (rule.erases() && cell.column() == EXISTS));
+    }
+
+    /** A delete finds its way by the rows that it was joined with, even if those were deleted with it. */
+    private boolean mayJoin(Pass pass) {
+        return pass.has(Pass.JOINS) || (pass.entry().isMarker() && pass.entry().column() == EXISTS && carrier().isMarker());
+    }
+
+    private Entry carrier() {
+        return derivation.passes().getFirst().entry();
+    }
+
+    private void conclude(Rule.Cell cell, Value[] slots) {
+        Derivation.Effect effect = derivation.effect(trigger == AFRESH);
+        if (effect == null) {
+            return;
+        }
+        Conclusions.Key head = key == null ? conclusions.key(rule, slots) : key;
+        key = head;
+        Entry entry = conclusions.entry(rule, cell, head, derivation.passes(), slots);
+        if (entry != null) {
+            List<Integer> route = new ArrayList<>(derivation.passes().getFirst().advert.route);
+            if (rule.target() != null) {
+                route.add(rule.mapping());
+            }
+            derivation.deliver(effect, entry, route, post.apply(Mail.address(head.row(), entry), slots));
+        }
+    }
+}

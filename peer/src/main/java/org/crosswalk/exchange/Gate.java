@@ -1,0 +1,97 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * The transactions that must be complete before an advert or news may be shown. Exchange runs ahead of completion, and
+ * gates are how the tables stay behind. Whatever has a gate travels under its carrier, so once the whole gate is sealed,
+ * it has arrived.
+ *
+ * @param needs transactions that were unsealed when it was made, the latest of each origin
+ * @param edits some of the carrier's edits that caused it, in order
+ * @param returned whether it has been at another peer; if not, this peer's own transactions need no seal
+ * @param visible whether it has been opened here
+ */
+public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean returned, boolean visible) {
+    public static final Gate OPEN = new Gate(Stamp.FIRST, List.of(), List.of(), false, true);
+    private static final int MAX_EDITS = 8;
+
+    /** The gate of what depends on nothing but this transaction. */
+    public static Gate of(Stamp carrier, List<Long> edits) {
+        return new Gate(carrier, List.of(carrier), edits, false, false);
+    }
+
+    /** Names the edit of one row by its table and its place in the transaction. */
+    public static long edit(int table, int index) {
+        return (long) table << 32 | index;
+    }
+
+    public static int tableOf(long edit) {
+        return (int) (edit >> 32);
+    }
+
+    /** This gate, needing the other's unsealed transactions too. */
+    Gate and(Gate other, Seals seals) {
+        List<Stamp> all = needs;
+        for (Stamp need : other.needs) {
+            if (!seals.has(need) && !includes(all, need)) {
+                all = new ArrayList<>(all);
+                all.removeIf(earlier -> earlier.origin() == need.origin());
+                all.add(need);
+                all.sort(null);
+            }
+        }
+        Gate caused = causedBy(other);
+        boolean hasReturned = caused.returned || (other.returned && !other.isSealed(seals));
+        return all.equals(needs) && hasReturned == caused.returned ? caused : new Gate(carrier, all, caused.edits, hasReturned, false);
+    }
+
+    /** This gate, with the other's edits too if it has the same carrier. */
+    Gate causedBy(Gate other) {
+        if (!carrier.equals(other.carrier) || (edits.containsAll(other.edits) && (returned || !other.returned))) {
+            return this;
+        }
+        List<Long> all = other.edits;
+        if (!all.containsAll(edits)) {
+            TreeSet<Long> union = new TreeSet<>(edits);
+            union.addAll(other.edits);
+            all = union.stream().limit(MAX_EDITS).toList();
+        }
+        return new Gate(carrier, needs, all, returned || other.returned, false);
+    }
+
+    /** Whether this gate is sure to be open once the other is. */
+    boolean isWithin(Gate other, Seals seals) {
+        for (int i = 0; i < needs.size(); i++) {
+            if (!includes(other.needs, needs.get(i)) && !seals.has(needs.get(i))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean isSealed(Seals seals) {
+        return isWithin(OPEN, seals);
+    }
+
+    /** As the peer with this id takes it in. */
+    Gate receivedBy(int peer) {
+        boolean isOwn = carrier.origin() == peer || needs.stream().anyMatch(need -> need.origin() == peer);
+        return new Gate(carrier, needs, edits, isOwn, false);
+    }
+
+    Gate opened(Seals seals) {
+        return isSealed(seals) ? OPEN : new Gate(carrier, needs, edits, returned, true);
+    }
+
+    private static boolean includes(List<Stamp> needs, Stamp need) {
+        for (int i = 0; i < needs.size(); i++) {
+            if (needs.get(i).origin() == need.origin()) {
+                return needs.get(i).clock() >= need.clock();
+            }
+        }
+        return false;
+    }
+}

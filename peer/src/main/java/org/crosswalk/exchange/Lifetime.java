@@ -1,0 +1,109 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A set of times, as spells that neither touch nor overlap.
+ *
+ * @param bounds the start of each spell and then the first time after it, in order
+ */
+public record Lifetime(List<Time> bounds) {
+    static final Lifetime NONE = new Lifetime(List.of());
+    private static final int MAX_FORCEFUL_SPELLS = 4;
+
+    private interface Combination {
+        boolean holds(boolean inThis, boolean inOther);
+    }
+
+    static Lifetime of(Time start, Time end) {
+        return start.isBefore(end) ? new Lifetime(List.of(start, end)) : NONE;
+    }
+
+    public boolean isEmpty() {
+        return bounds.isEmpty();
+    }
+
+    public int spells() {
+        return bounds.size() / 2;
+    }
+
+    public Time start(int spell) {
+        return bounds.get(2 * spell);
+    }
+
+    public Time end(int spell) {
+        return bounds.get(2 * spell + 1);
+    }
+
+    Lifetime or(Lifetime other) {
+        return isEmpty() ? other : other.isEmpty() ? this : combine(other, (a, b) -> a || b);
+    }
+
+    Lifetime and(Lifetime other) {
+        return equals(other) ? this : isApartFrom(other) ? NONE : combine(other, (a, b) -> a && b);
+    }
+
+    Lifetime minus(Lifetime other) {
+        return isApartFrom(other) ? this : combine(other, (a, b) -> a && !b);
+    }
+
+    /** The times whose previous phase is in this set. */
+    Lifetime after() {
+        List<Time> later = new ArrayList<>(bounds.size());
+        bounds.forEach(time -> later.add(time.next()));
+        return new Lifetime(later);
+    }
+
+    /** Without the first phase of each spell. */
+    Lifetime settled() {
+        return and(after());
+    }
+
+    /** Without the spells by which an entry keeps coming back within one transaction, so that every dispute ends. */
+    Lifetime forceful() {
+        if (spells() <= MAX_FORCEFUL_SPELLS) {
+            return this;
+        }
+        List<Time> kept = new ArrayList<>();
+        for (int i = 0; i < spells(); i++) {
+            if (i < MAX_FORCEFUL_SPELLS || !start(i - MAX_FORCEFUL_SPELLS).stamp().equals(start(i).stamp())) {
+                kept.add(start(i));
+                kept.add(end(i));
+            }
+        }
+        return new Lifetime(kept);
+    }
+
+    /** As it is at the ends of transactions: every bound moves to phase 0. */
+    public Lifetime byTransaction() {
+        Lifetime whole = NONE;
+        for (int i = 0; i < spells(); i++) {
+            whole = whole.or(of(new Time(start(i).stamp(), 0), new Time(end(i).stamp(), 0)));
+        }
+        return whole;
+    }
+
+    private boolean isApartFrom(Lifetime other) {
+        return isEmpty()
+                || other.isEmpty()
+                || !bounds.getFirst().isBefore(other.bounds.getLast())
+                || !other.bounds.getFirst().isBefore(bounds.getLast());
+    }
+
+    private Lifetime combine(Lifetime other, Combination combination) {
+        List<Time> result = new ArrayList<>(4);
+        int i = 0;
+        int j = 0;
+        while (i < bounds.size() || j < other.bounds.size()) {
+            int order = i == bounds.size() ? 1 : j == other.bounds.size() ? -1 : bounds.get(i).compareTo(other.bounds.get(j));
+            Time time = order <= 0 ? bounds.get(i) : other.bounds.get(j);
+            i += order <= 0 ? 1 : 0;
+            j += order >= 0 ? 1 : 0;
+            if (combination.holds(i % 2 == 1, j % 2 == 1) != (result.size() % 2 == 1)) {
+                result.add(time);
+            }
+        }
+        return new Lifetime(result);
+    }
+}

@@ -1,0 +1,40 @@
+package org.crosswalk.exchange;
+
+/** One peer's passing an advert on, from {@code born} until news closes its token or one that the advert rests on. */
+final class Pass {
+    /** Rules may make new entries with its source. */
+    static final int CARRIES = 1;
+    /** Rules may read its value. One such pass for each value is enough. */
+    static final int JOINS = 2;
+
+    final Advert advert;
+    final long token;
+    final Time born;
+    final int roles;
+    final Gate gate;
+
+    /** It was made in the current round. */
+    boolean isNew;
+    /** It was made, or has had news, in the current round. */
+    boolean isStirred;
+
+    Pass(Advert advert, long token, Time born, int roles, Gate gate) {
+        this.advert = advert;
+        this.token = token;
+        this.born = born;
+        this.roles = roles;
+        this.gate = gate;
+    }
+
+    Entry entry() {
+        return advert.entry;
+    }
+
+    boolean has(int role) {
+        return (roles & role) != 0;
+    }
+
+    boolean isEndedBy(News news) {
+        return news.token() == token || advert.restsOn(news.token());
+    }
+}

@@ -1,0 +1,108 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides when each entry of a row should pass. An entry is only ever stopped by what was there a phase before, so the
+ * decision never depends on itself, and is the same in whatever order things arrive.
+ */
+final class Passing {
+    private Passing() {}
+
+    static void decide(RowId row, List<Candidate> candidates, Policy policy) {
+        for (List<Candidate> contest : Candidates.contests(candidates)) {
+            switch (row.kind()) {
+                case TABLE, ALIAS -> winners(contest, policy);
+                case EXPORT -> firstOfEachRun(contest);
+                case STAGED -> contest.forEach(candidate -> candidate.carries = candidate.live);
+            }
+        }
+    }
+
+    private static void winners(List<Candidate> contest, Policy policy) {
+        List<Lifetime> force = new ArrayList<>(contest.size());
+        for (Candidate candidate : contest) {
+            Entry entry = candidate.entry;
+            // A changed entry waits a phase. If it is an echo, the original has stopped it by then.
+            Lifetime ready = entry.conversions() == 0 && entry.depth() == 0 ? candidate.live : candidate.live.settled();
+            candidate.carries = entry.kind() == Entry.Kind.REJECT ? Lifetime.NONE : ready;
+            candidate.joins = entry.isMarker() ? Lifetime.NONE : ready;
+            for (int i = 0; i < force.size(); i++) {
+                Entry better = contest.get(i).entry;
+                if (!better.agreesWith(entry) || better.source().equals(entry.source())) {
+                    candidate.joins = candidate.joins.minus(force.get(i));
+                    if (better.source().origin() == entry.source().origin() || !policy.isDistrustedSomewhere(better.source())) {
+                        candidate.carries = candidate.carries.minus(force.get(i));
+                    }
+                }
+            }
+            if (force.size() + 1 < contest.size()) {
+                force.add(candidate.standing.forceful().after());
+            }
+        }
+    }
+
+    /** Restating a value sends nothing, unless its origin has said something else in between. */
+    private static void firstOfEachRun(List<Candidate> contest) {
+        Map<Integer, List<Candidate>> origins = new HashMap<>();
+        for (Candidate candidate : contest) {
+            origins.computeIfAbsent(candidate.entry.source().origin(), _ -> new ArrayList<>()).add(candidate);
+        }
+        for (List<Candidate> ofOrigin : origins.values()) {
+            // The sort is stable, so among entries of one source the better stays first.
+            ofOrigin.sort((a, b) -> a.entry.source().compareTo(b.entry.source()));
+            shadow(ofOrigin);
+        }
+    }
+
+    private static void shadow(List<Candidate> bySource) {
+        // For each statement, when an earlier source makes it with nothing against it since.
+        List<Entry> statements = new ArrayList<>();
+        List<Lifetime> shadows = new ArrayList<>();
+        for (int start = 0, end = 1; start < bySource.size(); end++) {
+            if (end < bySource.size() && bySource.get(start).entry.source().equals(bySource.get(end).entry.source())) {
+                continue;
+            }
+            List<Candidate> ofSource = bySource.subList(start, end);
+            Lifetime[] added = new Lifetime[statements.size() + ofSource.size()];
+            Arrays.fill(added, Lifetime.NONE);
+            for (Candidate candidate : ofSource) {
+                int i = statementOf(candidate.entry, statements, shadows);
+                candidate.carries = candidate.live.settled().minus(shadows.get(i).or(added[i]).after());
+                added[i] = added[i].or(candidate.live.forceful());
+            }
+            for (int i = 0; i < statements.size(); i++) {
+                Lifetime shadow = shadows.get(i);
+                for (Candidate candidate : ofSource) {
+                    boolean breaksRun = !candidate.entry.isMarker() && !candidate.entry.agreesWith(statements.get(i));
+                    shadow = breaksRun ? shadow.minus(candidate.live) : shadow;
+                }
+                shadows.set(i, shadow.or(added[i]));
+            }
+            start = end;
+        }
+    }
+
+    private static int statementOf(Entry entry, List<Entry> statements, List<Lifetime> shadows) {
+        for (int i = 0; i < statements.size(); i++) {
+            if (restates(entry, statements.get(i))) {
+                return i;
+            }
+        }
+        statements.add(entry);
+        shadows.add(Lifetime.NONE);
+        return statements.size() - 1;
+    }
+
+    /** Whether two entries of one origin say the same. */
+    static boolean restates(Entry entry, Entry other) {
+        return Policy.contest(entry, other) == 0
+                && entry.value().equals(other.value())
+                && entry.kind() == other.kind()
+                && entry.patch() == other.patch();
+    }
+}

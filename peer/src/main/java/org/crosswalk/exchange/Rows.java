@@ -1,0 +1,142 @@
+package org.crosswalk.exchange;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Rule;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a peer: in the store, behind a cache of bounded size. A row that is changed stays in memory until it is saved. */
+public final class Rows {
+    private static final int CACHED_ROWS = 6_000;
+
+    private final Batch batch;
+    private final Seals seals;
+    private final int self;
+    private Map<RowId, Row> changed = new HashMap<>();
+    private final Map<RowId, Row> cached = new LinkedHashMap<>(16, 0.75f, true) {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<RowId, Row> eldest) {
+            return size() > CACHED_ROWS;
+        }
+    };
+
+    public Rows(Batch batch, Seals seals, int self) {
+        this.batch = batch;
+        this.seals = seals;
+        this.self = self;
+    }
+
+    /** The row for reading, which is empty if nothing has ever arrived in it. */
+    public Row get(RowId id) {
+        Row row = inMemory(id);
+        return row != null ? row : load(id, batch.get(key(id)));
+    }
+
+    Row change(RowId id) {
+        Row row = get(id);
+        if (changed.put(id, row) == null && !row.isStored && id.kind() == RowId.Kind.TABLE) {
+            // Scans must find the row before it is saved.
+            batch.put(key(id), Batch.NOTHING);
+        }
+        row.isStored = true;
+        return row;
+    }
+
+    public void show(RowId id, @Nullable List<Value> values) {
+        change(id).shown = values;
+    }
+
+    /** What was opened in a row: the transactions that carried it, and those that it names. */
+    public record Opened(Set<Stamp> carriers, Set<Stamp> named) {}
+
+    /** Opens those gates of a row that the test lets through. */
+    public Opened open(RowId id, Predicate<Gate> mayOpen) {
+        Row row = get(id);
+        Opened opened = new Opened(new TreeSet<>(), new TreeSet<>());
+        for (Advert advert : row.adverts) {
+            if (!advert.gate.visible() && mayOpen.test(advert.gate)) {
+                opened.carriers().add(advert.gate.carrier());
+                opened.named().add(advert.born.stamp());
+                opened.named().add(advert.entry.source());
+                advert.gate = advert.gate.opened(seals);
+            }
+        }
+        for (int i = 0; i < row.news.size(); i++) {
+            News item = row.news.get(i);
+            if (!item.gate().visible() && mayOpen.test(item.gate())) {
+                opened.carriers().add(item.gate().carrier());
+                opened.named().add(item.at().stamp());
+                row.news.set(i, item.behind(item.gate().opened(seals)));
+            }
+        }
+        if (!opened.carriers().isEmpty()) {
+            changed.put(id, row);
+        }
+        return opened;
+    }
+
+    /** Visits the rows whose key starts with {@code prefix}, from the key {@code first} on, while the visitor returns true. */
+    public void scan(Relation relation, List<Value> prefix, List<Value> first, Predicate<Row> visitor) {
+        int length = relation.table().key().size();
+        batch.scan(
+                RowId.of(relation, prefix).writePrefix(Space.ROW.key(), length),
+                RowId.of(relation, first).writePrefix(Space.ROW.key(), length),
+                (key, bytes) -> {
+                    RowId id = RowId.read(Decoder.ofKey(key));
+                    Row row = inMemory(id);
+                    return visitor.test(row != null ? row : load(id, bytes));
+                });
+    }
+
+    public void save() {
+        if (changed.isEmpty()) {
+            return;
+        }
+        changed.forEach((id, row) -> {
+            Encoder out = new Encoder();
+            new Writer(out).row(row, seals);
+            batch.put(key(id), out);
+            cached.put(id, row);
+        });
+        changed = new HashMap<>();
+    }
+
+    private @Nullable Row inMemory(RowId id) {
+        Row row = cached.get(id);
+        return row != null ? row : changed.get(id);
+    }
+
+    private Row load(RowId id, byte @Nullable [] bytes) {
+        Row row = bytes == null ? new Row(id) : new Reader(new Decoder(bytes)).row(id);
+        if (bytes == null && id.kind() == RowId.Kind.ALIAS) {
+            addDefault(row);
+        }
+        cached.put(id, row);
+        return row;
+    }
+
+    /** A placeholder has always stood for itself. That needs no record, so its token is computed and not drawn. */
+    private void addDefault(Row alias) {
+        Value.Placeholder placeholder = (Value.Placeholder) alias.id.key().getFirst();
+        Entry itself = new Entry(0, Entry.Kind.DEFAULT, placeholder, Stamp.FIRST, Stamp.FIRST, 0, 0, false, Rule.Sharing.NONE);
+        Advert advert = new Advert(itself, Time.FIRST, Advert.NO_TOKENS, List.of(), Gate.OPEN);
+        long token = (placeholder.high() + placeholder.low() + self * 0x9e3779b97f4a7c15L) >>> 2;
+        alias.adverts.add(advert);
+        alias.passes.add(new Pass(advert, token, Time.FIRST, Pass.CARRIES | Pass.JOINS, Gate.OPEN));
+    }
+
+    private static Encoder key(RowId id) {
+        return id.write(Space.ROW.key());
+    }
+}

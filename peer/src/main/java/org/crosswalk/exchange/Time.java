@@ -1,0 +1,30 @@
+package org.crosswalk.exchange;
+
+/** Virtual time: one phase of one transaction, in the run that takes transactions one at a time in stamp order. */
+public record Time(Stamp stamp, int phase) implements Comparable<Time> {
+    static final Time FIRST = new Time(Stamp.FIRST, 0);
+    static final Time NEVER = new Time(Stamp.LAST, 0);
+
+    /** The phase after. What has always been so, or will never be, has no such thing. */
+    Time next() {
+        return equals(NEVER) || equals(FIRST) ? this : new Time(stamp, phase + 1);
+    }
+
+    boolean isBefore(Time other) {
+        return compareTo(other) < 0;
+    }
+
+    Time min(Time other) {
+        return other.isBefore(this) ? other : this;
+    }
+
+    Time max(Time other) {
+        return isBefore(other) ? other : this;
+    }
+
+    @Override
+    public int compareTo(Time other) {
+        int order = stamp.compareTo(other.stamp);
+        return order != 0 ? order : Integer.compare(phase, other.phase);
+    }
+}

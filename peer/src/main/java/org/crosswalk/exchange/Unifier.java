@@ -1,0 +1,195 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.crosswalk.plan.Identifier;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the entries of one staged row into its table, with each placeholder replaced by what it stands for, and binds the
+ * placeholders that the row gives evidence about. These are derivations like any other, so when a binding ends, the
+ * placeholder comes back.
+ */
+final class Unifier {
+    /** What all staged rows are resolved with. */
+    record Context(String self, Batch batch, Rows rows, Names names, List<Identifier> identifiers) {}
+
+    private record Reading(RowId row, int role) {}
+
+    private final Context context;
+    private final Relation relation;
+    private final Row staged;
+    private final Derivation derivation;
+    private final Mail mail;
+    private final Set<Reading> readings = new HashSet<>();
+
+    Unifier(Context context, Relation relation, Row staged, Derivation derivation, Mail mail) {
+        this.context = context;
+        this.relation = relation;
+        this.staged = staged;
+        this.derivation = derivation;
+        this.mail = mail;
+    }
+
+    /** The staged rows that have read a pass of this row in a role in which the round has stirred it. */
+    static void findReaders(Row row, Batch batch, Set<RowId> readers) {
+        for (int role : new int[] {Pass.CARRIES, Pass.JOINS}) {
+            if (row.passes.stream().anyMatch(pass -> pass.isStirred && pass.has(role))) {
+                Encoder prefix = row.id.write(Space.READER.key()).octet(role);
+                batch.forEach(prefix, (key, _) -> readers.add(RowId.read(new Decoder(key, prefix.size()))));
+            }
+        }
+    }
+
+    void resolve() {
+        forEachPass(staged, Pass.CARRIES, pass -> resolveAll(staged.id.key(), new ArrayList<>(), key -> move(pass, tableRow(key))));
+        for (Identifier identifier : context.identifiers()) {
+            if (identifier.relation() == relation && Names.isBindable(idOf(identifier))) {
+                forEachPass(staged, Pass.CARRIES, pass -> {
+                    if (pass.entry().column() == Relation.EXISTS && pass.entry().kind() == Entry.Kind.VALUE) {
+                        identify(identifier, new ArrayList<>());
+                    }
+                });
+            }
+        }
+        readings.forEach(read -> context.batch().put(staged.id.write(read.row().write(Space.READER.key()).octet(read.role())), Batch.NOTHING));
+    }
+
+    private void move(Pass pass, RowId row) {
+        Entry entry = pass.entry();
+        boolean isLinked = !entry.isMarker() && entry.value() instanceof Value.Placeholder p && Names.Sort.of(p) == Names.Sort.LINKED;
+        follow(entry.value(), isLinked ? Pass.CARRIES : Pass.JOINS, new ArrayList<>(), null, (value, binding) -> {
+            boolean isSame = value.equals(entry.value());
+            Pass from = isLinked && !isSame && binding != null ? binding : pass;
+            int conversions = from.entry().conversions() + (isSame ? 0 : 1);
+            Value fitted = isSame ? value : relation.type(entry.column()).fitOrKeep(value);
+            Entry moved = new Entry(
+                    entry.column(), entry.kind(), fitted, from.entry().source(), entry.target(), conversions, entry.depth(), entry.patch(), entry.sharing());
+            send(moved, pass.advert.route, row);
+        });
+        if (isLinked) {
+            if (!context.rows().get(row).isRead) {
+                context.rows().change(row).isRead = true;
+            }
+            read(row, Pass.CARRIES, other -> {
+                Entry rival = other.entry();
+                if (rival.column() == entry.column()
+                        && rival.kind() == Entry.Kind.VALUE
+                        && (rival.value().isReal() || Names.isBindable(rival.value()))) {
+                    bind(entry.value(), other);
+                }
+            });
+        }
+    }
+
+    /** Looks for another row with the same values in the identifier's columns, having resolved the first of them. */
+    private void identify(Identifier identifier, List<Value> values) {
+        if (values.size() == identifier.columns().size()) {
+            Value id = idOf(identifier);
+            Value name = context.names().name(Names.Sort.NAMED, identifier.role(), values);
+            if (!name.equals(id)) {
+                read(RowId.alias(name), Pass.CARRIES, offer -> {
+                    if (offer.entry().kind() == Entry.Kind.VALUE && Values.compare(offer.entry().value(), id) < 0) {
+                        bind(id, offer);
+                    }
+                });
+            }
+            return;
+        }
+        int column = identifier.columns().get(values.size());
+        Consumer<Value> withValue = value -> follow(value, Pass.JOINS, new ArrayList<>(), null, (resolved, _) -> {
+            values.add(relation.type(column).fitOrKeep(resolved));
+            identify(identifier, values);
+            values.removeLast();
+        });
+        if (relation.keyPosition(column) >= 0) {
+            withValue.accept(staged.id.key().get(relation.keyPosition(column)));
+            return;
+        }
+        forEachPass(staged, Pass.CARRIES, pass -> {
+            Entry entry = pass.entry();
+            if (entry.column() == column && !entry.isMarker() && entry.kind() != Entry.Kind.FAILED && !(entry.value() instanceof Value.Null)) {
+                withValue.accept(entry.value());
+            }
+        });
+    }
+
+    private void resolveAll(List<Value> values, List<Value> resolved, Consumer<List<Value>> action) {
+        if (resolved.size() == values.size()) {
+            action.accept(resolved);
+            return;
+        }
+        follow(values.get(resolved.size()), Pass.JOINS, new ArrayList<>(), null, (value, _) -> {
+            resolved.add(value);
+            resolveAll(values, resolved, action);
+            resolved.removeLast();
+        });
+    }
+
+    /** Gives the action each end of the chain of aliases from this value, and the last binding on the way there. */
+    private void follow(Value value, int role, List<Value> chain, @Nullable Pass binding, BiConsumer<Value, @Nullable Pass> action) {
+        if (!Names.isBindable(value)) {
+            action.accept(value, binding);
+        } else if (chain.contains(value)) {
+            action.accept(chain.subList(chain.indexOf(value), chain.size()).stream().min(Values::compare).orElseThrow(), binding);
+        } else {
+            chain.add(value);
+            read(RowId.alias(value), role, pass -> follow(
+                    pass.entry().value(), role, chain, pass.entry().kind() == Entry.Kind.VALUE ? pass : binding, action));
+            chain.removeLast();
+        }
+    }
+
+    private void bind(Value placeholder, Pass evidence) {
+        Entry binding = Aliases.binding(evidence.entry().value(), evidence.entry());
+        if (binding != null && !binding.value().equals(placeholder)) {
+            send(binding, evidence.advert.route, RowId.alias(placeholder));
+        }
+    }
+
+    private void send(Entry entry, List<Integer> route, RowId row) {
+        Derivation.Effect effect = derivation.effect(false);
+        if (effect != null) {
+            derivation.deliver(effect, entry, route, mail.to(context.self(), row));
+        }
+    }
+
+    private void read(RowId row, int role, Consumer<Pass> action) {
+        readings.add(new Reading(row, role));
+        forEachPass(context.rows().get(row), role, action);
+    }
+
+    private void forEachPass(Row row, int role, Consumer<Pass> action) {
+        for (Pass pass : row.passes) {
+            if (pass.has(role) && derivation.concerns(row, pass)) {
+                derivation.push(row, pass);
+                action.accept(pass);
+                derivation.pop();
+            }
+        }
+    }
+
+    private RowId tableRow(List<Value> key) {
+        List<Value> fitted = new ArrayList<>(key.size());
+        for (int i = 0; i < key.size(); i++) {
+            fitted.add(relation.type(relation.table().key().get(i)).fitOrKeep(key.get(i)));
+        }
+        return RowId.of(relation, fitted);
+    }
+
+    private Value idOf(Identifier identifier) {
+        return staged.id.key().get(relation.keyPosition(identifier.id()));
+    }
+}

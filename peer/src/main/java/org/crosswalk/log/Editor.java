@@ -1,0 +1,164 @@
+package org.crosswalk.log;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.crosswalk.admission.Overlay;
+import org.crosswalk.admission.Reference;
+import org.crosswalk.admission.Slot;
+import org.crosswalk.admission.Tables;
+import org.crosswalk.admission.Violation;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.network.Table;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the edits of one local transaction, with their ON DELETE and ON UPDATE actions, on drafts of the visible rows. */
+final class Editor {
+    private record Change(Relation relation, List<Value> before, @Nullable List<Value> after) {}
+
+    final Map<RowId, Draft> drafts = new LinkedHashMap<>();
+    /** The placeholders that were given a real value in a key. */
+    final Map<Value, Value> bindings = new LinkedHashMap<>();
+
+    final Overlay overlay;
+    private final Tables tables;
+    private final Queue<Change> unfollowed = new ArrayDeque<>();
+
+    @SuppressWarnings("NullAway") // The overlay calls back only once the editor is complete.
+    Editor(Tables tables) {
+        this.tables = tables;
+        overlay = new Overlay(tables, this::get);
+    }
+
+    void apply(Relation relation, Edit edit) {
+        switch (edit) {
+            case Edit.Insert insert -> insert(relation, insert.cells());
+            case Edit.Upsert upsert -> upsert(relation, upsert.cells());
+            case Edit.Update update -> update(RowId.of(relation, update.key()), update.cells());
+            case Edit.Delete delete -> delete(RowId.of(relation, delete.key()));
+        }
+        while (!unfollowed.isEmpty()) {
+            Change change = unfollowed.remove();
+            tables.toChildren(change.relation()).forEach(reference -> act(reference, change));
+        }
+    }
+
+    private void insert(Relation relation, Map<Integer, Value> cells) {
+        List<Value> values = withDefaults(relation, cells);
+        RowId row = RowId.of(relation, relation.keyOf(values));
+        if (get(row) != null) {
+            throw new RefusedException("duplicate_key", describe(row) + " already exists");
+        }
+        Draft draft = set(row, values);
+        draft.isInserted = true;
+        draft.written.clear();
+        cells.keySet().forEach(draft.written::set);
+    }
+
+    /** It states a whole row, so what is already so is no edit. */
+    private void upsert(Relation relation, Map<Integer, Value> cells) {
+        RowId row = RowId.of(relation, relation.keyOf(withDefaults(relation, cells)));
+        List<Value> old = get(row);
+        if (old == null) {
+            insert(relation, cells);
+        } else {
+            Map<Integer, Value> changed = new HashMap<>(cells);
+            changed.entrySet().removeIf(cell -> cell.getValue().equals(old.get(cell.getKey())));
+            update(row, changed);
+        }
+    }
+
+    private void update(RowId row, Map<Integer, Value> cells) {
+        Relation relation = tables.relation(row);
+        List<Value> old = existing(row);
+        List<Value> values = new ArrayList<>(old);
+        cells.forEach(values::set);
+        List<Integer> moved = relation.table().key().stream().filter(column -> !values.get(column).equals(old.get(column))).toList();
+        if (moved.stream().allMatch(column -> Names.isBindable(old.get(column)) && values.get(column).isReal())) {
+            // Giving a placeholder key its real value binds it, so that every row that holds it follows.
+            if (!moved.isEmpty()) {
+                Checks.row(relation, values);
+            }
+            moved.forEach(column -> bindings.put(old.get(column), values.set(column, old.get(column))));
+            Draft draft = set(row, values);
+            cells.keySet().stream()
+                    .filter(column -> values.get(column).isReal() || !values.get(column).equals(old.get(column)))
+                    .forEach(draft.written::set);
+        } else {
+            set(row, null);
+            Map<Integer, Value> all = new HashMap<>();
+            values.forEach(value -> all.put(all.size(), value));
+            insert(relation, all);
+        }
+        unfollowed.add(new Change(relation, old, values));
+    }
+
+    private void delete(RowId row) {
+        unfollowed.add(new Change(tables.relation(row), existing(row), null));
+        set(row, null);
+    }
+
+    /** NO ACTION and RESTRICT are left to the check at the end of the transaction. */
+    private void act(Reference reference, Change change) {
+        Table.Action action = change.after() == null ? reference.key().onDelete() : reference.key().onUpdate();
+        Slot slot = reference.childrenOf(change.before());
+        if (action == Table.Action.NO_ACTION || action == Table.Action.RESTRICT || slot == null || slot.equals(reference.childrenOf(change.after()))) {
+            return;
+        }
+        List<Value> parent = change.after();
+        Map<Integer, Value> cells = new HashMap<>();
+        for (int i = 0; i < slot.columns().size(); i++) {
+            Table.Column column = reference.child().table().columns().get(slot.columns().get(i));
+            Value value = action == Table.Action.CASCADE && parent != null
+                    ? column.type().fitOrKeep(parent.get(reference.key().parentColumns().get(i)))
+                    : action == Table.Action.SET_DEFAULT ? column.defaultValue() : Value.NULL;
+            cells.put(slot.columns().get(i), value);
+        }
+        for (RowId child : overlay.find(slot)) {
+            if (action == Table.Action.CASCADE && parent == null) {
+                delete(child);
+            } else {
+                update(child, cells);
+            }
+        }
+    }
+
+    private Draft set(RowId row, @Nullable List<Value> values) {
+        Draft draft = drafts.computeIfAbsent(row, _ -> new Draft(tables.relation(row), tables.get(row)));
+        draft.after = values;
+        overlay.note(row, values);
+        return draft;
+    }
+
+    private @Nullable List<Value> get(RowId row) {
+        Draft draft = drafts.get(row);
+        return draft == null ? tables.get(row) : draft.after;
+    }
+
+    private List<Value> existing(RowId row) {
+        List<Value> values = get(row);
+        if (values == null) {
+            throw new RefusedException("missing_row", describe(row) + " does not exist");
+        }
+        return values;
+    }
+
+    private String describe(RowId row) {
+        Relation relation = tables.relation(row);
+        return Violation.describe(relation, relation.table().key(), row.key());
+    }
+
+    private static List<Value> withDefaults(Relation relation, Map<Integer, Value> cells) {
+        List<Value> values = new ArrayList<>(relation.table().columns().size());
+        relation.table().columns().forEach(column -> values.add(cells.getOrDefault(values.size(), column.defaultValue())));
+        return values;
+    }
+}
