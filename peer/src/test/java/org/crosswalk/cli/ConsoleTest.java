@@ -1,0 +1,137 @@
+package org.crosswalk.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import org.crosswalk.client.Addresses;
+import org.crosswalk.credentials.Credentials;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+
+@Timeout(180)
+class ConsoleTest {
+    private static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+    @TempDir
+    private Path scratch;
+
+    private Registry registry;
+
+    @BeforeEach
+    void start() throws IOException, InterruptedException {
+        registry = new Registry(scratch);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        registry.close();
+    }
+
+    @Test
+    void thePagesNeedNoTokenAndAllDataDoes() throws IOException, InterruptedException {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            assertThat(status(http, "/")).isEqualTo(200);
+            assertThat(status(http, "/console/main.js")).isEqualTo(200);
+            assertThat(status(http, "/console/absent.js")).isEqualTo(404);
+            assertThat(status(http, "/console/%2e%2e/org/crosswalk/cli/Main.class"))
+                    .isEqualTo(404);
+            assertThat(status(http, "/v1/network")).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void rowsAreAddedEditedAndDeletedWithAllTheirDigits() throws IOException {
+        try (Browser browser = new Browser()) {
+            browser.driver.get(uri("north", "/").toString());
+            browser.type("input", "wrong\n");
+            browser.awaitText(".problem", "not this peer’s token");
+            signIn(browser, "north");
+            browser.click("account");
+            browser.click("Add a row");
+            browser.type("[name=number]", "100000000000000000000000000001");
+            browser.type("[name=amount]", "1,5\n");
+            browser.awaitText("dialog .problem", "amount takes a number");
+            browser.screenshot("editor");
+            browser.type("[name=amount]", "12345678901234567890.5\n");
+            browser.awaitText("td", "12345678901234567890.50000000");
+            browser.click("Edit");
+            browser.type("[name=rate]", "0.25\n");
+            browser.awaitText("td", "0.25");
+            assertThat(registry.rows("north", "SELECT * FROM account"))
+                    .containsExactly("100000000000000000000000000001,12345678901234567890.50000000,0.25");
+
+            browser.click("Edit");
+            browser.click("Delete");
+            browser.driver.switchTo().alert().accept();
+            browser.awaitText(".note", "No rows");
+        }
+    }
+
+    @Test
+    void derivedRowsTheirRoutesHoldsAndLinksAreShown() throws IOException {
+        try (Browser browser = new Browser()) {
+            signIn(browser, "south");
+            enrol(1, MARKUP);
+            browser.awaitText("td.derived", MARKUP);
+            browser.awaitText("td .placeholder", "?");
+            assertThat(browser.driver.findElements(By.tagName("img"))).isEmpty();
+            browser.click("Edit");
+            browser.type("[name=name]", "Ada\n");
+            browser.awaitText("td.contested", "Ada");
+            browser.screenshot("rows");
+
+            browser.click("Why?");
+            browser.awaitText("svg .edge", "visitors");
+            browser.awaitText("svg .entry", "north:");
+            browser.awaitText("td", MARKUP);
+            browser.screenshot("why");
+
+            enrol(2, "Nobody");
+            browser.click("Holds");
+            browser.awaitText("td", "its origin corrects the value");
+            browser.screenshot("holds");
+
+            browser.click("Network");
+            browser.awaitText("svg .node.connected", "north");
+            browser.click("Work offline");
+            browser.awaitText("header.offline", "Offline");
+            browser.awaitText("svg .node.cut", "north");
+            browser.screenshot("offline");
+            enrol(3, "Cy");
+            browser.click("Work offline");
+            browser.click("visitor");
+            browser.awaitText("td", "Cy");
+            browser.type("[type=search]", "id > 5\n");
+            browser.awaitText(".note", "No rows");
+        }
+    }
+
+    private void enrol(int id, String name) {
+        registry.ok(
+                "sql", "north", "INSERT INTO student (id, name, faculty) VALUES (" + id + ", '" + name + "', 'Law')");
+    }
+
+    private void signIn(Browser browser, String peer) throws IOException {
+        browser.driver.get(uri(peer, "/").toString());
+        browser.type("input", Credentials.of(registry.folder, peer).token() + "\n");
+        browser.awaitText("header", peer);
+    }
+
+    private int status(HttpClient http, String path) throws IOException, InterruptedException {
+        return http.send(HttpRequest.newBuilder(uri("north", path)).build(), HttpResponse.BodyHandlers.discarding())
+                .statusCode();
+    }
+
+    private URI uri(String peer, String path) {
+        return Addresses.apiUri(registry.network.peer(peer)).resolve(path);
+    }
+}

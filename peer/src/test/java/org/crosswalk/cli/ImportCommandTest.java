@@ -1,0 +1,118 @@
+package org.crosswalk.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.crosswalk.client.PeerClient;
+import org.crosswalk.client.RemoteTables;
+import org.crosswalk.network.Peer;
+import org.crosswalk.sheet.Export;
+import org.crosswalk.sheet.Progress;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ImportCommandTest {
+    @TempDir
+    private Path scratch;
+
+    private Registry registry;
+
+    @BeforeEach
+    void start() throws IOException, InterruptedException {
+        registry = new Registry(scratch);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        registry.close();
+    }
+
+    @Test
+    void anExportImportsAsTheSameRows() throws IOException {
+        registry.ok("sql", "north", """
+                INSERT INTO student VALUES (-1, '=1+1', '', TRUE, '2001-02-03'), (2, ' Zoë "Z",
+                ', NULL, FALSE, NULL)""");
+        String query = "SELECT * FROM student ORDER BY id";
+        String before = registry.ok("sql", "north", query, "--format", "json");
+        Path file = scratch.resolve("students.csv");
+
+        assertThat(registry.ok("export", "north", "student", file)).startsWith("Exported 2 rows");
+        assertThat(Files.readString(file)).startsWith("\uFEFFid,name,faculty,active,born\r\n-1,\"'=1+1\",\"'\",true,");
+        registry.ok("sql", "north", "DELETE FROM student");
+        assertThat(registry.ok("import", "north", "student", file))
+                .startsWith("Committed 2 rows (lines 2 to 3) as north:");
+        assertThat(registry.ok("sql", "north", query, "--format", "json")).isEqualTo(before);
+    }
+
+    @Test
+    void pagesOfAnExportMissNoRowWithAPlaceholderInItsKey() throws IOException {
+        registry.ok("import", "north", "student", sheet("id,name,faculty", "1,a,Law", "2,b,Law", "3,c,Law"));
+        registry.ok("import", "south", "seat", sheet("desk,visitor", "a,7", "a,8", "b,7"));
+        registry.ok("wait");
+        Peer south = registry.network.peer("south");
+        RemoteTables remote = new RemoteTables(south, PeerClient.of(registry.folder, south));
+        StringBuilder csv = new StringBuilder();
+
+        new Export(remote, remote.table("seat"), 2).writeTo(csv, new Progress(new PrintWriter(Writer.nullWriter())));
+
+        assertThat(csv.toString().lines().skip(1))
+                .hasSize(6)
+                .containsExactlyElementsOf(registry.rows("south", "SELECT * FROM seat ORDER BY desk, visitor"));
+    }
+
+    @Test
+    void aBadLineAnywhereCommitsNothing() throws IOException {
+        Path file = sheet("id,name", "1,Ada", "x,Bo", "3,Cy", "4,");
+        assertThat(registry.failure("import", "north", "student", file, "--batch", 1))
+                .contains("line 3: id: 'x' is not a number", "line 5: name: it is empty", "Nothing was committed.");
+        assertThat(ids()).isEmpty();
+    }
+
+    @Test
+    void aRefusedBatchSaysWhatWasCommittedAndHowToGoOn() throws IOException {
+        registry.ok("sql", "north", "INSERT INTO student (id, name) VALUES (4, 'Old')");
+        Path file = sheet("id,name", "1,a", "2,b", "", "3,c", "4,d", "5,e");
+
+        assertThat(registry.failure("import", "north", "student", file, "--batch", 2))
+                .contains("line 6: ", "--upsert", "Committed 2 rows (lines 2 to 3) as north:", "--from-line 4");
+        assertThat(ids()).containsExactly("1", "2", "4");
+
+        assertThat(registry.ok("import", "north", "student", file, "--from-line", 4, "--upsert"))
+                .startsWith("Committed 3 rows (lines 5 to 7)");
+        assertThat(registry.rows("north", "SELECT string_agg(name, '' ORDER BY id) FROM student"))
+                .containsExactly("abcde");
+    }
+
+    @Test
+    void aDryRunCommitsNothing() throws IOException {
+        assertThat(registry.ok(
+                        "import",
+                        "north",
+                        "student",
+                        sheet("Nr,name,x", "1,Ada,9"),
+                        "--dry-run",
+                        "--column",
+                        "nr=id",
+                        "--ignore",
+                        "x"))
+                .contains("Nothing was committed.");
+        assertThat(ids()).isEmpty();
+    }
+
+    private List<String> ids() {
+        return registry.rows("north", "SELECT id FROM student ORDER BY id");
+    }
+
+    private Path sheet(String... lines) throws IOException {
+        return Files.write(scratch.resolve("sheet.csv"), List.of(lines));
+    }
+}

@@ -1,0 +1,96 @@
+package org.crosswalk.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.network.Network;
+import org.crosswalk.process.RunningPeer;
+
+/** The test network of north and south, running in this process, and the command line pointed at it. */
+final class Registry implements AutoCloseable {
+    record Outcome(int exitCode, String out, String err) {}
+
+    final Path folder;
+    final Network network;
+    private final List<RunningPeer> peers = new ArrayList<>();
+
+    Registry(Path scratch) throws IOException, InterruptedException {
+        folder = scratch.resolve("network");
+        Path original = Path.of("src/test/resources/networks/registry");
+        try (Stream<Path> files = Files.walk(original)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Path copy = folder.resolve(original.relativize(file));
+                Files.createDirectories(copy.getParent());
+                Files.writeString(
+                        copy,
+                        Pattern.compile(":\\d{4}")
+                                .matcher(Files.readString(file))
+                                .replaceAll(_ -> ":" + freePort()));
+            }
+        }
+        network = NetworkReader.read(folder);
+        for (String name : network.peers().keySet()) {
+            peers.add(RunningPeer.start(folder, network, name, scratch.resolve(name)));
+        }
+    }
+
+    /** The network's folder is put in as the first argument. */
+    Outcome run(String command, Object... arguments) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        String[] all = Stream.concat(Stream.of(command, folder), Stream.of(arguments))
+                .map(Object::toString)
+                .toArray(String[]::new);
+        int exitCode = Main.commandLine()
+                .setOut(new PrintWriter(out, true))
+                .setErr(new PrintWriter(err, true))
+                .execute(all);
+        return new Outcome(exitCode, out.toString(), err.toString());
+    }
+
+    /** What a command that must succeed prints. */
+    String ok(String command, Object... arguments) {
+        Outcome outcome = run(command, arguments);
+        assertThat(outcome.exitCode()).as(outcome.err()).isZero();
+        return outcome.out();
+    }
+
+    /** What a command that must fail says. */
+    String failure(String command, Object... arguments) {
+        Outcome outcome = run(command, arguments);
+        assertThat(outcome.exitCode()).as(outcome.out()).isEqualTo(1);
+        return outcome.err();
+    }
+
+    /** The rows of a query, as lines of CSV. */
+    List<String> rows(String peer, String query) {
+        return ok("sql", peer, query, "--format", "csv").lines().skip(1).toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (RunningPeer peer : peers) {
+            peer.close();
+        }
+    }
+
+    private static int freePort() {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
