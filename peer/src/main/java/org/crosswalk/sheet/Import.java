@@ -3,10 +3,15 @@ package org.crosswalk.sheet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.crosswalk.client.ApiException;
 import org.crosswalk.client.RemoteTables;
 import org.crosswalk.client.UnknownOutcomeException;
+import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.Value;
 
 /** Commits a sheet's rows in their order, a batch at a time, and can say at any moment which are committed. */
 public final class Import {
@@ -16,8 +21,7 @@ public final class Import {
     private final RemoteTables remote;
     private final Plan plan;
     private final Progress progress;
-    private final List<Edit> batch = new ArrayList<>();
-    private final List<Long> batchLines = new ArrayList<>();
+    private final NavigableMap<Long, Map<Integer, Value>> batch = new TreeMap<>();
     private final List<String> transactions = new ArrayList<>();
     private long committedRows;
     private long firstLine;
@@ -36,16 +40,15 @@ public final class Import {
         sheet.forEach((line, cells) -> {
             passedRows++;
             if (line >= plan.fromLine()) {
-                batch.add(plan.upsert() ? new Edit.Upsert(sheet.table, cells) : new Edit.Insert(sheet.table, cells));
-                batchLines.add(line);
+                batch.put(line, cells);
             }
             if (batch.size() == plan.batchRows()) {
-                commit();
+                commit(sheet.table);
                 progress.show("Importing", passedRows, sheet.rows());
             }
         });
         if (!batch.isEmpty()) {
-            commit();
+            commit(sheet.table);
         }
     }
 
@@ -65,31 +68,42 @@ public final class Import {
     public synchronized String stop() {
         stopped = true;
         if (inDoubt) {
-            return committed() + " Look for the row of line " + batchLines.getFirst() + ": if it is there, go on with"
-                    + " --from-line " + (batchLines.getLast() + 1) + ", and else with --from-line "
-                    + batchLines.getFirst() + ".";
+            return committed() + " Look for the row of line " + batch.firstKey() + ": if it is there, go on with"
+                    + " --from-line " + (batch.lastKey() + 1) + ", and else with --from-line "
+                    + batch.firstKey() + ".";
         }
         return committed()
                 + (transactions.isEmpty() ? "" : " No later row was; go on with --from-line " + (lastLine + 1) + ".");
     }
 
-    private synchronized void commit() throws IOException {
+    private synchronized void commit(Table table) throws IOException {
         if (stopped) {
             throw new IOException("the import was stopped");
         }
         try {
-            transactions.add(remote.commit(batch));
+            transactions.add(remote.commit(batch.values().stream()
+                    .<Edit>map(cells -> plan.upsert() ? new Edit.Upsert(table, cells) : new Edit.Insert(table, cells))
+                    .toList()));
+        } catch (ApiException e) {
+            throw new SheetException(blamed(table, e) + ": " + e.getMessage() + advice(e));
         } catch (IOException e) {
             inDoubt = e instanceof UnknownOutcomeException;
-            String advice = e instanceof ApiException refusal ? advice(refusal) : "";
-            throw new SheetException(
-                    lines(batchLines.getFirst(), batchLines.getLast()) + ": " + e.getMessage() + advice);
+            throw new SheetException(lines(batch.firstKey(), batch.lastKey()) + ": " + e.getMessage());
         }
-        firstLine = committedRows == 0 ? batchLines.getFirst() : firstLine;
-        lastLine = batchLines.getLast();
+        firstLine = committedRows == 0 ? batch.firstKey() : firstLine;
+        lastLine = batch.lastKey();
         committedRows += batch.size();
         batch.clear();
-        batchLines.clear();
+    }
+
+    /** The first line that has the refused values, or else the whole batch. */
+    private String blamed(Table table, ApiException refusal) {
+        Blame blame = new Blame(remote.peer(), table, String.valueOf(refusal.getMessage()));
+        return batch.entrySet().stream()
+                .filter(row -> blame.fallsOn(row.getValue()))
+                .map(row -> "line " + row.getKey())
+                .findFirst()
+                .orElse(lines(batch.firstKey(), batch.lastKey()));
     }
 
     private static String advice(ApiException refusal) {

@@ -1,11 +1,13 @@
 package org.crosswalk.sheet;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.crosswalk.network.Table;
 import org.crosswalk.sheet.SheetOptions.DateOrder;
 import org.crosswalk.sheet.SheetOptions.DecimalMark;
+import org.crosswalk.sql.syntax.SqlText;
 import org.crosswalk.value.Cast;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Type;
@@ -77,7 +79,25 @@ final class RowReader {
                                 + ", is under no heading; a separator inside a cell needs quotes round the cell");
             }
         }
+        table.checks().forEach(check -> check(check, cells, row.line()));
         return cells;
+    }
+
+    /** The peer checks too, but stops at the first row, and perhaps after earlier batches are committed. */
+    private void check(Table.Check check, Map<Integer, Value> cells, long line) {
+        Value[] slots = new Value[table.columns().size()];
+        cells.forEach((position, value) -> slots[position] = value);
+        List<Integer> read = check.condition().slots();
+        try {
+            if (cells.keySet().containsAll(read)
+                    && check.condition().evaluate(slots).equals(new Value.Bool(false))) {
+                String values = SqlText.row(
+                        read.stream().map(position -> slots[position]).toList());
+                throw new SheetException(line, values + " breaks CHECK (" + check.text() + ")");
+            }
+        } catch (ValueException e) {
+            throw new SheetException(line, "CHECK (" + check.text() + "): " + e.getMessage());
+        }
     }
 
     private void readCell(Sheet.Row row, int index, int position, Map<Integer, Value> cells) {

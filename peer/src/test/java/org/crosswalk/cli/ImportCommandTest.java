@@ -93,6 +93,13 @@ class ImportCommandTest {
     }
 
     @Test
+    void aMissingParentIsTracedToItsLine() throws IOException {
+        registry.ok("sql", "north", "INSERT INTO student (id, name) VALUES (1, 'Ada')");
+        assertThat(registry.failure("import", "north", "exam", sheet("student,course", "1,L1", "11,L1", "1,M2")))
+                .contains("line 3: ", "student(id = 11)", "Nothing was committed.");
+    }
+
+    @Test
     void aDryRunCommitsNothing() throws IOException {
         assertThat(registry.ok(
                         "import",

@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +14,7 @@ import java.util.stream.Stream;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
 import org.crosswalk.process.RunningPeer;
+import org.crosswalk.process.TestNetwork;
 
 /** The test network of north and south, running in this process, and the command line pointed at it. */
 final class Registry implements AutoCloseable {
@@ -37,7 +35,7 @@ final class Registry implements AutoCloseable {
                         copy,
                         Pattern.compile(":\\d{4}")
                                 .matcher(Files.readString(file))
-                                .replaceAll(_ -> ":" + freePort()));
+                                .replaceAll(_ -> ":" + TestNetwork.freePort()));
             }
         }
         network = NetworkReader.read(folder);
@@ -83,14 +81,6 @@ final class Registry implements AutoCloseable {
     public void close() throws IOException {
         for (RunningPeer peer : peers) {
             peer.close();
-        }
-    }
-
-    private static int freePort() {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

@@ -33,7 +33,7 @@ class SheetTest {
                     "api = \"127.0.0.1:7001\"",
                     "peers/north/schema.sql",
                     "CREATE TABLE grade (student_id INTEGER PRIMARY KEY, name TEXT, mark DECIMAL(9,3), day DATE,"
-                            + " passed BOOLEAN NOT NULL DEFAULT FALSE, sat TIMESTAMP);"))
+                            + " passed BOOLEAN NOT NULL DEFAULT FALSE, sat TIMESTAMP, CHECK (mark <= 2000));"))
             .peer("north")
             .tables()
             .get("grade");
@@ -88,6 +88,7 @@ class SheetTest {
             student_id,mark~1,"1,234"              | line 2: mark: '1,234' may mean
             student_id,day~1,30/06/25              | line 2: day: '30/06/25' is not a date
             student_id,day~1,2025-02-30            | line 2: day: '2025-02-30' is not a date
+            student_id,mark~1,8~2,8500             | line 3: (8500.000) breaks CHECK (mark <= 2000)
             student_id,mark~1,8,5                  | line 2: cell 3, '5', is under no heading
             student_id,name,mark~1,8               | line 2: the row ends before the column mark
             student_id,name~1,"a~b"~~2,x~1,y       | line 6: the key (1) is on line 2 too
