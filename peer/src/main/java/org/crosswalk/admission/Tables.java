@@ -59,6 +59,12 @@ public final class Tables {
         return toChildren.getOrDefault(parent, List.of());
     }
 
+    /** Whether a visible row is there only because a mapping within this peer derives it from the other. */
+    public boolean followsFrom(RowId row, RowId other) {
+        String peer = relation(row).peer();
+        return get(row) != null && rows.get(row).restsOn(rows.get(other), mapping -> catalogue.mapping(mapping).source().equals(peer));
+    }
+
     public long placeholders() {
         return batch.counter(PLACEHOLDERS);
     }

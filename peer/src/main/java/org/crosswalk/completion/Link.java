@@ -20,7 +20,7 @@ final class Link {
 
     final String name;
     final int id;
-    /** A peer with one neighbour leads nowhere else, so nobody waits for it. */
+    /** It leads nowhere else, so nobody waits for it. */
     final boolean isLeaf;
 
     final Outbox outbox;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Network;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Relation;
@@ -30,6 +31,23 @@ final class Reach {
     Reach(Catalogue catalogue, String self) {
         this.catalogue = catalogue;
         this.self = self;
+    }
+
+    /**
+     * Whether nobody should wait for a peer: it has one neighbour, and is a laptop, or writes there only tables that it is fed
+     * from.
+     */
+    static boolean isLeaf(Network network, String peer) {
+        Set<String> read = new HashSet<>();
+        Set<String> written = new HashSet<>();
+        for (Mapping mapping : network.mappings()) {
+            if (mapping.target().equals(peer) && !mapping.source().equals(peer)) {
+                mapping.body().forEach(atom -> read.add(atom.table().name()));
+            } else if (mapping.source().equals(peer) && !mapping.target().equals(peer)) {
+                mapping.head().forEach(atom -> written.add(atom.table().name()));
+            }
+        }
+        return network.neighbours(peer).size() == 1 && (network.peer(peer).link() == null || read.isEmpty() || read.containsAll(written));
     }
 
     List<Relation> from(int table) {

@@ -10,7 +10,6 @@ import java.util.List;
  */
 public record Lifetime(List<Time> bounds) {
     static final Lifetime NONE = new Lifetime(List.of());
-    private static final int MAX_FORCEFUL_SPELLS = 4;
 
     private interface Combination {
         boolean holds(boolean inThis, boolean inOther);
@@ -61,13 +60,13 @@ public record Lifetime(List<Time> bounds) {
     }
 
     /** Without the spells by which an entry keeps coming back within one transaction, so that every dispute ends. */
-    Lifetime forceful() {
-        if (spells() <= MAX_FORCEFUL_SPELLS) {
+    Lifetime forceful(int maxSpells) {
+        if (spells() <= maxSpells) {
             return this;
         }
         List<Time> kept = new ArrayList<>();
         for (int i = 0; i < spells(); i++) {
-            if (i < MAX_FORCEFUL_SPELLS || !start(i - MAX_FORCEFUL_SPELLS).stamp().equals(start(i).stamp())) {
+            if (i < maxSpells || !start(i - maxSpells).stamp().equals(start(i).stamp())) {
                 kept.add(start(i));
                 kept.add(end(i));
             }

@@ -11,6 +11,10 @@ import java.util.Map;
  * decision never depends on itself, and is the same in whatever order things arrive.
  */
 final class Passing {
+    private static final int FORCEFUL_SPELLS = 4;
+    /** Higher, so that a dispute has died down before an entry stops holding back its own echoes. */
+    private static final int FORCEFUL_SPELLS_AGAINST_ECHO = 12;
+
     private Passing() {}
 
     static void decide(RowId row, List<Candidate> candidates, Policy policy) {
@@ -33,15 +37,17 @@ final class Passing {
             candidate.joins = entry.isMarker() ? Lifetime.NONE : ready;
             for (int i = 0; i < force.size(); i++) {
                 Entry better = contest.get(i).entry;
-                if (!better.agreesWith(entry) || better.source().equals(entry.source())) {
-                    candidate.joins = candidate.joins.minus(force.get(i));
+                boolean isEcho = better.source().equals(entry.source());
+                if (isEcho || !better.agreesWith(entry)) {
+                    Lifetime beaten = isEcho ? contest.get(i).standing.forceful(FORCEFUL_SPELLS_AGAINST_ECHO).after() : force.get(i);
+                    candidate.joins = candidate.joins.minus(beaten);
                     if (better.source().origin() == entry.source().origin() || !policy.isDistrustedSomewhere(better.source())) {
-                        candidate.carries = candidate.carries.minus(force.get(i));
+                        candidate.carries = candidate.carries.minus(beaten);
                     }
                 }
             }
             if (force.size() + 1 < contest.size()) {
-                force.add(candidate.standing.forceful().after());
+                force.add(candidate.standing.forceful(FORCEFUL_SPELLS).after());
             }
         }
     }
@@ -73,7 +79,7 @@ final class Passing {
             for (Candidate candidate : ofSource) {
                 int i = statementOf(candidate.entry, statements, shadows);
                 candidate.carries = candidate.live.settled().minus(shadows.get(i).or(added[i]).after());
-                added[i] = added[i].or(candidate.live.forceful());
+                added[i] = added[i].or(candidate.live.forceful(FORCEFUL_SPELLS));
             }
             for (int i = 0; i < statements.size(); i++) {
                 Lifetime shadow = shadows.get(i);

@@ -98,6 +98,10 @@ public final class Policy {
     private int trust(RowId row, Entry a, Entry b) {
         boolean isOneOrigin = a.source().origin() == b.source().origin();
         if (row.kind() != RowId.Kind.ALIAS) {
+            if (a.value() instanceof Value.Placeholder linked && Names.Sort.of(linked) == Names.Sort.LINKED && !linked.equals(b.value())) {
+                // The loser is bound to the winner, and bindings must not run in circles.
+                return Values.compare(linked, b.value());
+            }
             boolean isRanked = !isOneOrigin && row.kind() != RowId.Kind.EXPORT;
             int order = isRanked ? Integer.compare(rank(row.owner(), b.source()), rank(row.owner(), a.source())) : 0;
             return order != 0 ? order : b.source().compareTo(a.source());

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,15 @@ public final class Row {
 
     public List<Advert> adverts() {
         return adverts;
+    }
+
+    /** Whether every advert of this row that is still alive rests on the existence of the other, and was derived by the test's mappings. */
+    public boolean restsOn(Row other, Predicate<Integer> isLocal) {
+        return adverts.stream()
+                .filter(advert -> advert.entry.column() == Relation.EXISTS && news.stream().noneMatch(item -> advert.restsOn(item.token())))
+                .allMatch(advert -> !advert.route.isEmpty()
+                        && isLocal.test(advert.route.getLast())
+                        && other.passes.stream().anyMatch(pass -> pass.entry().column() == Relation.EXISTS && advert.restsOn(pass.token)));
     }
 
     /** Adds news, unless the row already has as much behind no more of a gate. */

@@ -87,7 +87,8 @@ final class Unifier {
                 Entry rival = other.entry();
                 if (rival.column() == entry.column()
                         && rival.kind() == Entry.Kind.VALUE
-                        && (rival.value().isReal() || Names.isBindable(rival.value()))) {
+                        && (rival.value().isReal() || Names.isBindable(rival.value()))
+                        && Values.compare(rival.value(), entry.value()) < 0) {
                     bind(entry.value(), other);
                 }
             });

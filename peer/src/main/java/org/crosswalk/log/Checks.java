@@ -43,7 +43,10 @@ final class Checks {
         for (Reference reference : tables.toChildren(relation)) {
             Slot was = Slot.of(relation, reference.key().parentColumns(), draft.before);
             Slot children = reference.childrenOf(draft.before);
-            if (was != null && children != null && overlay.find(was).isEmpty() && !overlay.find(children).isEmpty()) {
+            if (was != null
+                    && children != null
+                    && overlay.find(was).isEmpty()
+                    && !overlay.find(children).stream().allMatch(child -> draft.after == null && tables.followsFrom(child, id))) {
                 throw new RefusedException(Violation.orphan(reference, was.values()));
             }
         }

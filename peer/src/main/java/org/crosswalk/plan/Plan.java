@@ -44,8 +44,7 @@ public record Plan(List<Rule> rules, List<Identifier> identifiers, Map<Relation,
             List<Head> heads = Heads.of(mapping, body, catalogue, echoes);
             for (int i = 0; i < heads.size(); i++) {
                 if (flows.fires(body, heads.get(i))) {
-                    int cost = cost(flows, body, heads.get(i), own.size());
-                    rules.add(Rules.compile(Ids.of(mapping.name() + "#" + i), Ids.of(mapping.name()), body, heads.get(i), cost));
+                    rules.add(compile(mapping, i, body, heads.get(i), flows, own.size()));
                 }
             }
         }
@@ -57,24 +56,27 @@ public record Plan(List<Rule> rules, List<Identifier> identifiers, Map<Relation,
         return new Plan(List.copyOf(rules), identifiers, nullable(rules));
     }
 
-    /** The more ways there are to go on, the sooner the chase is stopped, so that it makes a few thousand rows at most. */
-    private static int cost(Flows flows, Body body, Head head, int mappings) {
+    private static Rule compile(Mapping mapping, int number, Body body, Head head, Flows flows, int mappings) {
         int cost = 0;
+        List<Integer> reinvented = new ArrayList<>();
         for (Map.Entry<Integer, Term> cell : head.terms().entrySet()) {
+            int column = cell.getKey();
             Term term = cell.getValue();
-            if (flows.isEndless(body, head.relation(), cell.getKey(), term)) {
-                List<Integer> returning = term.slots().stream()
-                        .filter(slot -> flows.returns(body, slot, head.relation(), cell.getKey()))
-                        .toList();
-                boolean pairsRows = body.atoms().stream().noneMatch(atom -> atom.slots().toList().containsAll(returning));
-                int ways = term instanceof Term.Computed
-                        ? Math.min(mappings, flows.makers(head.relation(), cell.getKey()))
-                        : Integer.MAX_VALUE;
-                int branching = Math.clamp(Math.round(8 * Math.log(ways) / Math.log(2)), 1, MAX_BRANCHING_COST);
-                cost = Math.max(cost, pairsRows ? SELF_JOIN_COST : branching);
+            if (!flows.isEndless(body, head.relation(), column, term)) {
+                continue;
+            }
+            List<Integer> returning = term.slots().stream().filter(slot -> flows.returns(body, slot, head.relation(), column)).toList();
+            if (!(term instanceof Term.Computed)) {
+                reinvented.addAll(returning);
+            } else if (body.atoms().stream().noneMatch(atom -> atom.slots().toList().containsAll(returning))) {
+                cost = Math.max(cost, SELF_JOIN_COST);
+            } else {
+                // The more ways there are to go on, the sooner the chase is stopped: after some thousand rows.
+                int ways = Math.min(mappings, flows.makers(head.relation(), column));
+                cost = Math.max(cost, Math.clamp(Math.round(8 * Math.log(ways) / Math.log(2)), 1, MAX_BRANCHING_COST));
             }
         }
-        return cost;
+        return Rules.compile(Ids.of(mapping.name() + "#" + number), Ids.of(mapping.name()), body, head, cost, reinvented);
     }
 
     private static List<Identifier> identifiers(List<Relation> relations, Flows flows, Echoes echoes) {

@@ -29,6 +29,8 @@ final class Rules {
     private final BitSet structural = new BitSet();
     private final BitSet determined;
     private final int driver;
+    private final List<Integer> carried;
+    private final Set<Integer> identifying;
 
     private Rules(Body body, Head head, List<Term> key) {
         this.body = body;
@@ -39,10 +41,17 @@ final class Rules {
         body.conditions().forEach(condition -> condition.slots().forEach(structural::set));
         body.atoms().forEach(atom -> atom.key().forEach(structural::set));
         IntStream.range(0, body.constants().size()).filter(body::isJoined).forEach(structural::set);
+        identifying = new HashSet<>(keySlots);
+        head.terms().forEach((column, term) -> {
+            if (head.relation().table().foreignKeys().stream().anyMatch(fk -> fk.columns().contains(column))) {
+                identifying.addAll(term.slots());
+            }
+        });
+        carried = Term.slotsOf(List.copyOf(head.terms().values()));
         driver = driver(head);
     }
 
-    static Rule compile(int id, int mapping, Body body, Head head, int cost) {
+    static Rule compile(int id, int mapping, Body body, Head head, int cost, List<Integer> reinvented) {
         Rules rules = new Rules(body, head, head.key());
         List<Rule.Cell> cells = new ArrayList<>(List.of(rules.cell(EXISTS, TRUE, false, cost > 0)));
         head.terms().forEach((column, term) -> {
@@ -53,7 +62,7 @@ final class Rules {
         List<Integer> group = rules.isOneToOne() ? null : rules.keySlots;
         boolean erases = rules.isDetermined(rules.driver) && head.ifPlaceholder().isEmpty();
         return new Rule(
-                id, mapping, body, head.relation(), head.key(), cells, rules.structural, head.ifPlaceholder(), group, erases, cost);
+                id, mapping, body, head.relation(), head.key(), cells, rules.structural, head.ifPlaceholder(), group, erases, cost, reinvented);
     }
 
     /** Each row offers the value of its key column {@code id} to the placeholder {@code name}. */
@@ -62,12 +71,11 @@ final class Rules {
         Term value = new Term.Computed(new Expression.Variable(id), relation.type(id), 0);
         Rules rules = new Rules(body, new Head(relation, new TreeMap<>(), Set.of(), List.of()), List.of(name));
         Rule.Cell cell = new Rule.Cell(0, value, rules.reads(new Read(0, EXISTS, -1), value), false, true, Rule.Sharing.NONE);
-        return new Rule(0, 0, body, null, List.of(name), List.of(cell), rules.structural, List.of(), null, false, 0);
+        return new Rule(0, 0, body, null, List.of(name), List.of(cell), rules.structural, List.of(), null, false, 0, List.of());
     }
 
     /** The body row that the head row stands for. */
     private int driver(Head head) {
-        List<Integer> carried = Term.slotsOf(List.copyOf(head.terms().values()));
         Comparator<Integer> fitness = Comparator.<Integer>comparingLong(
                         i -> keySlots.stream().filter(body.closure(atom(i).key())::get).count())
                 .thenComparing(this::isDetermined)
@@ -143,9 +151,15 @@ final class Rules {
         return linked;
     }
 
-    /** An atom that has no part in the head's key can only be a filter or a look-up table. */
+    /** Whether the head is about this row, as an exam is about its student. Otherwise it is a filter or a look-up table. */
     private boolean isEntity(int atom) {
-        return atom == driver || atom(atom).slots().anyMatch(keySlots::contains);
+        return atom == driver || atom(atom).slots().anyMatch(keySlots::contains) || isParent(atom(atom));
+    }
+
+    /** The head keeps the key by which the row was joined, or names the row in some other way beside what it takes from it. */
+    private boolean isParent(Body.Atom atom) {
+        return atom.key().stream().allMatch(slot -> carried.contains(slot) && body.isJoined(slot))
+                || (atom.slots().anyMatch(identifying::contains) && atom.slots().filter(carried::contains).count() > 1);
     }
 
     private boolean isOneToOne() {
