@@ -76,7 +76,7 @@ record Firing(Catalogue catalogue, Names names, Rule rule, Match match) {
                 || sharingRose
                 || (carrier.column() != Relation.EXISTS && !carrier.value().equals(value));
         int conversions = carrier.conversions() + (converted ? 1 : 0);
-        int depth = match.read().stream().mapToInt(Entry::depth).max().orElseThrow() + rule.cost();
+        int depth = match.read().stream().mapToInt(Entry::depth).max().orElseThrow() + rule.cost(match.values());
         if (depth > Rule.MAX_DEPTH || conversions > Entry.MAX_CONVERSIONS) {
             return Optional.empty();
         }
