@@ -28,13 +28,6 @@ final class Rehearsal {
             mapping %1$s: %1$s.exam(student: s, course: c, grade: g), %1$s.course(id: c, code: code), g >= 0
               -> %2$s.course(id: d, code: code), %2$s.exam(student: s, course: d, grade: round(g * 1, 1)).
             """;
-    private static final String EDITS = """
-            {"id": "%1$d", "edits": [
-              {"op": "upsert", "table": "course", "row": {"id": %1$d, "code": "c%1$d"}},
-              {"op": "insert", "table": "exam", "row": {"student": 1, "course": %1$d, "grade": 7.5, "taken": "2026-01-31"}},
-              {"op": "insert", "table": "exam", "row": {"student": 2, "course": %1$d}},
-              {"op": "update", "table": "exam", "key": {"student": 1, "course": %1$d}, "set": {"grade": 8}},
-              {"op": "delete", "table": "exam", "key": {"student": 2, "course": %1$d}}]}""";
     private static final List<String> PEERS = List.of("a", "b");
     private static final int TRANSACTIONS = 40;
 
@@ -74,7 +67,7 @@ final class Rehearsal {
         PeerClient recorded = clients.getFirst();
         try (InputStream _ = recorded.changes(null)) {
             for (int i = 0; i < TRANSACTIONS; i++) {
-                clients.get(i % 2).commit(EDITS.formatted(i).getBytes(UTF_8));
+                clients.get(i % 2).commit(transaction(i).getBytes(UTF_8));
                 recorded.status();
                 Thread.sleep(25);
             }
@@ -82,6 +75,16 @@ final class Rehearsal {
                     "SELECT code, count(*), avg(grade) FROM exam JOIN course ON course = id GROUP BY code ORDER BY 1"));
             recorded.held(null, 1);
         }
+    }
+
+    private static String transaction(int number) {
+        return """
+            {"id": "%1$d", "edits": [
+              {"op": "upsert", "table": "course", "row": {"id": %1$d, "code": "c%1$d"}},
+              {"op": "insert", "table": "exam", "row": {"student": 1, "course": %1$d, "grade": 7.5, "taken": "2026-01-31"}},
+              {"op": "insert", "table": "exam", "row": {"student": 2, "course": %1$d}},
+              {"op": "update", "table": "exam", "key": {"student": 1, "course": %1$d}, "set": {"grade": 8}},
+              {"op": "delete", "table": "exam", "key": {"student": 2, "course": %1$d}}]}""".formatted(number);
     }
 
     private static Network writeNetwork(Path folder) throws IOException {

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -20,6 +21,7 @@ import org.crosswalk.network.Network;
 
 /** Starts peers in the background, a few at a time, and waits until they answer. */
 public final class Starter {
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final Duration START_LIMIT = Duration.ofMinutes(2);
     private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(100);
@@ -39,8 +41,7 @@ public final class Starter {
     private final Path folder;
 
     /** More JVMs than cores would all start slowly, and the links between them would time out. */
-    private final Semaphore slots =
-            new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors()));
+    private final Semaphore slots = new Semaphore(Math.max(2, CORES));
 
     public Starter(Path networkFolder, Network network, Path dataFolder) throws IOException {
         if (Files.isRegularFile(dataFolder)) {
@@ -53,7 +54,12 @@ public final class Starter {
 
     public SortedMap<String, Result> start(Collection<String> peers) throws IOException, InterruptedException {
         new Issuer(networkFolder, network).ensure(peers);
-        List<String> jvmOptions = ClassCache.addTo(Installation.peerOptions(), peers.size());
+        List<String> jvmOptions = new ArrayList<>();
+        // Each peer would optimise the same code for itself, which on a crowded machine costs more than it saves.
+        if (peers.size() > CORES) {
+            jvmOptions.add("-XX:TieredStopAtLevel=1");
+        }
+        jvmOptions.addAll(ClassCache.addTo(Installation.peerOptions(), peers.size()));
         try (FileChannel lock = FileChannel.open(folder.resolve(".up-lock"), CREATE, WRITE)) {
             lock.lock();
             return Sweep.each(peers, name -> {
