@@ -21,8 +21,8 @@ import org.crosswalk.value.Value;
 
 /** Runs transactions one at a time, each in phases, over the rows of all peers. */
 final class Chase {
-    /** How many times one history may try a row, an entry or an alias, which takes about a second. */
-    private static final long MOST_TRIES = 2_000_000;
+    /** How many times one history may try a row, an entry or an alias, which takes under a second. */
+    private static final long MOST_TRIES = 400_000;
 
     /** One peer has sent another an entry that names this placeholder. */
     record Told(String from, String to, Value placeholder) {}

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.crosswalk.store.Store;
@@ -40,6 +41,10 @@ public final class MemoryStore implements Store {
 
     @Override
     public void scan(byte[] from, byte[] to, Visitor visitor) {
+        if (Thread.currentThread().isInterrupted()) {
+            // A turn that never ends can be stopped only where it calls out.
+            throw new CancellationException("interrupted");
+        }
         Map.Entry<byte[], byte[]> entry = contents.ceilingEntry(from);
         while (entry != null
                 && Arrays.compareUnsigned(entry.getKey(), to) < 0

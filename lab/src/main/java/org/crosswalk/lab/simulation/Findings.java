@@ -22,7 +22,7 @@ final class Findings {
 
     static String report(Verdict failed) {
         Case played = failed.played();
-        return "Seed %d fails, with %s. Shrunk:%n%s"
+        return "Seed %d fails, with %s:%n%s"
                 .formatted(
                         played.seed(),
                         played.features(),

@@ -2,6 +2,8 @@ package org.crosswalk.lab.simulation;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.crosswalk.definition.DefinitionException;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Case;
@@ -9,18 +11,22 @@ import org.crosswalk.lab.simulation.script.Change;
 import org.crosswalk.lab.simulation.script.Mark;
 import org.crosswalk.network.Network;
 
-/** Makes a failing case smaller, one part at a time, for as long as it fails in the same way. */
+/** Makes a failing case smaller, one part at a time, while it fails in the same way, for a limited time. */
 final class Shrinker {
-    private static final int MOST_TRIES = 3_000;
+    private static final long PATIENCE_SECONDS = 15;
 
     private Shrinker() {}
 
     static Verdict shrink(Verdict failed) {
+        if (failed.failure() instanceof TimeoutException) {
+            return failed;
+        }
         Verdict smallest = failed;
         List<Case> candidates = failed.played().smaller();
         // Going on from the same position, and round again, spares trying first what has just been of no use.
         int next = 0;
-        for (int tries = 0, inVain = 0; inVain < candidates.size() && tries < MOST_TRIES; tries++) {
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);
+        for (int inVain = 0; inVain < candidates.size() && System.nanoTime() < deadline; ) {
             next %= candidates.size();
             Optional<Verdict> verdict =
                     play(candidates.get(next)).filter(again -> again.kind().equals(failed.kind()));

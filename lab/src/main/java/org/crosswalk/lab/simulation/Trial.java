@@ -6,6 +6,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.crosswalk.lab.reference.TooLargeException;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Timing;
@@ -23,6 +27,7 @@ import org.crosswalk.protocol.Status;
 /** Plays one case under all checkers. */
 final class Trial {
     private static final long ANSWER_WITHIN_MS = 120_000;
+    private static final long PATIENCE_SECONDS = Long.getLong("crosswalk.patience", 60);
 
     private final Case plan;
     private final Cluster cluster;
@@ -48,11 +53,19 @@ final class Trial {
         return play(drawn, drawn.blueprint().read());
     }
 
+    /** An engine may spend hours on one turn, so the case is played on a thread that can be given up. */
     static Verdict play(Case plan, Network network) {
+        Trial trial = new Trial(plan, network);
+        FutureTask<Verdict> task = new FutureTask<>(trial::play);
+        Thread thread = Thread.ofPlatform().daemon().start(task);
         try {
-            return new Trial(plan, network).play();
-        } catch (RuntimeException | StackOverflowError e) {
-            return new Verdict(plan, List.of(), e, Map.of());
+            return task.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+        } catch (TimeoutException e) {
+            e.setStackTrace(thread.getStackTrace());
+            thread.interrupt();
+            return new Verdict(plan.with(List.copyOf(trial.played)), List.of(), e, Map.of());
+        } catch (InterruptedException | ExecutionException e) {
+            throw new IllegalStateException("seed " + plan.seed() + " could not be played", e);
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.crosswalk.lab.simulation.check.Attempt;
 import org.crosswalk.lab.simulation.check.Violation;
@@ -25,6 +26,8 @@ record Verdict(
             return "";
         } else if (failure instanceof Violation violation) {
             return violation.checker();
+        } else if (failure instanceof TimeoutException) {
+            return "to end in time";
         }
         Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
         return cause.getClass().getSimpleName() + " in "

@@ -2,9 +2,11 @@ package org.crosswalk.lab.simulation.check;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.script.Change;
@@ -16,10 +18,12 @@ import org.crosswalk.value.Value;
 /**
  * Promise 3: by the time a transaction is acknowledged, its origin has shown all of its edits together. Rows that the
  * same transaction may rightly change again, through a placeholder, a cascade or a mapping within the peer, are left out.
+ * So is a transaction that lifts a hold, which may bring better values that its author could not see.
  */
 final class OwnEditsShowAtOnce implements Checker {
     private final Scene scene;
     private final Map<Attempt, List<Tables>> shownSinceSent = new HashMap<>();
+    private final Set<String> shownWithOthers = new HashSet<>();
 
     OwnEditsShowAtOnce(Scene scene) {
         this.scene = scene;
@@ -35,6 +39,9 @@ final class OwnEditsShowAtOnce implements Checker {
 
     @Override
     public void stepped(String peer, Step step, Tables tables) {
+        if (step.transactions().size() > 1) {
+            step.transactions().stream().filter(id -> id.startsWith(peer + ":")).forEach(shownWithOthers::add);
+        }
         startedOver(peer, tables);
     }
 
@@ -54,7 +61,7 @@ final class OwnEditsShowAtOnce implements Checker {
                 .mapToObj(attempt.changes()::get)
                 .toList();
         List<Tables> shown = Objects.requireNonNull(shownSinceSent.remove(attempt));
-        if (!attempt.mayBeLost()
+        if (!shownWithOthers.contains(transaction)
                 && shown.stream().noneMatch(tables -> plain.stream().allMatch(change -> shows(tables, change)))) {
             Tables last = shown.getLast();
             Change missing = plain.stream()

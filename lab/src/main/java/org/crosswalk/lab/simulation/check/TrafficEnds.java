@@ -12,13 +12,13 @@ final class TrafficEnds implements Checker {
     /** A chase may go a hundred hops, there and back, on links that take a quarter of a second. */
     private static final long MOST_WORK_MS = 120_000;
 
-    private static final int MOST_FRAMES = 300_000;
+    private static final int MOST_BYTES = 2_000_000;
     private static final long LAST_MS = 5_000;
     private static final int MOST_HEARTBEATS = 25;
 
     private final Scene scene;
     private final Map<String, List<Long>> sentAtMs = new TreeMap<>();
-    private int frames;
+    private long bytes;
 
     TrafficEnds(Scene scene) {
         this.scene = scene;
@@ -28,8 +28,9 @@ final class TrafficEnds implements Checker {
     public void sent(String from, String to, byte[] frame) {
         sentAtMs.computeIfAbsent(from + " to " + to, _ -> new ArrayList<>())
                 .add(scene.cluster().nowMs());
-        if (++frames > MOST_FRAMES) {
-            throw new Violation(this, "more than " + MOST_FRAMES + " frames have been sent");
+        bytes += frame.length;
+        if (bytes > MOST_BYTES) {
+            throw new Violation(this, "more than " + MOST_BYTES + " bytes have been sent");
         }
     }
 
