@@ -11,9 +11,9 @@ import java.util.Map;
  * decision never depends on itself, and is the same in whatever order things arrive.
  */
 final class Passing {
-    private static final int FORCEFUL_SPELLS = 4;
+    private static final int FORCEFUL_SPELLS = 3;
     /** Higher, so that a dispute has died down before an entry stops holding back its own echoes. */
-    private static final int FORCEFUL_SPELLS_AGAINST_ECHO = 12;
+    private static final int FORCEFUL_SPELLS_AGAINST_ECHO = 8;
 
     private Passing() {}
 
@@ -41,7 +41,7 @@ final class Passing {
                 if (isEcho || !better.agreesWith(entry)) {
                     Lifetime beaten = isEcho ? contest.get(i).standing.forceful(FORCEFUL_SPELLS_AGAINST_ECHO).after() : force.get(i);
                     candidate.joins = candidate.joins.minus(beaten);
-                    if (better.source().origin() == entry.source().origin() || !policy.isDistrustedSomewhere(better.source())) {
+                    if (policy.winsEverywhere(better.source(), entry.source())) {
                         candidate.carries = candidate.carries.minus(beaten);
                     }
                 }

@@ -18,6 +18,7 @@ public final class Policy {
     private final int self;
     private final Trust trust;
     private final Set<Integer> distrustedSomewhere = new HashSet<>();
+    private final Set<Integer> rankedSomewhere = new HashSet<>();
     private final boolean mayErase;
 
     public Policy(Catalogue catalogue, String peer) {
@@ -25,6 +26,7 @@ public final class Policy {
         self = Ids.of(peer);
         trust = catalogue.network().peer(peer).trust();
         allRules().forEach(rules -> rules.distrust().forEach(name -> distrustedSomewhere.add(Ids.of(name))));
+        allRules().forEach(rules -> rules.rank().keySet().forEach(name -> rankedSomewhere.add(Ids.of(name))));
         mayErase = allRules().anyMatch(rules -> rules.acceptDeletes().contains(peer));
     }
 
@@ -64,7 +66,13 @@ public final class Policy {
                 && catalogue.network().peer(relation.peer()).trust().distrusts(relation.table().name(), origin(stamp));
     }
 
-    boolean isDistrustedSomewhere(Stamp stamp) {
+    /** Whether no peer's trust can turn round the order of values from these two sources. Otherwise the loser travels on too. */
+    boolean winsEverywhere(Stamp winner, Stamp loser) {
+        return winner.origin() == loser.origin()
+                || !(isDistrustedSomewhere(winner) || rankedSomewhere.contains(winner.origin()) || rankedSomewhere.contains(loser.origin()));
+    }
+
+    private boolean isDistrustedSomewhere(Stamp stamp) {
         return distrustedSomewhere.contains(stamp.origin());
     }
 

@@ -63,16 +63,12 @@ final class Editor {
         cells.keySet().forEach(draft.written::set);
     }
 
-    /** It states a whole row, so what is already so is no edit. */
     private void upsert(Relation relation, Map<Integer, Value> cells) {
         RowId row = RowId.of(relation, relation.keyOf(withDefaults(relation, cells)));
-        List<Value> old = get(row);
-        if (old == null) {
+        if (get(row) == null) {
             insert(relation, cells);
         } else {
-            Map<Integer, Value> changed = new HashMap<>(cells);
-            changed.entrySet().removeIf(cell -> cell.getValue().equals(old.get(cell.getKey())));
-            update(row, changed);
+            update(row, cells);
         }
     }
 
