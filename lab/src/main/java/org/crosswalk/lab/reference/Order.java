@@ -10,6 +10,7 @@ import org.crosswalk.value.Values;
 
 /** Which of two entries of a cell is the better. Every comparator here puts the better first. */
 final class Order {
+    private static final int LINKED_TIER = 3;
     private static final Comparator<Entry> FROM_CONVERSIONS_ON = Comparator.comparingInt(Entry::conversions)
             .thenComparingInt(Entry::depth)
             .thenComparing(Entry::value, Values::compare)
@@ -48,6 +49,7 @@ final class Order {
 
     private static Comparator<Entry> inTable(Site site, Table table) {
         return Comparator.comparingInt(Order::tier)
+                .thenComparing(entry -> tier(entry) == LINKED_TIER ? entry.value() : Value.NULL, Values::compare)
                 .thenComparingInt(entry -> -site.trust().rank(table.name(), site.originOf(entry)))
                 .thenComparing(Entry::source, Comparator.reverseOrder());
     }
@@ -59,7 +61,7 @@ final class Order {
         if (entry.value() instanceof Value.Placeholder placeholder) {
             return switch (Names.Sort.of(placeholder)) {
                 case NAMED -> 2;
-                case LINKED -> 3;
+                case LINKED -> LINKED_TIER;
                 case LOOSE -> 4;
             };
         }

@@ -16,6 +16,7 @@ import org.crosswalk.value.Value;
 /** One row through the phases: what arrives in it now, what it had before, and so what passes. */
 final class Row {
     private static final int FORCEFUL_SPELLS = 4;
+    private static final int FORCEFUL_SPELLS_AGAINST_ECHOES = 12;
 
     private final Site site;
     private final RowId id;
@@ -145,7 +146,7 @@ final class Row {
     private boolean blocked(Entry entry, Entry by, boolean asCarrier) {
         return beats(by, entry)
                 && (!Order.agree(by, entry) || by.source().equals(entry.source()))
-                && wasForceful(by)
+                && wasForceful(by, by.source().equals(entry.source()) ? FORCEFUL_SPELLS_AGAINST_ECHOES : FORCEFUL_SPELLS)
                 && !(asCarrier && !sameOrigin(by, entry) && isDistrustedAnywhere(site.originOf(by)));
     }
 
@@ -157,7 +158,7 @@ final class Row {
                 && by.patch() == entry.patch()
                 && by.target().equals(entry.target())
                 && (by.source().isBefore(entry.source()) || (by.source().equals(entry.source()) && beats(by, entry)))
-                && wasForceful(by)
+                && wasForceful(by, FORCEFUL_SPELLS)
                 && liveBefore.stream()
                         .noneMatch(between -> between.column() == entry.column()
                                 && sameOrigin(between, entry)
@@ -174,8 +175,8 @@ final class Row {
                 .toList();
     }
 
-    private boolean wasForceful(Entry entry) {
-        return spellBefore.getOrDefault(entry, Integer.MAX_VALUE) <= FORCEFUL_SPELLS;
+    private boolean wasForceful(Entry entry, int spells) {
+        return spellBefore.getOrDefault(entry, Integer.MAX_VALUE) <= spells;
     }
 
     private boolean beats(Entry one, Entry other) {

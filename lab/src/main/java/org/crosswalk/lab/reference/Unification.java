@@ -87,7 +87,7 @@ record Unification(Site site, Names names, Runnable onTry) {
         return row.carriers().stream()
                 .filter(entry -> entry.column() == linked.column() && entry.kind() == Entry.Kind.VALUE)
                 .filter(entry -> entry.value().isReal() || Names.isBindable(entry.value()))
-                .filter(entry -> !entry.value().equals(linked.value()))
+                .filter(entry -> Values.compare(entry.value(), linked.value()) < 0)
                 .flatMap(entry -> Fact.binding(linked.value(), entry.value(), entry).stream())
                 .toList();
     }
