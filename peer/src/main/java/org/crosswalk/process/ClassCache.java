@@ -35,7 +35,8 @@ final class ClassCache {
         if (!jars.stream().allMatch(Files::isRegularFile)) {
             return options;
         }
-        Path folder = Installation.cache().resolve("classes-" + digest(Installation.classPath()));
+        Path folder =
+                Installation.cache().resolve("classes-" + digest(jars.getFirst().toString()));
         Path cache = folder.resolve(version(jars, options) + ".aot");
         if (!Files.exists(cache) && peers >= WORTH_MAKING_FOR_PEERS) {
             make(PrivateFiles.createFolder(folder), cache, options);
@@ -73,7 +74,7 @@ final class ClassCache {
         StringBuilder facts = new StringBuilder(Installation.java() + Runtime.version() + options);
         facts.append(Files.readString(Installation.home().resolve(Installation.PEER_OPTIONS)));
         for (Path jar : jars) {
-            facts.append(Files.size(jar)).append(Files.getLastModifiedTime(jar));
+            facts.append(jar).append(Files.size(jar)).append(Files.getLastModifiedTime(jar));
         }
         return digest(facts.toString());
     }
