@@ -1,7 +1,5 @@
 package org.crosswalk.demo;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -10,13 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.crosswalk.client.PeerClient;
-import org.crosswalk.definition.NetworkReader;
 import picocli.CommandLine;
 
 /**
  * Plays a network's {@code tour.txt}. A line such as "> held west" is a command for one peer, and indented lines
- * continue it. "commit" sends edits to the API. Every other line is narration.
+ * continue it. Every other line is narration.
  */
 record Tour(CommandLine crosswalk, Path network, PrintWriter out) {
     private static final String SLOWEST_STEP_SECONDS = "120";
@@ -25,12 +21,7 @@ record Tour(CommandLine crosswalk, Path network, PrintWriter out) {
         for (String passage :
                 Files.readString(network.resolve("tour.txt")).strip().split("\\R(?! )", -1)) {
             if (passage.startsWith("> ")) {
-                List<String> words = List.of(passage.substring(2).split(" ", 3));
-                if (words.getFirst().equals("commit")) {
-                    commit(words.get(1), words.getLast());
-                } else {
-                    show(words);
-                }
+                show(List.of(passage.substring(2).split(" ", 3)));
             } else {
                 out.println(passage);
             }
@@ -49,17 +40,10 @@ record Tour(CommandLine crosswalk, Path network, PrintWriter out) {
         }
     }
 
-    private void commit(String peer, String edits) throws IOException {
-        out.println("  POST " + peer + " /v1/transactions");
-        edits.lines().forEach(edit -> out.println("    " + edit.strip()));
-        PeerClient.of(network, NetworkReader.read(network).peer(peer))
-                .commit(("{\"edits\": [" + edits + "]}").getBytes(UTF_8));
-    }
-
     private void show(List<String> words) throws IOException {
         run(new PrintWriter(Writer.nullWriter()), "wait", network.toString(), "--timeout", SLOWEST_STEP_SECONDS);
         out.println("  $ crosswalk " + words.getFirst() + " $NET " + words.get(1)
-                + (words.size() > 2 ? " '" + words.getLast() + "'" : ""));
+                + (words.size() > 2 ? " \"" + words.getLast() + "\"" : ""));
         List<String> arguments = new ArrayList<>(words);
         arguments.add(1, network.toString());
         StringWriter printed = new StringWriter();

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -27,6 +28,9 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--rate", description = "Transactions a second at each campus, at most.")
     private int rate = 10;
 
+    @Option(names = "--harms", split = ",", description = "The faults to take in turn.")
+    private List<Harm> harms = new ArrayList<>(List.of(Harm.values()));
+
     @Option(names = "--at-once", description = "How many faults may overlap.")
     private int atOnce = 2;
 
@@ -38,7 +42,7 @@ public final class FaultsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Logbook logbook = new Trial(new Ring(peers), seconds, rate, atOnce, longestFault * 1_000, seed).run();
+        Logbook logbook = new Trial(new Ring(peers), seconds, rate, harms, atOnce, longestFault * 1_000, seed).run();
         describe(logbook);
         int failed = 0;
         List<Checker> checkers = Checker.all(PROMISED_MS);

@@ -15,8 +15,7 @@ import org.crosswalk.lab.process.Patience;
 
 /** Harms peers, with each kind of harm in turn, and mends each fault after a while. Several threads may share it. */
 final class Saboteur {
-    private static final List<Harm> HARMS = List.of(Harm.values());
-
+    private final List<Harm> harms;
     private final Fleet fleet;
     private final Logbook logbook;
     private final Map<String, Clerk> clerks;
@@ -24,7 +23,8 @@ final class Saboteur {
     private final Set<String> victims = ConcurrentHashMap.newKeySet();
     private final AtomicInteger turn = new AtomicInteger();
 
-    Saboteur(Fleet fleet, Logbook logbook, Map<String, Clerk> clerks, int longestMs) {
+    Saboteur(Fleet fleet, Logbook logbook, Map<String, Clerk> clerks, List<Harm> harms, int longestMs) {
+        this.harms = harms;
         this.fleet = fleet;
         this.logbook = logbook;
         this.clerks = clerks;
@@ -36,7 +36,7 @@ final class Saboteur {
             Patience.sleep(random.nextInt(longestMs / 4 + 1));
             String victim = logbook.ring.name(random.nextInt(logbook.ring.size()));
             if (victims.add(victim)) {
-                Harm harm = HARMS.get(turn.getAndIncrement() % HARMS.size());
+                Harm harm = harms.get(turn.getAndIncrement() % harms.size());
                 long fromMs = logbook.nowMs();
                 Set<String> touched = inflict(harm, fleet.machine(victim), random);
                 logbook.faults.add(new Logbook.Fault(harm, touched, fromMs, logbook.nowMs()));

@@ -26,7 +26,7 @@ import org.crosswalk.protocol.Status;
  * @param rate entries a second at each campus, at most; an entry has about five edits
  * @param faultsAtOnce how many faults may overlap
  */
-record Trial(Ring ring, int seconds, int rate, int faultsAtOnce, int longestFaultMs, long seed) {
+record Trial(Ring ring, int seconds, int rate, List<Harm> harms, int faultsAtOnce, int longestFaultMs, long seed) {
     private static final int LOOK_EVERY_MS = 400;
     private static final int HOLDS_IN_A_PAGE = 100;
     private static final int STILL_MS = 1_000;
@@ -61,7 +61,7 @@ record Trial(Ring ring, int seconds, int rate, int faultsAtOnce, int longestFaul
             jobs.add(() -> clerk.workUntil(endMs, 1_000 / rate));
             jobs.add(() -> watchUntil(endMs, machine.api(), logbook));
         }
-        Saboteur saboteur = new Saboteur(fleet, logbook, clerks, longestFaultMs);
+        Saboteur saboteur = new Saboteur(fleet, logbook, clerks, harms, longestFaultMs);
         for (int i = 0; i < faultsAtOnce; i++) {
             SplittableRandom own = random.split();
             jobs.add(() -> saboteur.workUntil(endMs, own));

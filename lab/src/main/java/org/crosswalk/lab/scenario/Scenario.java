@@ -40,6 +40,11 @@ public final class Scenario {
         }
     }
 
+    /** How the product falls short of this scenario, if it is known to. */
+    public Optional<String> knownGap() {
+        return setting.knownGap();
+    }
+
     public boolean runsOn(Mode mode) {
         return setting.runsOn(mode);
     }

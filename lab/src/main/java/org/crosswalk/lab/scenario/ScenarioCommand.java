@@ -23,6 +23,9 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "FIRST", description = "The first seed (default: ${DEFAULT-VALUE}).")
     private long firstSeed;
 
+    @Option(names = "--gaps", description = "Also play those that are marked as a known gap.")
+    private boolean gaps;
+
     @Option(names = "--trace", description = "Print the stack trace of each failure.")
     private boolean trace;
 
@@ -35,6 +38,10 @@ public final class ScenarioCommand implements Callable<Integer> {
             for (Path file : Scenario.filesIn(path)) {
                 Scenario scenario = new Scenario(file);
                 if (!scenario.runsOn(processes ? Mode.PROCESSES : Mode.VIRTUAL_TIME)) {
+                    skipped++;
+                } else if (scenario.knownGap().isPresent() && !gaps) {
+                    System.out.println(
+                            "GAP  " + file + ": " + scenario.knownGap().orElseThrow());
                     skipped++;
                 } else if (play(scenario, file)) {
                     passed++;

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import org.crosswalk.definition.NetworkReader;
@@ -27,6 +28,8 @@ final class Setting {
     private final List<Copy> copies = new ArrayList<>();
     private final Set<Mode> modes = new HashSet<>(List.of(Mode.values()));
 
+    private Optional<String> knownGap = Optional.empty();
+
     Phrases phrases() {
         Phrases phrases = new Phrases();
         phrases.add(
@@ -40,9 +43,14 @@ final class Setting {
         phrases.add(
                 Phrases.NAMES + " (?:is|are) copied",
                 (head, body) -> Sentence.names(head.group(1)).forEach(table -> addCopies(table, body)));
+        phrases.add("known gap", (_, body) -> knownGap = Optional.of(body));
         phrases.add("only in virtual time", (_, _) -> modes.remove(Mode.PROCESSES));
         phrases.add("only on processes", (_, _) -> modes.remove(Mode.VIRTUAL_TIME));
         return phrases;
+    }
+
+    Optional<String> knownGap() {
+        return knownGap;
     }
 
     boolean runsOn(Mode mode) {

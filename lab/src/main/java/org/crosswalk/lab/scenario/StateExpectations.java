@@ -42,6 +42,7 @@ final class StateExpectations {
                         .requireExactly(
                                 backend.query(peer, head.group(2)),
                                 story.at(peer).placeholders()));
+        settled("shows? one and the same (\\w+) throughout (\\w+)", this::showsOneValue);
         settled("holds? nothing", (peer, _, _) -> holds(peer, List.of()));
         settled("holds?", (peer, _, body) -> holds(peer, List.of(body.split(" *[,\n]+ *"))));
         settled("explains (\\w+) (\\(.*\\)) with", this::explains);
@@ -128,6 +129,15 @@ final class StateExpectations {
                     rows.size(),
                     "rows at " + peer + (rows.size() > 30 ? "" : ", " + ExpectedRows.text(rows)));
         }
+    }
+
+    private void showsOneValue(String peer, MatchResult head, String body) throws IOException {
+        Table table = story.at(peer).table(head.group(3));
+        int column = Words.position(table, head.group(2));
+        Collection<List<Value>> rows = backend.read(peer).rows(table.name()).values();
+        List<Value> values =
+                rows.stream().map(row -> row.get(column)).distinct().toList();
+        require(true, values.size() == 1 && values.getFirst().isReal(), peer + " shows " + ExpectedRows.text(rows));
     }
 
     private void holds(String peer, List<String> expected) throws IOException {
