@@ -13,7 +13,7 @@ export function box(at, title, detail, kind) {
   return svg('g', {class: `node ${kind}`, transform: `translate(${at.x} ${at.y})`},
     svg('title', {}, `${title} ${detail}`),
     svg('rect', {x: -BOX.width / 2, y: -BOX.height / 2, rx: 8, ...BOX}),
-    svg('text', {y: detail ? -3 : 5}, shorten(title, 16)),
+    svg('text', {y: detail ? -3 : 5}, shorten(title, 14)),
     svg('text', {y: 13, class: 'detail'}, shorten(detail, 21)));
 }
 
@@ -21,7 +21,7 @@ export function box(at, title, detail, kind) {
 export function arrow(from, to, kind, {label = '', title = label, aside = 0}) {
   const [dx, dy] = [to.x - from.x, to.y - from.y];
   const length = Math.hypot(dx, dy);
-  const inBox = length * Math.min(BOX.width / 2 / Math.abs(dx), BOX.height / 2 / Math.abs(dy)) + 4;
+  const inBox = length * Math.min(BOX.width / 2 / Math.abs(dx), BOX.height / 2 / Math.abs(dy)) + 4 + aside;
   const end = length - inBox;
   const angle = Math.atan2(dy, dx) * 180 / Math.PI;
   return svg('g', {class: `edge ${kind}`, transform: `translate(${from.x} ${from.y}) rotate(${angle}) translate(0 ${aside})`},

@@ -55,7 +55,9 @@ async function line(table, cells, refresh) {
   const row = Object.fromEntries(table.columns.map((column, i) => [column.name, cells[i]]));
   const key = Object.fromEntries(table.key.map(name => [name, row[name]]));
   const explanation = await why(table.name, key);
-  const sources = name => explanation.cells.find(cell => cell.column === name)?.sources ?? [];
+  const sources = name => table.key.includes(name)
+    ? explanation.existence
+    : explanation.cells.find(cell => cell.column === name)?.sources ?? [];
   return [
     ...table.columns.map(column => cell(row[column.name], column, sources(column.name))),
     html('td', {class: 'actions'},

@@ -52,7 +52,7 @@ function tree(network, sources, cells) {
       const mapping = network.mappings.find(candidate => candidate.name === name);
       path.push(at = child(at, name, () => ({...node(mapping?.source ?? '?', name), detail: mapping?.reads.join(', ')})));
     }
-    path.push(at = child(at, source.transaction, () => ({...node(source.transaction), columns: new Set()})));
+    path.push(at = child(at, source.transaction, () => ({...node(source.origin), columns: new Set()})));
     const cell = cells.find(candidate => candidate.sources.includes(source));
     if (cell) at.columns.add(cell.column);
     for (const passed of path) passed.states.push(source.state);
@@ -72,8 +72,9 @@ function graph(network, table, sources, cells) {
     const at = {x, y: before.length ? (places[0].y + places.at(-1).y) / 2 : LINE * (leaves++ + 0.5)};
     const state = other => STATES.find(candidate => other.states.includes(candidate));
     before.forEach((other, i) => parts.push(arrow(places[i], at, state(other), {label: other.mapping})));
-    const detail = node.columns ? [...node.columns].join(', ') || 'the row' : node.detail ?? '';
-    parts.push(box(at, node.title, detail, node === root ? 'self' : node.columns ? `entry ${state(node)}` : ''));
+    parts.push(node.columns
+      ? box(at, [...node.columns].join(', ') || 'the row', `entered at ${node.title}`, `entry ${state(node)}`)
+      : box(at, node.title, node.detail ?? '', node === root ? 'self' : ''));
     return at;
   }
 

@@ -91,7 +91,7 @@ class ConsoleTest {
 
             browser.click("Why?");
             browser.awaitText("svg .edge", "visitors");
-            browser.awaitText("svg .entry", "north:");
+            browser.awaitText("svg .entry", "entered at north");
             browser.awaitText("td", MARKUP);
             browser.screenshot("why");
 
