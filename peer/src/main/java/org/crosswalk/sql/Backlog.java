@@ -41,6 +41,8 @@ final class Backlog {
     private boolean closed;
     private boolean syncPlanned;
     private long syncAtNs;
+    private long failures;
+    private String lastFailure = "";
 
     Backlog(long published, Duration delay) {
         this.published = published;
@@ -70,10 +72,16 @@ final class Backlog {
         lock.lock();
         try {
             long target = published;
+            long failuresBefore = failures;
             if (readable < target) {
                 want();
             }
             while (closed || readable < target) {
+                if (failures > failuresBefore) {
+                    throw new QueryException(
+                            QueryException.Reason.UNAVAILABLE,
+                            "the tables cannot be brought up to date: " + lastFailure);
+                }
                 if (closed || advanced.awaitNanos(deadline.remainingNs()) <= 0) {
                     throw QueryException.catchingUp();
                 }
@@ -118,6 +126,16 @@ final class Backlog {
                 syncAtNs = System.nanoTime() + delayNs;
                 workDue.signal();
             }
+        });
+    }
+
+    /** Tells the waiting queries why a round failed, and asks for another after the usual delay. */
+    void failed(String reason) {
+        locked(() -> {
+            failures++;
+            lastFailure = reason;
+            advanced.signalAll();
+            planSync();
         });
     }
 

@@ -105,7 +105,7 @@ final class Follower implements Runnable {
                 applied = Copy.UNFINISHED;
                 backlog.reached(applied);
             }
-            backlog.planSync();
+            backlog.failed(e instanceof SQLException failure ? Sqlite.reason(failure) : String.valueOf(e.getMessage()));
         }
     }
 

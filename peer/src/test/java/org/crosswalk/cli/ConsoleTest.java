@@ -7,34 +7,15 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Path;
 import org.crosswalk.client.Addresses;
 import org.crosswalk.credentials.Credentials;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 
 @Timeout(180)
-class ConsoleTest {
+class ConsoleTest extends WithRegistry {
     private static final String MARKUP = "<img src=x onerror=alert(1)>";
-
-    @TempDir
-    private Path scratch;
-
-    private Registry registry;
-
-    @BeforeEach
-    void start() throws IOException, InterruptedException {
-        registry = new Registry(scratch);
-    }
-
-    @AfterEach
-    void stop() throws IOException {
-        registry.close();
-    }
 
     @Test
     void thePagesNeedNoTokenAndAllDataDoes() throws IOException, InterruptedException {

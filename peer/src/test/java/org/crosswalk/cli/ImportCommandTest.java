@@ -13,29 +13,11 @@ import org.crosswalk.client.RemoteTables;
 import org.crosswalk.network.Peer;
 import org.crosswalk.sheet.Export;
 import org.crosswalk.sheet.Progress;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
-class ImportCommandTest {
-    @TempDir
-    private Path scratch;
-
-    private Registry registry;
-
-    @BeforeEach
-    void start() throws IOException, InterruptedException {
-        registry = new Registry(scratch);
-    }
-
-    @AfterEach
-    void stop() throws IOException {
-        registry.close();
-    }
-
+class ImportCommandTest extends WithRegistry {
     @Test
     void anExportImportsAsTheSameRows() throws IOException {
         registry.ok("sql", "north", """

@@ -2,32 +2,12 @@ package org.crosswalk.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
-class SqlCommandTest {
-    @TempDir
-    private Path scratch;
-
-    private Registry registry;
-
-    @BeforeEach
-    void start() throws IOException, InterruptedException {
-        registry = new Registry(scratch);
-    }
-
-    @AfterEach
-    void stop() throws IOException {
-        registry.close();
-    }
-
+class SqlCommandTest extends WithRegistry {
     @Test
     void editsRowsAndPrintsThemInEachFormat() {
         assertThat(

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
+import org.crosswalk.process.TestNetwork;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,20 @@ class FollowerTest {
                 tables.publish(engine.step(remove("student", 5100 - step), put("student", step, "moved")));
             };
             assertThat(ask(tables, COUNT)).isEqualTo("[[5000]]");
+        }
+    }
+
+    @Test
+    void aQueryIsToldWhyTheCopyCannotCatchUpAndALaterOneSucceeds() throws Exception {
+        engine.step(students(1, 3));
+        engine.betweenPages = () -> {
+            throw new IllegalStateException("the disk is full");
+        };
+        try (Tables tables = engine.open(folder)) {
+            assertThatThrownBy(() -> ask(tables, COUNT)).hasMessageEndingWith("the disk is full");
+            engine.betweenPages = () -> {};
+            TestNetwork.await("the copy has caught up", () -> tables.durableStep() == 1);
+            assertThat(ask(tables, COUNT)).isEqualTo("[[3]]");
         }
     }
 
