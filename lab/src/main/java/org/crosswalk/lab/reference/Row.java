@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -15,8 +16,8 @@ import org.crosswalk.value.Value;
 
 /** One row through the phases: what arrives in it now, what it had before, and so what passes. */
 final class Row {
-    private static final int FORCEFUL_SPELLS = 4;
-    private static final int FORCEFUL_SPELLS_AGAINST_ECHOES = 12;
+    private static final int FORCEFUL_SPELLS = 3;
+    private static final int FORCEFUL_SPELLS_AGAINST_ECHOES = 8;
 
     private final Site site;
     private final RowId id;
@@ -146,8 +147,11 @@ final class Row {
     private boolean blocked(Entry entry, Entry by, boolean asCarrier) {
         return beats(by, entry)
                 && (!Order.agree(by, entry) || by.source().equals(entry.source()))
-                && wasForceful(by, by.source().equals(entry.source()) ? FORCEFUL_SPELLS_AGAINST_ECHOES : FORCEFUL_SPELLS)
-                && !(asCarrier && !sameOrigin(by, entry) && isDistrustedAnywhere(site.originOf(by)));
+                && wasForceful(
+                        by, by.source().equals(entry.source()) ? FORCEFUL_SPELLS_AGAINST_ECHOES : FORCEFUL_SPELLS)
+                && !(asCarrier
+                        && !sameOrigin(by, entry)
+                        && mayBeJudgedOtherwise(site.originOf(by), site.originOf(entry)));
     }
 
     private boolean shadowed(Entry entry, Entry by) {
@@ -183,13 +187,14 @@ final class Row {
         return Order.compete(one, other) && order.compare(one, other) < 0;
     }
 
-    private boolean isDistrustedAnywhere(String origin) {
-        return site.catalogue().relations().stream()
-                .anyMatch(relation -> site.catalogue()
-                        .network()
-                        .peer(relation.peer())
-                        .trust()
-                        .distrusts(relation.table().name(), origin));
+    /** Whether some peer's trust could prefer the loser's origin. */
+    private boolean mayBeJudgedOtherwise(String winner, String loser) {
+        return site.catalogue().network().peers().values().stream()
+                .flatMap(peer ->
+                        Stream.concat(Stream.of(peer.trust().general()), peer.trust().tables().values().stream()))
+                .anyMatch(rules -> rules.distrust().contains(winner)
+                        || rules.rank().containsKey(winner)
+                        || rules.rank().containsKey(loser));
     }
 
     private static boolean sameOrigin(Entry one, Entry other) {

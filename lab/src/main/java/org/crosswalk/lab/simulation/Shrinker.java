@@ -3,7 +3,6 @@ package org.crosswalk.lab.simulation;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.crosswalk.definition.DefinitionException;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Case;
@@ -13,14 +12,13 @@ import org.crosswalk.network.Network;
 
 /** Makes a failing case smaller, one part at a time, while it fails in the same way, for a limited time. */
 final class Shrinker {
-    private static final long PATIENCE_SECONDS = 15;
+    private static final long PATIENCE_SECONDS = 40;
+    /** Far more than a sound case takes, and little enough for shrinking one that is too slow. */
+    private static final long MOST_ENGINE_MS = 400;
 
     private Shrinker() {}
 
     static Verdict shrink(Verdict failed) {
-        if (failed.failure() instanceof TimeoutException) {
-            return failed;
-        }
         Verdict smallest = failed;
         List<Case> candidates = failed.played().smaller();
         // Going on from the same position, and round again, spares trying first what has just been of no use.
@@ -51,7 +49,7 @@ final class Shrinker {
             return Optional.empty();
         }
         return candidate.script().stream().allMatch(action -> suits(action, network))
-                ? Optional.of(Trial.play(candidate, network))
+                ? Optional.of(Trial.play(candidate, network, MOST_ENGINE_MS))
                 : Optional.empty();
     }
 

@@ -6,9 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import org.crosswalk.lab.reference.TooLargeException;
 import org.crosswalk.lab.sim.Cluster;
@@ -27,7 +25,7 @@ import org.crosswalk.protocol.Status;
 /** Plays one case under all checkers. */
 final class Trial {
     private static final long ANSWER_WITHIN_MS = 120_000;
-    private static final long PATIENCE_SECONDS = Long.getLong("crosswalk.patience", 60);
+    private static final long MOST_ENGINE_MS = 5_000;
 
     private final Case plan;
     private final Cluster cluster;
@@ -35,7 +33,7 @@ final class Trial {
     private final Scene scene;
     private final Clients clients;
     private final Saboteur saboteur;
-    private final List<Action> played = new ArrayList<>();
+    private final List<Action> played = new CopyOnWriteArrayList<>();
     private final Map<String, Long> tally = new TreeMap<>();
 
     private Trial(Case plan, Network network) {
@@ -50,22 +48,15 @@ final class Trial {
 
     static Verdict play(long seed, Set<Feature> allowed) {
         Case drawn = Case.drawn(seed, allowed);
-        return play(drawn, drawn.blueprint().read());
+        return play(drawn, drawn.blueprint().read(), MOST_ENGINE_MS);
     }
 
-    /** An engine may spend hours on one turn, so the case is played on a thread that can be given up. */
-    static Verdict play(Case plan, Network network) {
+    static Verdict play(Case plan, Network network, long mostEngineMs) {
         Trial trial = new Trial(plan, network);
-        FutureTask<Verdict> task = new FutureTask<>(trial::play);
-        Thread thread = Thread.ofPlatform().daemon().start(task);
         try {
-            return task.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+            return Watchdog.run(trial::play, mostEngineMs);
         } catch (TimeoutException e) {
-            e.setStackTrace(thread.getStackTrace());
-            thread.interrupt();
             return new Verdict(plan.with(List.copyOf(trial.played)), List.of(), e, Map.of());
-        } catch (InterruptedException | ExecutionException e) {
-            throw new IllegalStateException("seed " + plan.seed() + " could not be played", e);
         }
     }
 

@@ -27,7 +27,7 @@ record Verdict(
         } else if (failure instanceof Violation violation) {
             return violation.checker();
         } else if (failure instanceof TimeoutException) {
-            return "to end in time";
+            return "TooSlow";
         }
         Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
         return cause.getClass().getSimpleName() + " in "
@@ -41,7 +41,7 @@ record Verdict(
                         .map(attempt -> attempt.transaction().orElse(attempt.isAnswered() ? "refused" : "none"))
                         .toList());
         if (failure != null) {
-            text.append('\n').append(kind()).append(": ").append(failure.getMessage());
+            text.append('\n').append(kind()).append(": ").append(Objects.toString(failure.getMessage(), ""));
             if (!(failure instanceof Violation)) {
                 frames(Objects.requireNonNullElse(failure.getCause(), failure))
                         .limit(8)

@@ -56,11 +56,12 @@ final class OwnEditsShowAtOnce implements Checker {
 
     @Override
     public void acknowledged(Attempt attempt, String transaction) {
+        List<Tables> shown = Objects.requireNonNull(shownSinceSent.remove(attempt));
         List<Change> plain = IntStream.range(0, attempt.changes().size())
                 .filter(i -> isFinal(attempt, i))
                 .mapToObj(attempt.changes()::get)
+                .filter(change -> !mayMerge(change, shown.getFirst()))
                 .toList();
-        List<Tables> shown = Objects.requireNonNull(shownSinceSent.remove(attempt));
         if (!shownWithOthers.contains(transaction)
                 && shown.stream().noneMatch(tables -> plain.stream().allMatch(change -> shows(tables, change)))) {
             Tables last = shown.getLast();
@@ -91,6 +92,12 @@ final class OwnEditsShowAtOnce implements Checker {
                         .skip(index + 1L)
                         .filter(later -> later.table().equals(change.table()))
                         .noneMatch(later -> later.key().equals(change.key()) || movesItsRow(table, later));
+    }
+
+    /** A new row may turn out to be one that had a placeholder for its key, and then any value beats a NULL. */
+    private static boolean mayMerge(Change change, Tables before) {
+        return change.cells().containsValue(Value.NULL)
+                && !before.rows(change.table()).containsKey(change.key());
     }
 
     private static boolean movesItsRow(Table table, Change change) {

@@ -135,7 +135,8 @@ final class RandomMapping {
         if (variables.contains("t0") && dice.chance(70)) {
             return "CAST(t0 AS INTEGER)";
         }
-        return dice.among("2 / (%1$s - 1)", "CASE WHEN %1$s = 3 THEN 1.5 ELSE %1$s END").formatted(integer());
+        return dice.among("2 / (%1$s - 1)", "CASE WHEN %1$s = 3 THEN 1.5 ELSE %1$s END")
+                .formatted(integer());
     }
 
     private String invention() {
