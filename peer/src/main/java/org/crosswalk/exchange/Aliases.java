@@ -7,7 +7,7 @@ import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Rule;
 import org.crosswalk.value.Value;
-import org.jspecify.annotations.Nullable;
+
 
 /** Makes a binding follow its placeholder to the neighbours that were sent it, whose own rows may hold it too. */
 final class Aliases {
@@ -22,10 +22,8 @@ final class Aliases {
     }
 
     /** The entry of an alias that binds it to this value, on the evidence of another entry. */
-    static @Nullable Entry binding(Value value, Entry evidence) {
-        return evidence.conversions() >= Entry.MAX_CONVERSIONS
-                ? null
-                : new Entry(0, Entry.Kind.VALUE, value, evidence.source(), Stamp.FIRST, evidence.conversions() + 1, 0, false, Rule.Sharing.NONE);
+    static Entry binding(Value value, Entry evidence) {
+        return new Entry(0, Entry.Kind.VALUE, value, evidence.source(), Stamp.FIRST, evidence.conversions(), 0, false, Rule.Sharing.NONE);
     }
 
     /** Tells the neighbours that know a placeholder what the round has changed about it. */

@@ -16,6 +16,10 @@ final class Derivation {
     private final Time since;
     private final List<Row> rows = new ArrayList<>();
     private final List<Pass> passes = new ArrayList<>();
+    /** For each height of the stack, the span in which all the passes up to it can be alive. */
+    private final List<Time> births = new ArrayList<>();
+
+    private final List<Time> ends = new ArrayList<>();
 
     /** Nothing has changed before the time {@code since}. */
     Derivation(Seals seals, Gate carrier, Time since) {
@@ -24,19 +28,39 @@ final class Derivation {
         this.since = since;
     }
 
-    /** False for a pass that had ended, for everybody, before anything changed. */
+    /** False for a pass that had ended before anything changed. */
     boolean concerns(Row row, Pass pass) {
-        return row.oldNews == 0 || !row.end(pass, row.oldNews, gate -> gate.isSealed(seals)).isBefore(since);
+        Time end = knownEnd(row, pass);
+        return pass.born.isBefore(end) && !end.isBefore(since);
     }
 
-    void push(Row row, Pass pass) {
+    /** Adds a pass and returns true, unless it can never have been alive together with the others since the change. */
+    boolean push(Row row, Pass pass) {
+        Time born = births.isEmpty() ? pass.born : births.getLast().max(pass.born);
+        Time end = ends.isEmpty() ? knownEnd(row, pass) : ends.getLast().min(knownEnd(row, pass));
+        if (!born.isBefore(end) || end.isBefore(since)) {
+            return false;
+        }
+        births.add(born);
+        ends.add(end);
         rows.add(row);
-        passes.add(pass);
+        return passes.add(pass);
     }
 
     void pop() {
+        births.removeLast();
+        ends.removeLast();
         rows.removeLast();
         passes.removeLast();
+    }
+
+    /** When the pass ends for every peer that gets what is now derived from it, as far as they have been told. */
+    private Time knownEnd(Row row, Pass pass) {
+        if (row.ends(pass).isEmpty()) {
+            return Time.NEVER;
+        }
+        Gate least = carrier.and(pass.gate, seals);
+        return row.end(pass, pass.isNew ? row.news.size() : row.oldNews, gate -> gate.isWithin(least, seals));
     }
 
     List<Pass> passes() {
@@ -48,12 +72,11 @@ final class Derivation {
     Effect effect(boolean afresh) {
         boolean isNew = afresh;
         boolean isStirred = afresh;
-        Time born = Time.FIRST;
+        Time born = births.getLast();
         for (Pass pass : passes) {
             isNew |= pass.isNew;
             isStirred |= pass.isStirred;
-            born = born.max(pass.born);
-        }
+            }
         if (!isStirred) {
             return null;
         }
@@ -85,7 +108,9 @@ final class Derivation {
 
     /** Sends one pass on as it is. */
     void forward(Row row, Pass pass, boolean afresh, Supplier<Delivery> delivery) {
-        push(row, pass);
+        if (!push(row, pass)) {
+            return;
+        }
         Effect effect = effect(afresh);
         if (effect != null) {
             deliver(effect, pass.entry(), pass.advert.route, delivery.get());
@@ -98,9 +123,9 @@ final class Derivation {
         List<News> due = List.of();
         for (int i = 0; i < passes.size(); i++) {
             Row row = rows.get(i);
-            for (int n = isNew ? 0 : row.oldNews; n < row.news.size(); n++) {
+            for (int n : row.ends(passes.get(i))) {
                 News item = row.news.get(n);
-                if (passes.get(i).isEndedBy(item)) {
+                if (isNew || n >= row.oldNews) {
                     Gate both = gate.and(item.gate(), seals);
                     if (isNew || born.max(item.at()).isBefore(end(both, false))) {
                         due = due.isEmpty() ? new ArrayList<>() : due;

@@ -108,7 +108,7 @@ final class Exports {
         Set<Advert> passed = new HashSet<>();
         row.passes.forEach(pass -> passed.add(pass.advert));
         row.adverts.retainAll(passed);
-        row.news.subList(row.oldNews, row.news.size()).removeIf(news -> row.passes.stream().noneMatch(pass -> pass.isEndedBy(news)));
+        row.forget(news -> row.passes.stream().noneMatch(pass -> pass.isEndedBy(news)));
         row.stir();
         RowId head = conclusions.key(rule, slots).row();
         for (Pass pass : row.passes) {

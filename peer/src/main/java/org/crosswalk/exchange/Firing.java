@@ -75,8 +75,7 @@ final class Firing implements Matcher.Sink {
         for (Pass pass : row.passes) {
             if (pass.entry().column() != read.column()
                     || (pass.isStirred && read.atom() < trigger)
-                    || !(next == 0 ? mayCarry(cell, pass) : mayJoin(pass))
-                    || !derivation.concerns(row, pass)) {
+                    || !(next == 0 ? mayCarry(cell, pass) : mayJoin(pass))) {
                 continue;
             }
             Value[] bound = read.slot() < 0 || rule.structural().get(read.slot()) ? slots : slots.clone();
@@ -84,8 +83,7 @@ final class Firing implements Matcher.Sink {
             boolean meets = read.slot() < 0
                     ? next == 0 || !isFailed
                     : !(isFailed && rule.structural().get(read.slot())) && matcher.bind(bound, read.slot(), pass.entry().value());
-            if (meets) {
-                derivation.push(row, pass);
+            if (meets && derivation.push(row, pass)) {
                 choose(cell, next + 1, rows, bound, isTriggered || (pass.isStirred && read.atom() == trigger));
                 derivation.pop();
             }

@@ -1,5 +1,7 @@
 package org.crosswalk.exchange;
 
+import java.util.List;
+
 /** One peer's passing an advert on, from {@code born} until news closes its token or one that the advert rests on. */
 final class Pass {
     /** Rules may make new entries with its source. */
@@ -17,6 +19,11 @@ final class Pass {
     boolean isNew;
     /** It was made, or has had news, in the current round. */
     boolean isStirred;
+
+    /** The positions of the row's news that end it, as far as the first {@code heard} of those go. */
+    List<Integer> ends = List.of();
+
+    int heard;
 
     Pass(Advert advert, long token, Time born, int roles, Gate gate) {
         this.advert = advert;

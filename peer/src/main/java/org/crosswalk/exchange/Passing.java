@@ -20,19 +20,19 @@ final class Passing {
     static void decide(RowId row, List<Candidate> candidates, Policy policy) {
         for (List<Candidate> contest : Candidates.contests(candidates)) {
             switch (row.kind()) {
-                case TABLE, ALIAS -> winners(contest, policy);
+                case TABLE, ALIAS -> winners(contest, policy, row.kind() == RowId.Kind.TABLE);
                 case EXPORT -> firstOfEachRun(contest);
                 case STAGED -> contest.forEach(candidate -> candidate.carries = candidate.live);
             }
         }
     }
 
-    private static void winners(List<Candidate> contest, Policy policy) {
+    private static void winners(List<Candidate> contest, Policy policy, boolean changedWait) {
         List<Lifetime> force = new ArrayList<>(contest.size());
         for (Candidate candidate : contest) {
             Entry entry = candidate.entry;
             // A changed entry waits a phase. If it is an echo, the original has stopped it by then.
-            Lifetime ready = entry.conversions() == 0 && entry.depth() == 0 ? candidate.live : candidate.live.settled();
+            Lifetime ready = changedWait && entry.conversions() + entry.depth() > 0 ? candidate.live.settled() : candidate.live;
             candidate.carries = entry.kind() == Entry.Kind.REJECT ? Lifetime.NONE : ready;
             candidate.joins = entry.isMarker() ? Lifetime.NONE : ready;
             for (int i = 0; i < force.size(); i++) {

@@ -63,16 +63,38 @@ public final class Row {
         return news.add(item);
     }
 
+    /** The positions of the news that ends a pass, in order. */
+    List<Integer> ends(Pass pass) {
+        for (; pass.heard < news.size(); pass.heard++) {
+            if (pass.isEndedBy(news.get(pass.heard))) {
+                pass.ends = pass.ends.isEmpty() ? new ArrayList<>(2) : pass.ends;
+                pass.ends.add(pass.heard);
+            }
+        }
+        return pass.ends;
+    }
+
     /** When the pass ends, by the first {@code among} news and of those only what the test lets through. */
     Time end(Pass pass, int among, Predicate<Gate> counts) {
         Time end = Time.NEVER;
-        for (int i = 0; i < among; i++) {
-            News item = news.get(i);
-            if (pass.isEndedBy(item) && counts.test(item.gate())) {
-                end = end.min(item.at());
-            }
+        List<Integer> ends = ends(pass);
+        for (int i = 0; i < ends.size() && ends.get(i) < among; i++) {
+            News item = news.get(ends.get(i));
+            end = item.at().isBefore(end) && counts.test(item.gate()) ? item.at() : end;
         }
         return end;
+    }
+
+    /** Drops news, which must not be from the current round unless it ends no pass. */
+    void forget(Predicate<News> isDropped) {
+        int dropped = (int) news.subList(0, oldNews).stream().filter(isDropped).count();
+        if (news.removeIf(isDropped)) {
+            oldNews -= dropped;
+            for (Pass pass : passes) {
+                pass.ends = List.of();
+                pass.heard = 0;
+            }
+        }
     }
 
     void forEachGate(Consumer<Gate> action) {
@@ -87,8 +109,8 @@ public final class Row {
         for (Pass pass : passes) {
             pass.isStirred = pass.isNew;
             since = pass.isNew ? since.min(pass.born) : since;
-            for (int i = oldNews; i < news.size(); i++) {
-                if (pass.isEndedBy(news.get(i))) {
+            for (int i : ends(pass)) {
+                if (i >= oldNews) {
                     pass.isStirred = true;
                     since = since.min(news.get(i).at());
                 }

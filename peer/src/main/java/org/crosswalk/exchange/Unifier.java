@@ -77,7 +77,9 @@ final class Unifier {
             Value fitted = isSame ? value : relation.type(entry.column()).fitOrKeep(value);
             Entry moved = new Entry(
                     entry.column(), entry.kind(), fitted, from.entry().source(), entry.target(), conversions, entry.depth(), entry.patch(), entry.sharing());
-            send(moved, pass.advert.route, row);
+            if (conversions <= Entry.MAX_CONVERSIONS) {
+                send(moved, pass.advert.route, row);
+            }
         });
         if (isLinked) {
             if (!context.rows().get(row).isRead) {
@@ -155,7 +157,7 @@ final class Unifier {
 
     private void bind(Value placeholder, Pass evidence) {
         Entry binding = Aliases.binding(evidence.entry().value(), evidence.entry());
-        if (binding != null && !binding.value().equals(placeholder)) {
+        if (!binding.value().equals(placeholder)) {
             send(binding, evidence.advert.route, RowId.alias(placeholder));
         }
     }
@@ -174,8 +176,7 @@ final class Unifier {
 
     private void forEachPass(Row row, int role, Consumer<Pass> action) {
         for (Pass pass : row.passes) {
-            if (pass.has(role) && derivation.concerns(row, pass)) {
-                derivation.push(row, pass);
+            if (pass.has(role) && derivation.push(row, pass)) {
                 action.accept(pass);
                 derivation.pop();
             }
