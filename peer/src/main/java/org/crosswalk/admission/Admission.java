@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -51,7 +52,7 @@ public final class Admission {
                 court.tables().noteFormer(trial.scene.actor(row).history);
             }
             views = trial.run(rows);
-        } while (reopen(trial, named.keySet(), rows, wereHeld));
+        } while (thaw(trial) || reopen(trial, named.keySet(), rows, wereHeld));
         Verdict verdict = Verdict.of(trial, parts.catalogue(), parts.policy());
         wereHeld.removeAll(verdict.holds().keySet());
         wereHeld.forEach(holds::remove);
@@ -68,10 +69,21 @@ public final class Admission {
 
     /** The row as clients see it, with the entries behind it. */
     public Inspection inspect(RowId row) {
-        History history = History.of(court.tables().relation(row), parts.rows().get(row), parts.policy());
-        View view = new View(history, holds::has, false);
+        View view = view(row);
+        if (!Objects.equals(view.values(), court.tables().get(row)) && parts.rows().thaw(row)) {
+            view = view(row);
+        }
         boolean isLent = view.values() == null && court.tables().get(row) != null;
-        return new Inspection(isLent ? new View(history, holds::has, true) : view, parts.rows().get(row), parts.catalogue());
+        return new Inspection(isLent ? new View(view.history, holds::has, true) : view, parts.rows().get(row), parts.catalogue());
+    }
+
+    private View view(RowId row) {
+        return new View(History.of(court.tables().relation(row), parts.rows().get(row), parts.policy()), holds::has, false);
+    }
+
+    /** Where there is a fault, the past decides who is held and what shows instead. Returns whether any had to be fetched. */
+    private boolean thaw(Trial trial) {
+        return !trial.accused().isEmpty() && trial.scene.actors().keySet().stream().filter(parts.rows()::thaw).count() > 0;
     }
 
     /** Brings the standing disputes that a trial bears on into the next one, and returns whether there were any. */

@@ -42,4 +42,8 @@ record History(Relation relation, RowId id, List<Spell> spells, Stamp arrivingIn
         }
         return new History(relation, row.id(), spells, arriving);
     }
+
+    boolean isChangedBy(Stamp transaction) {
+        return spells.stream().anyMatch(spell -> spell.start().stamp().equals(transaction) || (spell.end() != null && spell.end().stamp().equals(transaction)));
+    }
 }

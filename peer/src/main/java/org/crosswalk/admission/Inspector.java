@@ -89,8 +89,8 @@ final class Inspector {
         Map<RowId, Unit> culprits = new HashMap<>();
         rivals.removeIf(row -> !slot.holds(scene.actor(row).view.values()));
         rivals.forEach(row -> culprits.put(row, culprit(scene.actor(row).view, slot.columns())));
-        Comparator<Unit> standing = Comparator.<Unit>comparingInt(unit -> closeness(policy, unit))
-                .thenComparingLong(unit -> -(long) policy.rank(slot.relation().id(), unit.stamp()))
+        Comparator<Unit> standing = Comparator.<Unit>comparingLong(unit -> -(long) policy.rank(slot.relation().id(), unit.stamp()))
+                .thenComparingInt(unit -> closeness(policy, unit))
                 .thenComparing(Comparator.naturalOrder());
         rivals.sort(Comparator.comparing((RowId row) -> requireNonNull(culprits.get(row)), standing)
                 .thenComparing(RowId::key, Comparators.lexicographical(Values::compare)));

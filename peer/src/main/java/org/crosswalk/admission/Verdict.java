@@ -28,8 +28,10 @@ record Verdict(SortedMap<Stamp, Holds.Reason> holds, List<Disputes.Dispute> disp
             Violation violation = fault.violation();
             holds.put(unit.stamp(), new Holds.Reason(direct, derived, violation.reason().code(), violation.message(), fault.row()));
             String message = "it comes after " + unit.stamp().name(catalogue) + ", which is held, and strict_order names its origin";
-            trial.touchedBy(unit.stamp()).tailMap(unit.stamp(), false).forEach((later, rows) -> holds.putIfAbsent(
-                    later, new Holds.Reason(false, true, Violation.Reason.ROW_HELD.code(), message, rows.iterator().next())));
+            trial.touchedBy(unit.stamp()).tailMap(unit.stamp(), false).forEach((later, rows) -> rows.stream()
+                    .filter(row -> trial.scene.actor(row).history.isChangedBy(later))
+                    .findFirst()
+                    .ifPresent(row -> holds.putIfAbsent(later, new Holds.Reason(false, true, Violation.Reason.ROW_HELD.code(), message, row))));
         });
         return new Verdict(holds, split(trial, policy, holds.keySet()));
     }

@@ -108,7 +108,7 @@ public final class Gatekeeper {
         }
         for (Exchange.Arrival arrival : arrivals) {
             for (Stamp need : arrival.gate().needs()) {
-                if (!need.equals(carrier) && !isShown(need, arrival.gate())) {
+                if ((link == null || !need.equals(carrier)) && !isShown(need, arrival.gate())) {
                     rows.computeIfAbsent(need, _ -> new LinkedHashSet<>()).add(arrival.row());
                 }
             }

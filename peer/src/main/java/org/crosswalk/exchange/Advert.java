@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /** An entry with one whole derivation. It lives from {@code born} until {@link News} closes a token of its witness. */
 public final class Advert {
@@ -38,6 +39,15 @@ public final class Advert {
 
     public Gate gate() {
         return gate;
+    }
+
+    /** When it ends, given the times at which tokens were closed. */
+    Time end(Map<Long, Time> closed) {
+        Time end = Time.NEVER;
+        for (int i = 0; !closed.isEmpty() && i < witness.length; i++) {
+            end = end.min(closed.getOrDefault(witness[i], end));
+        }
+        return end;
     }
 
     boolean restsOn(long token) {

@@ -33,7 +33,7 @@ public final class Candidates {
         List<Candidate> candidates = new ArrayList<>(adverts.size());
         boolean hasMarkers = false;
         for (Advert advert : adverts) {
-            Lifetime life = counts.test(advert.gate) ? life(advert, closed) : Lifetime.NONE;
+            Lifetime life = counts.test(advert.gate) ? Lifetime.of(advert.born, advert.end(closed)) : Lifetime.NONE;
             if (!life.isEmpty()) {
                 if (candidates.isEmpty() || !candidates.getLast().entry.equals(advert.entry)) {
                     candidates.add(new Candidate(advert.entry));
@@ -62,14 +62,6 @@ public final class Candidates {
             }
         }
         return contests;
-    }
-
-    private static Lifetime life(Advert advert, Map<Long, Time> closed) {
-        Time end = Time.NEVER;
-        for (int i = 0; !closed.isEmpty() && i < advert.witness.length; i++) {
-            end = end.min(closed.getOrDefault(advert.witness[i], end));
-        }
-        return Lifetime.of(advert.born, end);
     }
 
     private static void cut(RowId row, List<Candidate> candidates, Policy policy) {

@@ -28,6 +28,11 @@ final class Derivation {
         this.since = since;
     }
 
+    /** Nothing has changed before this transaction. */
+    Stamp since() {
+        return since.stamp();
+    }
+
     /** False for a pass that had ended before anything changed. */
     boolean concerns(Row row, Pass pass) {
         Time end = knownEnd(row, pass);

@@ -108,6 +108,10 @@ public final class Exchange {
     /** Adds a delivery to its row and picks anew. Returns null if it held nothing new. */
     private @Nullable Row take(Delivery delivery, Gate carrier, Set<Arrival> arrivals) {
         Row row = parts.rows().get(delivery.row());
+        if (row.parts > 0) {
+            delivery.adverts().forEach(advert -> parts.rows().thaw(row, advert.born.stamp(), advert.entry.source()));
+            delivery.news().forEach(news -> parts.rows().thaw(row, news.at().stamp(), Stamp.LAST));
+        }
         int known = row.adverts.size();
         for (Advert advert : delivery.adverts()) {
             if (isNew(row, known, advert)) {
@@ -122,6 +126,7 @@ public final class Exchange {
         parts.rows().change(row.id);
         picker.pick(row, carrier);
         if (row.id.kind() == RowId.Kind.TABLE) {
+            keepEchoesUntilSealed(row);
             row.adverts.subList(known, row.adverts.size()).forEach(advert -> arrivals.add(new Arrival(row.id, advert.gate)));
             row.news.subList(row.oldNews, row.news.size()).forEach(news -> arrivals.add(new Arrival(row.id, news.gate())));
             if (!row.passes.isEmpty()) {
@@ -129,6 +134,21 @@ public final class Exchange {
             }
         }
         return row;
+    }
+
+    /** An own edit shows at once, but what came back round a cycle must stay until its replacement can be back too. */
+    private void keepEchoesUntilSealed(Row row) {
+        for (int i = row.oldNews; i < row.news.size(); i++) {
+            News news = row.news.get(i);
+            Gate returned = news.gate().receivedBy(parts.policy().self());
+            if (returned.returned() && !news.gate().returned() && row.adverts.stream().anyMatch(advert -> advert.restsOn(news.token()) && isFromNeighbour(advert))) {
+                row.news.set(i, news.behind(returned));
+            }
+        }
+    }
+
+    private boolean isFromNeighbour(Advert advert) {
+        return advert.route.stream().anyMatch(mapping -> !parts.catalogue().mapping(mapping).source().equals(self));
     }
 
     /** An echo rests on the passing of an entry that is at least as good, so it can never matter, and is not kept. */

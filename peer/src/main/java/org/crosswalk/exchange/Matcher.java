@@ -89,6 +89,7 @@ final class Matcher {
     }
 
     private void visit(Search search, int step, int index, Row row, Value[] before) {
+        store.thaw(row, search.round().since(), Stamp.LAST);
         if (row.passes.isEmpty()) {
             return;
         }

@@ -64,13 +64,15 @@ final class Picker {
         Predicate<Gate> counts = gate -> gate.isWithin(world, seals);
         List<Candidate> candidates = Candidates.of(row, policy, counts);
         Passing.decide(row.id, candidates, policy);
+        // What passed before the horizon is settled, and can no longer be worked out from what the row holds.
+        Lifetime past = Lifetime.of(Time.FIRST, new Time(row.horizon, 0));
         List<Pass> passes = new ArrayList<>();
         List<Lifetime> lives = new ArrayList<>();
         for (Pass pass : row.passes) {
             Lifetime life = counts.test(pass.gate)
                     ? Lifetime.of(pass.born, row.end(pass, row.news.size(), counts))
                     : Lifetime.NONE;
-            Lifetime unwanted = life.isEmpty() ? life : life.minus(wanted(pass, candidates));
+            Lifetime unwanted = life.isEmpty() ? life : life.minus(wanted(pass, candidates)).minus(past);
             if (!unwanted.isEmpty()) {
                 row.news.add(new News(pass.token, unwanted.start(0), world));
                 life = Lifetime.of(pass.born, unwanted.start(0));
@@ -81,8 +83,8 @@ final class Picker {
             }
         }
         for (Candidate candidate : candidates) {
-            Lifetime toCarry = uncovered(candidate, Pass.CARRIES, passes, lives);
-            Lifetime toJoin = uncovered(candidate, Pass.JOINS, passes, lives);
+            Lifetime toCarry = uncovered(candidate, Pass.CARRIES, passes, lives).minus(past);
+            Lifetime toJoin = uncovered(candidate, Pass.JOINS, passes, lives).minus(past);
             for (int i = 0; i < candidate.adverts.size() && !(toCarry.isEmpty() && toJoin.isEmpty()); i++) {
                 Lifetime life = candidate.lives.get(i);
                 Lifetime carried = toCarry.and(life);

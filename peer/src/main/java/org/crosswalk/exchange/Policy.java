@@ -115,8 +115,8 @@ public final class Policy {
             return order != 0 ? order : b.source().compareTo(a.source());
         }
         // Of two ids that claim one placeholder, this prefers the one that admission will let in.
-        int order = a.value().isReal() ? Boolean.compare(isOwn(b.source()), isOwn(a.source())) : Values.compare(a.value(), b.value());
-        order = order != 0 || isOneOrigin || !a.value().isReal() ? order : Integer.compare(rank(b.source()), rank(a.source()));
+        int order = a.value().isReal() ? Integer.compare(rank(b.source()), rank(a.source())) : Values.compare(a.value(), b.value());
+        order = order != 0 || !a.value().isReal() ? order : Boolean.compare(isOwn(b.source()), isOwn(a.source()));
         return order != 0 ? order : a.source().compareTo(b.source());
     }
 

@@ -44,6 +44,11 @@ public final class Reader {
         row.shown = shown.isEmpty() ? null : shown;
         row.isRead = in.flag();
         row.toldTo = List.copyOf(in.list(in::fixed32));
+        row.parts = in.integer();
+        if (row.parts > 0) {
+            row.horizon = Stamp.read(in);
+            row.lastMarked = Stamp.read(in);
+        }
         Tokens tokens = Tokens.read(in);
         row.adverts.addAll(in.list(() -> advert(tokens)));
         row.news.addAll(in.list(() -> news(tokens)));

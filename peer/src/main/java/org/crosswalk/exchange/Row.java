@@ -22,6 +22,14 @@ public final class Row {
     @Nullable
     List<Value> shown;
 
+    /** How many parts of its history are in the {@link Archive}. Nothing in them lasts until the horizon. */
+    int parts;
+
+    Stamp horizon = Stamp.FIRST;
+    /** The latest source that an archived marker names. */
+    Stamp lastMarked = Stamp.FIRST;
+
+    int advertsWhenFrozen;
     boolean isStored;
     /** The news from this position on came in the current round. */
     int oldNews;
@@ -90,10 +98,31 @@ public final class Row {
         int dropped = (int) news.subList(0, oldNews).stream().filter(isDropped).count();
         if (news.removeIf(isDropped)) {
             oldNews -= dropped;
-            for (Pass pass : passes) {
-                pass.ends = List.of();
-                pass.heard = 0;
-            }
+            renumberNews();
+        }
+    }
+
+    boolean isArchived(Stamp since, Stamp marked) {
+        return parts > 0 && (since.isBefore(horizon) || !lastMarked.isBefore(marked));
+    }
+
+    /** Takes back the latest archived part. */
+    void prepend(Row part) {
+        adverts.addAll(0, part.adverts);
+        passes.addAll(0, part.passes);
+        news.addAll(0, part.news);
+        oldNews += part.news.size();
+        parts = part.parts;
+        horizon = part.horizon;
+        lastMarked = part.lastMarked;
+        advertsWhenFrozen = 0;
+    }
+
+    /** Must follow any change to the positions of news. */
+    void renumberNews() {
+        for (Pass pass : passes) {
+            pass.ends = List.of();
+            pass.heard = 0;
         }
     }
 

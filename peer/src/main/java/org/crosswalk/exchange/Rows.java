@@ -23,6 +23,7 @@ public final class Rows {
     private final Batch batch;
     private final Seals seals;
     private final int self;
+    private final Archive archive;
     private Map<RowId, Row> changed = new HashMap<>();
     private final Map<RowId, Row> cached = new LinkedHashMap<>(16, 0.75f, true) {
         @Override
@@ -35,6 +36,7 @@ public final class Rows {
         this.batch = batch;
         this.seals = seals;
         this.self = self;
+        archive = new Archive(batch, seals);
     }
 
     /** The row for reading, which is empty if nothing has ever arrived in it. */
@@ -51,6 +53,22 @@ public final class Rows {
         }
         row.isStored = true;
         return row;
+    }
+
+    /** Brings back a row's whole history, and returns whether any was in the archive. */
+    public boolean thaw(RowId id) {
+        return thaw(get(id), Stamp.FIRST, Stamp.FIRST);
+    }
+
+    /** Brings back its history from a transaction on, and the markers that name a source or later ones. */
+    boolean thaw(Row row, Stamp since, Stamp marked) {
+        boolean isArchived = row.isArchived(since, marked);
+        if (isArchived) {
+            archive.thaw(row, since, marked);
+            cached.remove(row.id);
+            changed.put(row.id, row);
+        }
+        return isArchived;
     }
 
     public void show(RowId id, @Nullable List<Value> values) {
@@ -104,6 +122,7 @@ public final class Rows {
             return;
         }
         changed.forEach((id, row) -> {
+            archive.freeze(row);
             Encoder out = new Encoder();
             new Writer(out).row(row, seals);
             batch.put(key(id), out);

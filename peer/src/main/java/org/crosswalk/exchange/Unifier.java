@@ -171,7 +171,9 @@ final class Unifier {
 
     private void read(RowId row, int role, Consumer<Pass> action) {
         readings.add(new Reading(row, role));
-        forEachPass(context.rows().get(row), role, action);
+        Row read = context.rows().get(row);
+        context.rows().thaw(read, derivation.since(), Stamp.LAST);
+        forEachPass(read, role, action);
     }
 
     private void forEachPass(Row row, int role, Consumer<Pass> action) {

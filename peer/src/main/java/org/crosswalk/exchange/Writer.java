@@ -1,7 +1,9 @@
 package org.crosswalk.exchange;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.crosswalk.store.Encoder;
 
@@ -36,9 +38,15 @@ public final class Writer {
         UnaryOperator<Gate> unlessSealed = gate -> gate.isSealed(seals) ? Gate.OPEN : gate;
         boolean isTable = row.id.kind() == RowId.Kind.TABLE;
         out.values(row.shown == null ? List.of() : row.shown).flag(row.isRead).list(row.toldTo, out::fixed32);
+        out.number(row.parts);
+        if (row.parts > 0) {
+            row.lastMarked.write(row.horizon.write(out));
+        }
+        Map<Advert, Integer> positions = new HashMap<>();
+        row.adverts.forEach(advert -> positions.put(advert, positions.size()));
         Tokens tokens = arrivals(row.adverts, row.news, row.passes, gate -> isTable && !gate.visible() ? gate : unlessSealed.apply(gate));
         out.list(row.passes, pass -> {
-            out.number((long) row.adverts.indexOf(pass.advert) << 2 | pass.roles).number(tokens.position(pass.token));
+            out.number((long) positions.getOrDefault(pass.advert, 0) << 2 | pass.roles).number(tokens.position(pass.token));
             time(pass.born);
             gate(unlessSealed.apply(pass.gate));
         });

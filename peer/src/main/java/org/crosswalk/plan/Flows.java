@@ -35,6 +35,7 @@ final class Flows {
     Flows(Map<Body, List<Head>> mappings) {
         mappings.forEach((body, heads) -> heads.forEach(head -> add(body, head)));
         findCycles();
+        mappings.forEach((body, heads) -> heads.forEach(head -> noteKeyedCycles(body, head)));
         spreadPlaceholders(mappings);
         mappings.forEach((body, heads) -> heads.forEach(head -> head.terms().forEach((column, term) -> {
             if (term instanceof Term.Computed computed && isEndless(body, head.relation(), column, term)) {
@@ -139,6 +140,15 @@ final class Flows {
                 }
             }
             cycle++;
+        }
+    }
+
+    /** A cycle of other columns makes new rows too, if the rows that it passes through are keyed by what it carries. */
+    private void noteKeyedCycles(Body body, Head head) {
+        for (int column : head.terms().keySet()) {
+            if (Term.slotsOf(head.key()).stream().anyMatch(slot -> returns(body, slot, head.relation(), column))) {
+                cyclesWithKeys.add(node(head.relation(), column).cycle);
+            }
         }
     }
 

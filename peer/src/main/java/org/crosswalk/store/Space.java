@@ -10,7 +10,7 @@ public enum Space {
     REQUEST('q'),
     /** row id: its adverts, news, passes and visible values. */
     ROW('r'),
-    /** row id, time: what had ended in that row by then. */
+    /** row id, number: a finished part of that row's history. */
     ARCHIVE('z'),
     /** table, column, value, key: the row has passed this value at some time. */
     JOIN_INDEX('i'),

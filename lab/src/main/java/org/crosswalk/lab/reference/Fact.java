@@ -20,7 +20,7 @@ record Fact(RowId row, Entry entry) {
 
     /** What binds {@code placeholder} to a value, on the word of the entry {@code from}. */
     static Optional<Fact> binding(Value placeholder, Value value, Entry from) {
-        int conversions = from.conversions() + 1;
+        int conversions = from.conversions();
         Entry entry = new Entry(
                 0, Entry.Kind.VALUE, value, from.source(), Stamp.FIRST, conversions, 0, false, Rule.Sharing.NONE);
         return Optional.of(new Fact(RowId.alias(placeholder), entry)).filter(_ -> conversions <= Entry.MAX_CONVERSIONS);

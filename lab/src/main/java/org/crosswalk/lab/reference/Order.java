@@ -69,8 +69,8 @@ final class Order {
     }
 
     private static Comparator<Entry> inAlias(Site site) {
-        Comparator<Entry> real = Comparator.comparing((Entry entry) -> !site.isOwn(entry.source()))
-                .thenComparingInt(entry -> -site.generalRank(entry.source()));
+        Comparator<Entry> real = Comparator.comparingInt((Entry entry) -> -site.generalRank(entry.source()))
+                .thenComparing(entry -> !site.isOwn(entry.source()));
         Comparator<Entry> unknown = Comparator.comparing(Entry::value, Values::compare);
         return Comparator.comparing((Entry entry) -> entry.kind() == Entry.Kind.DEFAULT)
                 .thenComparing(entry -> !entry.value().isReal())

@@ -76,7 +76,7 @@ record Unification(Site site, Names names, Runnable onTry) {
                         e.patch(),
                         e.sharing());
             }
-            for (RowId row : tableRows(staged)) {
+            for (RowId row : moved.conversions() <= Entry.MAX_CONVERSIONS ? tableRows(staged) : List.<RowId>of()) {
                 facts.add(new Fact(row, moved));
             }
         }

@@ -1,0 +1,135 @@
+package org.crosswalk.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Value;
+
+/**
+ * Moves the finished part of a long history out of its row, so that a row costs the same however often it was updated. The
+ * parts form a stack, each with the horizon that the row had before. A late transaction brings back as many as it needs.
+ */
+final class Archive {
+    private record Cell(int column, Stamp source) {}
+
+    private static final int MIN_ADVERTS = 16;
+    /** Finished adverts that stay in the row, so that a transaction which is only a little late finds them there. */
+    private static final int KEPT = 4;
+
+    private final Batch batch;
+    private final Seals seals;
+
+    Archive(Batch batch, Seals seals) {
+        this.batch = batch;
+        this.seals = seals;
+    }
+
+    /** Brings back parts until the row is whole from this transaction on, and has every marker that names it or later ones. */
+    void thaw(Row row, Stamp since, Stamp marked) {
+        while (row.isArchived(since, marked)) {
+            Encoder key = key(row);
+            Row part = new Reader(new Decoder(requireNonNull(batch.get(key)))).row(row.id);
+            batch.delete(key);
+            row.prepend(part);
+        }
+        row.renumberNews();
+    }
+
+    void freeze(Row row) {
+        if (row.id.kind() != RowId.Kind.TABLE || row.adverts.size() < row.advertsWhenFrozen + MIN_ADVERTS) {
+            return;
+        }
+        Map<Advert, Stamp> finished = finished(row);
+        List<Stamp> ends = finished.values().stream().sorted().toList();
+        if (ends.size() > 2 * KEPT) {
+            Stamp last = ends.get(ends.size() - 1 - KEPT);
+            finished.values().removeIf(last::isBefore);
+            split(row, finished.keySet(), new Stamp(last.clock() + 1, 0));
+        }
+        row.advertsWhenFrozen = row.adverts.size();
+    }
+
+    /** The adverts that are over for everybody, with their passes, and the transactions by which they were. */
+    private Map<Advert, Stamp> finished(Row row) {
+        Map<Long, Time> closed = new HashMap<>();
+        row.news.stream().filter(news -> isSettled(news.gate())).forEach(news -> closed.merge(news.token(), news.at(), Time::min));
+        Map<Cell, Time> overridden = new HashMap<>();
+        row.adverts.stream().filter(this::isOverride).forEach(marker -> overridden.merge(new Cell(marker.entry.column(), marker.entry.target()), marker.born, Time::min));
+        Map<Advert, Time> ends = new HashMap<>();
+        for (Advert advert : row.adverts) {
+            boolean canBeCut = !advert.entry.isMarker() && !(advert.entry.value() instanceof Value.Null);
+            Time cut = canBeCut ? overridden.getOrDefault(cell(advert), Time.NEVER) : Time.NEVER;
+            ends.put(advert, isSettled(advert.gate) ? advert.end(closed).min(cut) : Time.NEVER);
+        }
+        for (Pass pass : row.passes) {
+            Time end = pass.gate.isSealed(seals) ? pass.advert.end(closed).min(closed.getOrDefault(pass.token, Time.NEVER)) : Time.NEVER;
+            ends.merge(pass.advert, end, Time::max);
+        }
+        Map<Advert, Stamp> finished = new HashMap<>();
+        ends.forEach((advert, end) -> {
+            if (end.isBefore(Time.NEVER)) {
+                finished.put(advert, end.stamp());
+            }
+        });
+        return finished;
+    }
+
+    private void split(Row row, Set<Advert> finished, Stamp horizon) {
+        Row part = new Row(row.id);
+        part.horizon = row.horizon;
+        part.lastMarked = row.lastMarked;
+        part.parts = row.parts++;
+        Set<Advert> cold = new HashSet<>(finished);
+        Set<Cell> kept = new HashSet<>();
+        row.adverts.stream().filter(advert -> !cold.contains(advert) && !advert.entry.isMarker()).forEach(advert -> kept.add(cell(advert)));
+        for (Advert marker : row.adverts) {
+            Stamp target = marker.entry.target();
+            if (isOverride(marker) && marker.born.stamp().isBefore(horizon) && !kept.contains(new Cell(marker.entry.column(), target))) {
+                cold.add(marker);
+                row.lastMarked = row.lastMarked.isBefore(target) ? target : row.lastMarked;
+            }
+        }
+        row.adverts.stream().filter(cold::contains).forEach(part.adverts::add);
+        row.passes.stream().filter(pass -> cold.contains(pass.advert)).forEach(part.passes::add);
+        row.adverts.removeIf(cold::contains);
+        row.passes.removeIf(pass -> cold.contains(pass.advert));
+        Set<Long> needed = new HashSet<>();
+        row.passes.forEach(pass -> needed.add(pass.token));
+        row.adverts.forEach(advert -> Arrays.stream(advert.witness).forEach(needed::add));
+        List<News> all = new ArrayList<>(row.news);
+        all.removeIf(news -> needed.contains(news.token()) || !isSettled(news.gate()) || !news.at().stamp().isBefore(horizon));
+        part.news.addAll(all);
+        row.forget(new HashSet<>(all)::contains);
+        row.horizon = row.horizon.isBefore(horizon) ? horizon : row.horizon;
+        Encoder out = new Encoder();
+        new Writer(out).row(part, seals);
+        batch.put(key(row), out);
+    }
+
+    /** A marker that was logged here and is not passed on. */
+    private boolean isOverride(Advert advert) {
+        return advert.entry.kind() == Entry.Kind.REJECT && advert.witness.length == 0 && isSettled(advert.gate);
+    }
+
+    private boolean isSettled(Gate gate) {
+        return gate.visible() && gate.isSealed(seals);
+    }
+
+    private static Cell cell(Advert advert) {
+        return new Cell(advert.entry.column(), advert.entry.source());
+    }
+
+    private static Encoder key(Row row) {
+        return row.id.write(Space.ARCHIVE.key()).number(row.parts);
+    }
+}
