@@ -141,7 +141,7 @@ public final class Exchange {
         for (int i = row.oldNews; i < row.news.size(); i++) {
             News news = row.news.get(i);
             Gate returned = news.gate().receivedBy(parts.policy().self());
-            if (returned.returned() && !news.gate().returned() && row.adverts.stream().anyMatch(advert -> advert.restsOn(news.token()) && isFromNeighbour(advert))) {
+            if (returned.returned() && !news.gate().returned() && row.passes.stream().anyMatch(pass -> pass.token == news.token()) && row.adverts.stream().anyMatch(advert -> advert.restsOn(news.token()) && isFromNeighbour(advert))) {
                 row.news.set(i, news.behind(returned));
             }
         }
