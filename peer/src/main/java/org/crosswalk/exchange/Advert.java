@@ -8,6 +8,14 @@ import java.util.Map;
 public final class Advert {
     static final long[] NO_TOKENS = {};
 
+    /** How it got into its row. Stored by position. */
+    enum Way {
+        /** A local edit made it, perhaps by way of a staged row. */
+        LOGGED,
+        DERIVED,
+        RECEIVED
+    }
+
     final Entry entry;
     final Time born;
     /** The sorted tokens of every {@link Pass}, at any peer, that the derivation rests on. */
@@ -16,6 +24,7 @@ public final class Advert {
     final List<Integer> route;
 
     Gate gate;
+    Way way = Way.DERIVED;
 
     Advert(Entry entry, Time born, long[] witness, List<Integer> route, Gate gate) {
         this.entry = entry;
@@ -48,6 +57,11 @@ public final class Advert {
             end = end.min(closed.getOrDefault(witness[i], end));
         }
         return end;
+    }
+
+    Advert by(Way how) {
+        way = how;
+        return this;
     }
 
     boolean restsOn(long token) {

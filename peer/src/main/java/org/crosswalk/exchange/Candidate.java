@@ -46,7 +46,7 @@ public final class Candidate {
     }
 
     public boolean isEnteredHere() {
-        return adverts.stream().anyMatch(advert -> advert.route.isEmpty());
+        return adverts.stream().anyMatch(advert -> advert.way == Advert.Way.LOGGED);
     }
 
     Lifetime passing(int role) {

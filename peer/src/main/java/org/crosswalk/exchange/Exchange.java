@@ -42,9 +42,10 @@ public final class Exchange {
         this.self = self;
         this.parts = parts;
         nullable = plan.nullable();
-        picker = new Picker(parts.policy(), parts.seals(), nonce);
+        
         indexes = new Indexes(parts.batch());
         stops = new Stops(parts.batch());
+        picker = new Picker(parts.policy(), parts.seals(), stops, nonce);
         Conclusions conclusions = new Conclusions(parts.catalogue(), names, parts.policy(), stops);
         exports = new Exports(parts.rows(), picker, parts.seals(), conclusions);
         chase = new Chase(self, plan.rules(), parts.rows(), indexes, conclusions, exports);
@@ -60,7 +61,7 @@ public final class Exchange {
             Gate gate = Gate.of(stamp, List.of(Gate.edit(write.getKey().owner(), index++)));
             for (Entry entry : write.getValue()) {
                 Advert advert = new Advert(entry, new Time(stamp, 0), Advert.NO_TOKENS, List.of(), gate);
-                mail.to(self, Mail.address(write.getKey(), entry)).adverts().add(advert);
+                mail.to(self, Mail.address(write.getKey(), entry)).adverts().add(advert.by(Advert.Way.LOGGED));
             }
         }
         return run(Gate.of(stamp, List.of()), mail);
@@ -72,7 +73,7 @@ public final class Exchange {
         int peer = parts.policy().self();
         for (Delivery delivery : deliveries) {
             Delivery own = mail.to(self, delivery.row());
-            delivery.adverts().forEach(advert -> advert.gate = advert.gate.receivedBy(peer));
+            delivery.adverts().forEach(advert -> advert.by(Advert.Way.RECEIVED).gate = advert.gate.receivedBy(peer));
             own.adverts().addAll(delivery.adverts());
             delivery.news().forEach(news -> own.news().add(news.behind(news.gate().receivedBy(peer))));
         }
@@ -141,14 +142,10 @@ public final class Exchange {
         for (int i = row.oldNews; i < row.news.size(); i++) {
             News news = row.news.get(i);
             Gate returned = news.gate().receivedBy(parts.policy().self());
-            if (returned.returned() && !news.gate().returned() && row.passes.stream().anyMatch(pass -> pass.token == news.token()) && row.adverts.stream().anyMatch(advert -> advert.restsOn(news.token()) && isFromNeighbour(advert))) {
+            if (returned.returned() && !news.gate().returned() && row.passes.stream().anyMatch(pass -> pass.token == news.token()) && row.adverts.stream().anyMatch(advert -> advert.restsOn(news.token()) && advert.way == Advert.Way.RECEIVED)) {
                 row.news.set(i, news.behind(returned));
             }
         }
-    }
-
-    private boolean isFromNeighbour(Advert advert) {
-        return advert.route.stream().anyMatch(mapping -> !parts.catalogue().mapping(mapping).source().equals(self));
     }
 
     /** An echo rests on the passing of an entry that is at least as good, so it can never matter, and is not kept. */
@@ -176,7 +173,7 @@ public final class Exchange {
             for (int column : nullable.getOrDefault(relation(row), Set.of())) {
                 Entry entry = new Entry(
                         column, Entry.Kind.DEFAULT, Value.NULL, exists.source(), Stamp.FIRST, exists.conversions() + 1, exists.depth(), exists.patch(), exists.sharing());
-                row.adverts.add(new Advert(entry, advert.born, advert.witness, advert.route, advert.gate));
+                row.adverts.add(new Advert(entry, advert.born, advert.witness, advert.route, advert.gate).by(advert.way));
             }
         }
     }

@@ -10,12 +10,15 @@ import java.util.function.Predicate;
  */
 final class Picker {
     private static final int MAX_EXACT_RIVALS = 3;
+    private static final int MAX_RETRACTED_PASSES = 64;
 
     private final Policy policy;
     private final Seals seals;
+    private final Stops stops;
     private long lastToken;
 
-    Picker(Policy policy, Seals seals, long nonce) {
+    Picker(Policy policy, Seals seals, Stops stops, long nonce) {
+        this.stops = stops;
         this.policy = policy;
         this.seals = seals;
         lastToken = (nonce + policy.self()) * 0x9e3779b97f4a7c15L >>> 2;
@@ -104,6 +107,10 @@ final class Picker {
 
     private void open(Opening opening, Lifetime times, int roles) {
         for (int spell = 0; spell < times.spells(); spell++) {
+            if (isThrashing(opening.row(), times.start(spell).stamp())) {
+                opening.advert().route.forEach(stops::add);
+                continue;
+            }
             Pass pass = new Pass(opening.advert(), ++lastToken, times.start(spell), roles, opening.world());
             pass.isNew = true;
             opening.row().passes.add(pass);
@@ -113,6 +120,19 @@ final class Picker {
                 opening.row().news.add(new News(pass.token, times.end(spell), opening.world()));
             }
         }
+    }
+
+    /**
+     * Every dispute ends, but guessing one's way through a tangled one can take exponential time. A row that has taken back
+     * this many passes within one transaction passes nothing more in it, so that its peer stays alive.
+     */
+    private static boolean isThrashing(Row row, Stamp transaction) {
+        return row.passes.size() > MAX_RETRACTED_PASSES
+                && row.passes.stream()
+                                .filter(pass -> pass.born.stamp().equals(transaction))
+                                .filter(pass -> row.end(pass, row.news.size(), _ -> true).stamp().equals(transaction))
+                                .count()
+                        > (long) MAX_RETRACTED_PASSES * row.passes.stream().map(pass -> pass.entry().column()).distinct().count();
     }
 
     private static Lifetime wanted(Pass pass, List<Candidate> candidates) {

@@ -9,6 +9,7 @@ import org.crosswalk.value.Value;
 /** Decodes what a {@link Writer} wrote. */
 public final class Reader {
     private static final Entry.Kind[] KINDS = Entry.Kind.values();
+    private static final Advert.Way[] WAYS = Advert.Way.values();
     private static final Rule.Sharing[] SHARINGS = Rule.Sharing.values();
 
     private final Decoder in;
@@ -64,9 +65,10 @@ public final class Reader {
     private Advert advert(Tokens tokens) {
         Entry entry = entry();
         Time born = time();
+        Advert.Way way = WAYS[in.octet()];
         long[] witness = new long[in.count()];
         Arrays.setAll(witness, _ -> tokens.at(in.integer()));
-        return new Advert(entry, born, witness, routes.read(in, () -> List.copyOf(in.list(in::fixed32))), gate());
+        return new Advert(entry, born, witness, routes.read(in, () -> List.copyOf(in.list(in::fixed32))), gate()).by(way);
     }
 
     private News news(Tokens tokens) {

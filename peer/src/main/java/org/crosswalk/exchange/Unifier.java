@@ -78,7 +78,8 @@ final class Unifier {
             Entry moved = new Entry(
                     entry.column(), entry.kind(), fitted, from.entry().source(), entry.target(), conversions, entry.depth(), entry.patch(), entry.sharing());
             if (conversions <= Entry.MAX_CONVERSIONS) {
-                send(moved, pass.advert.route, row);
+                boolean isLogged = pass.advert.way == Advert.Way.LOGGED && moved.source().equals(entry.source());
+                send(moved, pass.advert.route, row, isLogged ? Advert.Way.LOGGED : Advert.Way.DERIVED);
             }
         });
         if (isLinked) {
@@ -158,14 +159,18 @@ final class Unifier {
     private void bind(Value placeholder, Pass evidence) {
         Entry binding = Aliases.binding(evidence.entry().value(), evidence.entry());
         if (!binding.value().equals(placeholder)) {
-            send(binding, evidence.advert.route, RowId.alias(placeholder));
+            send(binding, evidence.advert.route, RowId.alias(placeholder), Advert.Way.DERIVED);
         }
     }
 
-    private void send(Entry entry, List<Integer> route, RowId row) {
+    private void send(Entry entry, List<Integer> route, RowId row, Advert.Way way) {
         Derivation.Effect effect = derivation.effect(false);
         if (effect != null) {
-            derivation.deliver(effect, entry, route, mail.to(context.self(), row));
+            Delivery delivery = mail.to(context.self(), row);
+            derivation.deliver(effect, entry, route, delivery);
+            if (effect.born() != null) {
+                delivery.adverts().getLast().by(way);
+            }
         }
     }
 

@@ -57,7 +57,7 @@ public final class Writer {
         out.list(adverts, advert -> {
             entry(advert.entry);
             time(advert.born);
-            out.number(advert.witness.length);
+            out.octet(advert.way.ordinal()).number(advert.witness.length);
             for (long token : advert.witness) {
                 out.number(tokens.position(token));
             }

@@ -30,6 +30,8 @@ final class Editor {
 
     final Overlay overlay;
     private final Tables tables;
+    /** A row whose key is bound moves only once the transaction is logged, but later edits know it by its new key. */
+    private final Map<RowId, RowId> rekeyed = new HashMap<>();
     private final Queue<Change> unfollowed = new ArrayDeque<>();
 
     @SuppressWarnings("NullAway") // The overlay calls back only once the editor is complete.
@@ -42,8 +44,8 @@ final class Editor {
         switch (edit) {
             case Edit.Insert insert -> insert(relation, insert.cells());
             case Edit.Upsert upsert -> upsert(relation, upsert.cells());
-            case Edit.Update update -> update(RowId.of(relation, update.key()), update.cells());
-            case Edit.Delete delete -> delete(RowId.of(relation, delete.key()));
+            case Edit.Update update -> update(row(relation, update.key()), update.cells());
+            case Edit.Delete delete -> delete(row(relation, delete.key()));
         }
         while (!unfollowed.isEmpty()) {
             Change change = unfollowed.remove();
@@ -53,7 +55,7 @@ final class Editor {
 
     private void insert(Relation relation, Map<Integer, Value> cells) {
         List<Value> values = withDefaults(relation, cells);
-        RowId row = RowId.of(relation, relation.keyOf(values));
+        RowId row = row(relation, relation.keyOf(values));
         if (get(row) != null) {
             throw new RefusedException("duplicate_key", describe(row) + " already exists");
         }
@@ -64,7 +66,7 @@ final class Editor {
     }
 
     private void upsert(Relation relation, Map<Integer, Value> cells) {
-        RowId row = RowId.of(relation, relation.keyOf(withDefaults(relation, cells)));
+        RowId row = row(relation, relation.keyOf(withDefaults(relation, cells)));
         if (get(row) == null) {
             insert(relation, cells);
         } else {
@@ -82,6 +84,7 @@ final class Editor {
             // Giving a placeholder key its real value binds it, so that every row that holds it follows.
             if (!moved.isEmpty()) {
                 Checks.row(relation, values);
+                rekeyed.put(RowId.of(relation, relation.keyOf(values)), row);
             }
             moved.forEach(column -> bindings.put(old.get(column), values.set(column, old.get(column))));
             Draft draft = set(row, values);
@@ -125,6 +128,12 @@ final class Editor {
                 update(child, cells);
             }
         }
+    }
+
+    private RowId row(Relation relation, List<Value> key) {
+        RowId row = RowId.of(relation, key);
+        RowId old = rekeyed.get(row);
+        return old != null && get(row) == null && get(old) != null ? old : row;
     }
 
     private Draft set(RowId row, @Nullable List<Value> values) {

@@ -66,9 +66,11 @@ public record Plan(List<Rule> rules, List<Identifier> identifiers, Map<Relation,
                 continue;
             }
             List<Integer> returning = term.slots().stream().filter(slot -> flows.returns(body, slot, head.relation(), column)).toList();
+            reinvented.addAll(returning);
             if (!(term instanceof Term.Computed)) {
-                reinvented.addAll(returning);
-            } else if (body.atoms().stream().noneMatch(atom -> atom.slots().toList().containsAll(returning))) {
+                continue;
+            }
+            if (body.atoms().stream().noneMatch(atom -> atom.slots().toList().containsAll(returning))) {
                 cost = Math.max(cost, SELF_JOIN_COST);
             } else {
                 // The more ways there are to go on, the sooner the chase is stopped: after some thousand rows.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param group if many matches can give one row, the slots that those share; else null
  * @param erases whether one head row stands for one body row, so that a delete can travel
  * @param computingCost what it adds to an entry's depth; 0 unless it computes values that could make rows without end
- * @param reinvented the slots that it invents a value from, and that this value can come back into
+ * @param reinvented the slots that it makes a value from, and that this value can come back into
  */
 public record Rule(
         int id,
@@ -34,7 +34,7 @@ public record Rule(
     /** The chase is stopped beyond this depth. */
     public static final int MAX_DEPTH = 100;
 
-    /** What one match adds to the depth. Only once may a cycle invent a value from an invented one. */
+    /** What one match adds to the depth. Only once may a cycle make a value from a placeholder. */
     public int cost(Value[] slots) {
         for (int slot : reinvented) {
             if (slots[slot] instanceof Value.Placeholder) {
