@@ -87,6 +87,15 @@ final class Flight {
                 .toArray();
     }
 
+    /** The kinds of edit that should change this registry. */
+    List<String> kindsFor(int campus) {
+        return effects.stream()
+                .filter(effect -> effect.reach().includes(campus))
+                .map(effect -> effect.kind().label)
+                .distinct()
+                .toList();
+    }
+
     /** Whether some edit's way to this registry leads through a campus that is down. */
     boolean cutOff(int campus, BitSet down) {
         return effects.stream()

@@ -121,8 +121,8 @@ final class Tracker {
                     heldNeedlessly++;
                     flight.excuse(campus);
                 } else {
-                    lost.add(
-                            id + " never showed at " + consortium.campus(campus).name());
+                    lost.add(id + " never showed at "
+                            + consortium.campus(campus).name() + " " + flight.kindsFor(campus));
                 }
             }
             flight.record();
