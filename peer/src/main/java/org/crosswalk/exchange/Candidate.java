@@ -49,7 +49,8 @@ public final class Candidate {
         return adverts.stream().anyMatch(advert -> advert.way == Advert.Way.LOGGED);
     }
 
-    Lifetime passing(int role) {
-        return role == Pass.CARRIES ? carries : joins;
+    /** When it should pass in all of these roles. Whatever joins also carries. */
+    Lifetime passing(int roles) {
+        return (roles & Pass.JOINS) != 0 ? joins : carries;
     }
 }

@@ -87,7 +87,9 @@ final class Conclusions {
             value = rule.failure(catalogue);
         }
         boolean sharesMore = cell.sharing().compareTo(carrier.sharing()) > 0;
-        boolean converts = cell.converts() || sharesMore || (carrier.column() != EXISTS && !value.equals(carrier.value()));
+        // What a transaction derives at its own origin must not beat what it wrote there.
+        boolean comesHome = target.peer().equals(catalogue.peer(carrier.source().origin()));
+        boolean converts = cell.converts() || sharesMore || comesHome || (carrier.column() != EXISTS && !value.equals(carrier.value()));
         int conversions = carrier.conversions() + (converts ? 1 : 0);
         if (depth > Rule.MAX_DEPTH || conversions > Entry.MAX_CONVERSIONS) {
             stops.add(rule.mapping());

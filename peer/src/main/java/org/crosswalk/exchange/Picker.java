@@ -67,57 +67,47 @@ final class Picker {
         Predicate<Gate> counts = gate -> gate.isWithin(world, seals);
         List<Candidate> candidates = Candidates.of(row, policy, counts);
         Passing.decide(row.id, candidates, policy);
-        // What passed before the horizon is settled, and can no longer be worked out from what the row holds.
-        Lifetime past = Lifetime.of(Time.FIRST, new Time(row.horizon, 0));
-        List<Pass> passes = new ArrayList<>();
-        List<Lifetime> lives = new ArrayList<>();
+        Cover cover = new Cover(row);
         for (Pass pass : row.passes) {
-            Lifetime life = counts.test(pass.gate)
-                    ? Lifetime.of(pass.born, row.end(pass, row.news.size(), counts))
-                    : Lifetime.NONE;
-            Lifetime unwanted = life.isEmpty() ? life : life.minus(wanted(pass, candidates)).minus(past);
+            Lifetime life = counts.test(pass.gate) ? Lifetime.of(pass.born, row.end(pass, row.news.size(), counts)) : Lifetime.NONE;
+            Lifetime unwanted = life.isEmpty() ? life : cover.unwanted(pass, life, candidates);
             if (!unwanted.isEmpty()) {
                 row.news.add(new News(pass.token, unwanted.start(0), world));
                 life = Lifetime.of(pass.born, unwanted.start(0));
             }
-            if (!life.isEmpty()) {
-                passes.add(pass);
-                lives.add(life);
+            cover.add(pass, life);
+        }
+        List<Offer> offers = new ArrayList<>(candidates.size());
+        for (Candidate candidate : candidates) {
+            for (int i = 0; i < candidate.adverts.size() && !candidate.carries.isEmpty(); i++) {
+                offers.add(new Offer(candidate, candidate.adverts.get(i), candidate.lives.get(i)));
             }
         }
-        for (Candidate candidate : candidates) {
-            Lifetime toCarry = uncovered(candidate, Pass.CARRIES, passes, lives).minus(past);
-            Lifetime toJoin = uncovered(candidate, Pass.JOINS, passes, lives).minus(past);
-            for (int i = 0; i < candidate.adverts.size() && !(toCarry.isEmpty() && toJoin.isEmpty()); i++) {
-                Lifetime life = candidate.lives.get(i);
-                Lifetime carried = toCarry.and(life);
-                Lifetime joined = toJoin.and(life);
-                boolean isOnePass = carried.equals(joined);
-                Opening opening = new Opening(row, world, candidate.adverts.get(i), life.end(0), passes, lives);
-                open(opening, carried, isOnePass ? Pass.CARRIES | Pass.JOINS : Pass.CARRIES);
-                open(opening, isOnePass ? Lifetime.NONE : joined, Pass.JOINS);
-                toCarry = toCarry.minus(life);
-                toJoin = toJoin.minus(life);
-            }
+        // The earliest goes first, since it may cover the others and they cannot cover it.
+        offers.sort((a, b) -> a.advert().born.compareTo(b.advert().born));
+        for (Offer offer : offers) {
+            Lifetime carried = cover.toPass(offer.candidate(), offer.life(), Pass.CARRIES);
+            Lifetime joined = cover.toPass(offer.candidate(), offer.life(), Pass.JOINS);
+            boolean isOnePass = carried.equals(joined);
+            open(row, world, offer, carried, isOnePass ? Pass.CARRIES | Pass.JOINS : Pass.CARRIES, cover);
+            open(row, world, offer, isOnePass ? Lifetime.NONE : joined, Pass.JOINS, cover);
         }
     }
 
-    /** An advert that is to be passed, when it ends by itself, and the lists of passes that count, with their lives. */
-    private record Opening(Row row, Gate world, Advert advert, Time end, List<Pass> passes, List<Lifetime> lives) {}
+    private record Offer(Candidate candidate, Advert advert, Lifetime life) {}
 
-    private void open(Opening opening, Lifetime times, int roles) {
+    private void open(Row row, Gate world, Offer offer, Lifetime times, int roles, Cover cover) {
         for (int spell = 0; spell < times.spells(); spell++) {
-            if (isThrashing(opening.row(), times.start(spell).stamp())) {
-                opening.advert().route.forEach(stops::add);
+            if (isThrashing(row, times.start(spell).stamp())) {
+                offer.advert().route.forEach(stops::add);
                 continue;
             }
-            Pass pass = new Pass(opening.advert(), ++lastToken, times.start(spell), roles, opening.world());
+            Pass pass = new Pass(offer.advert(), ++lastToken, times.start(spell), roles, world);
             pass.isNew = true;
-            opening.row().passes.add(pass);
-            opening.passes().add(pass);
-            opening.lives().add(Lifetime.of(times.start(spell), times.end(spell)));
-            if (times.end(spell).isBefore(opening.end())) {
-                opening.row().news.add(new News(pass.token, times.end(spell), opening.world()));
+            row.passes.add(pass);
+            cover.add(pass, Lifetime.of(times.start(spell), times.end(spell)));
+            if (times.end(spell).isBefore(offer.life().end(0))) {
+                row.news.add(new News(pass.token, times.end(spell), world));
             }
         }
     }
@@ -133,28 +123,6 @@ final class Picker {
                                 .filter(pass -> row.end(pass, row.news.size(), _ -> true).stamp().equals(transaction))
                                 .count()
                         > (long) MAX_RETRACTED_PASSES * row.passes.stream().map(pass -> pass.entry().column()).distinct().count();
-    }
-
-    private static Lifetime wanted(Pass pass, List<Candidate> candidates) {
-        for (Candidate candidate : candidates) {
-            if (candidate.entry.equals(pass.entry())) {
-                return pass.roles == (Pass.CARRIES | Pass.JOINS) ? candidate.carries.and(candidate.joins) : candidate.passing(pass.roles);
-            }
-        }
-        return Lifetime.NONE;
-    }
-
-    private static Lifetime uncovered(Candidate candidate, int role, List<Pass> passes, List<Lifetime> lives) {
-        Lifetime left = candidate.passing(role);
-        Entry entry = candidate.entry;
-        for (int i = 0; i < passes.size() && !left.isEmpty(); i++) {
-            Entry passed = passes.get(i).entry();
-            boolean serves = role == Pass.CARRIES
-                    ? passed.equals(entry)
-                    : passed.column() == entry.column() && passed.depth() == entry.depth() && passed.agreesWith(entry);
-            left = serves && passes.get(i).has(role) ? left.minus(lives.get(i)) : left;
-        }
-        return left;
     }
 
     private static boolean endsAnAdvert(Row row, int firstNews) {

@@ -1,10 +1,12 @@
 package org.crosswalk.lab.reference;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
@@ -74,6 +76,7 @@ record Firing(Catalogue catalogue, Names names, Rule rule, Match match) {
         boolean sharingRose = cell.sharing().compareTo(carrier.sharing()) > 0;
         boolean converted = cell.converts()
                 || sharingRose
+                || Ids.of(Objects.requireNonNull(rule.target()).peer()) == carrier.source().origin()
                 || (carrier.column() != Relation.EXISTS && !carrier.value().equals(value));
         int conversions = carrier.conversions() + (converted ? 1 : 0);
         int depth = match.read().stream().mapToInt(Entry::depth).max().orElseThrow() + rule.cost(match.values());
