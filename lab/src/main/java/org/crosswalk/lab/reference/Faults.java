@@ -84,9 +84,9 @@ final class Faults {
     }
 
     private void judgeUnique(Relation relation, List<Integer> unique) {
-        Comparator<Unit> standing =
-                Comparator.comparingInt((Unit unit) -> -site.trust().rank(relation.table().name(), site.origin(unit.stamp())))
-                        .thenComparing(Unit.byStanding(_ -> 0));
+        Comparator<Unit> standing = Comparator.comparingInt(
+                        (Unit unit) -> -site.trust().rank(relation.table().name(), site.origin(unit.stamp())))
+                .thenComparing(Unit.byStanding(_ -> 0));
         rows(relation).stream()
                 .filter(row -> row.shows() && !row.values(unique).contains(Value.NULL))
                 .collect(Collectors.groupingBy(row -> row.values(unique)))

@@ -139,7 +139,9 @@ final class Row {
             case TABLE, ALIAS ->
                 entry.kind() != Entry.Kind.REJECT
                         && (entry.kind() != Entry.Kind.ERASE || asCarrier)
-                        && (liveBefore.contains(entry) || id.kind() == RowId.Kind.ALIAS || (entry.conversions() == 0 && entry.depth() == 0))
+                        && (liveBefore.contains(entry)
+                                || id.kind() == RowId.Kind.ALIAS
+                                || (entry.conversions() == 0 && entry.depth() == 0))
                         && liveBefore.stream().noneMatch(other -> blocked(entry, other, asCarrier));
         };
     }

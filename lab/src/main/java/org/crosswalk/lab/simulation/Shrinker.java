@@ -3,6 +3,7 @@ package org.crosswalk.lab.simulation;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.crosswalk.definition.DefinitionException;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Case;
@@ -12,13 +13,14 @@ import org.crosswalk.network.Network;
 
 /** Makes a failing case smaller, one part at a time, while it fails in the same way, for a limited time. */
 final class Shrinker {
-    private static final long PATIENCE_SECONDS = 40;
+    private static final long PATIENCE_SECONDS = 60;
     /** Far more than a sound case takes, and little enough for shrinking one that is too slow. */
-    private static final long MOST_ENGINE_MS = 400;
+    private static final long SLOW_MS = 400;
 
     private Shrinker() {}
 
     static Verdict shrink(Verdict failed) {
+        long mostEngineMs = failed.failure() instanceof TimeoutException ? SLOW_MS : Trial.MOST_ENGINE_MS;
         Verdict smallest = failed;
         List<Case> candidates = failed.played().smaller();
         // Going on from the same position, and round again, spares trying first what has just been of no use.
@@ -26,8 +28,8 @@ final class Shrinker {
         long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);
         for (int inVain = 0; inVain < candidates.size() && System.nanoTime() < deadline; ) {
             next %= candidates.size();
-            Optional<Verdict> verdict =
-                    play(candidates.get(next)).filter(again -> again.kind().equals(failed.kind()));
+            Optional<Verdict> verdict = play(candidates.get(next), mostEngineMs)
+                    .filter(again -> again.kind().equals(failed.kind()));
             if (verdict.isPresent()) {
                 smallest = verdict.get();
                 candidates = smallest.played().smaller();
@@ -41,7 +43,7 @@ final class Shrinker {
     }
 
     /** Empty if the case no longer makes sense. */
-    private static Optional<Verdict> play(Case candidate) {
+    private static Optional<Verdict> play(Case candidate, long mostEngineMs) {
         Network network;
         try {
             network = candidate.blueprint().read();
@@ -49,7 +51,7 @@ final class Shrinker {
             return Optional.empty();
         }
         return candidate.script().stream().allMatch(action -> suits(action, network))
-                ? Optional.of(Trial.play(candidate, network, MOST_ENGINE_MS))
+                ? Optional.of(Trial.play(candidate, network, mostEngineMs))
                 : Optional.empty();
     }
 

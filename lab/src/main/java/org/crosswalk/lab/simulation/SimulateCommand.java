@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.crosswalk.lab.simulation.script.Feature;
+import org.crosswalk.lab.simulation.script.Menu;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,6 +40,9 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--without", split = ",", paramLabel = "FEATURE", description = "Never draw these.")
     private List<Feature> without = new ArrayList<>();
 
+    @Option(names = "--with", split = ",", paramLabel = "FEATURE", description = "Give every case these.")
+    private List<Feature> with = new ArrayList<>();
+
     @Option(
             names = "--threads",
             paramLabel = "N",
@@ -58,13 +62,14 @@ public final class SimulateCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException, ExecutionException {
         Set<Feature> allowed = only.isEmpty() ? EnumSet.allOf(Feature.class) : EnumSet.copyOf(only);
         without.forEach(allowed::remove);
+        Menu menu = new Menu(allowed, Set.copyOf(with));
         long first = Objects.requireNonNullElse(firstSeed, 0L);
         int count = Objects.requireNonNullElse(seeds, firstSeed == null ? 1_000 : 1);
         Findings findings = new Findings(shrink);
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
             for (long from = first; from < first + count; from += SEEDS_AT_A_TIME) {
                 List<Future<Verdict>> verdicts = LongStream.range(from, Math.min(from + SEEDS_AT_A_TIME, first + count))
-                        .mapToObj(seed -> pool.submit(() -> Trial.play(seed, allowed)))
+                        .mapToObj(seed -> pool.submit(() -> Trial.play(seed, menu)))
                         .toList();
                 for (Future<Verdict> verdict : verdicts) {
                     findings.add(verdict.get());

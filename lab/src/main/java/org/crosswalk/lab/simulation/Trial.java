@@ -3,7 +3,6 @@ package org.crosswalk.lab.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,8 +15,8 @@ import org.crosswalk.lab.simulation.check.Scene;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Case;
 import org.crosswalk.lab.simulation.script.Dice;
-import org.crosswalk.lab.simulation.script.Feature;
 import org.crosswalk.lab.simulation.script.Mark;
+import org.crosswalk.lab.simulation.script.Menu;
 import org.crosswalk.lab.simulation.script.RandomEdits;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Status;
@@ -25,7 +24,7 @@ import org.crosswalk.protocol.Status;
 /** Plays one case under all checkers. */
 final class Trial {
     private static final long ANSWER_WITHIN_MS = 120_000;
-    private static final long MOST_ENGINE_MS = 5_000;
+    static final long MOST_ENGINE_MS = 5_000;
 
     private final Case plan;
     private final Cluster cluster;
@@ -46,8 +45,8 @@ final class Trial {
         saboteur = new Saboteur(network, cluster, scene.attempts());
     }
 
-    static Verdict play(long seed, Set<Feature> allowed) {
-        Case drawn = Case.drawn(seed, allowed);
+    static Verdict play(long seed, Menu menu) {
+        Case drawn = Case.drawn(seed, menu);
         return play(drawn, drawn.blueprint().read(), MOST_ENGINE_MS);
     }
 

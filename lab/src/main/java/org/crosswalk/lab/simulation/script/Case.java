@@ -10,13 +10,20 @@ import java.util.stream.Stream;
 /** A network and a script. Its seed also gives every delay of the run, and the network's key. */
 public record Case(long seed, Set<Feature> features, Blueprint blueprint, List<Action> script) {
     private static final long YEAR_MS = 365L * 24 * 3_600_000;
+    private static final long ABSENCE_MS = 120_000;
+    private static final int LONG_STRETCHES = 30;
 
-    public static Case drawn(long seed, Set<Feature> allowed) {
-        Dice dice = Dice.swarm(seed, allowed);
+    public static Case drawn(long seed, Menu menu) {
+        Dice dice = Dice.swarm(seed, menu);
         Blueprint blueprint = Blueprint.drawn(dice);
         List<Action> script = new ArrayList<>();
-        for (int left = dice.between(2, 14); left > 0; ) {
+        for (int left = dice.has(Feature.HOT_ROWS) ? dice.between(40, 70) : dice.between(2, 14); left > 0; ) {
             int transactions = Math.min(left, dice.has(Feature.CONCURRENCY) ? dice.between(1, 6) : 1);
+            if (dice.has(Feature.HOT_ROWS) && dice.uses(Feature.OFFLINE, 25)) {
+                // What the absent peer enters meanwhile arrives behind a long history.
+                script.add(new Action.Fault(Harm.OFFLINE, dice.oneOf(blueprint.peers()), "", ABSENCE_MS));
+                transactions = Math.min(left, dice.between(15, 35));
+            }
             drawEpisode(dice, blueprint.peers(), transactions, script);
             left -= transactions;
         }
@@ -27,12 +34,19 @@ public record Case(long seed, Set<Feature> features, Blueprint blueprint, List<A
         return new Case(seed, features, blueprint, other);
     }
 
-    /** Every case that lacks just one action, edit or part of the definition. Not all of them make sense. */
+    /** Cases that lack a stretch of the script, a part of the definition, or one edit. Not all of them make sense. */
     public List<Case> smaller() {
-        return Stream.concat(
-                        Lists.smaller(script, Case::smaller).map(this::with),
-                        blueprint.smaller().map(less -> new Case(seed, features, less, script)))
-                .toList();
+        List<Case> all = new ArrayList<>();
+        for (Class<?> kind : List.of(Action.Fault.class, Action.Skew.class, Action.Wait.class)) {
+            all.add(with(
+                    script.stream().filter(action -> !kind.isInstance(action)).toList()));
+        }
+        all.add(with(script.stream().map(Case::unmarked).toList()));
+        all.removeIf(this::equals);
+        Lists.withoutStretches(script).map(this::with).limit(LONG_STRETCHES).forEach(all::add);
+        blueprint.smaller().forEach(less -> all.add(new Case(seed, features, less, script)));
+        Lists.smaller(script, Case::smaller).map(this::with).forEach(all::add);
+        return all;
     }
 
     @Override
@@ -69,12 +83,18 @@ public record Case(long seed, Set<Feature> features, Blueprint blueprint, List<A
         return new Action.Wait((1L << dice.between(0, dice.chance(70) ? 8 : 14)) - 1);
     }
 
+    private static Action unmarked(Action action) {
+        return action instanceof Action.Commit commit
+                ? new Action.Commit(commit.peer(), commit.changes(), null)
+                : action;
+    }
+
     private static Stream<Action> smaller(Action action) {
         if (!(action instanceof Action.Commit(String peer, List<Change> changes, Mark mark))) {
             return Stream.empty();
         }
         return Stream.concat(
-                Stream.of(new Action.Commit(peer, changes, null)).filter(_ -> mark != null),
+                Stream.of(unmarked(action)).filter(_ -> mark != null),
                 Lists.smaller(changes, Change::smaller).map(fewer -> new Action.Commit(peer, fewer, mark)));
     }
 }

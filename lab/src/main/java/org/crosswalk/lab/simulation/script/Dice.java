@@ -8,6 +8,8 @@ import java.util.SplittableRandom;
 
 /** The chance behind one case, and the features that the case may use. */
 public final class Dice {
+    private static final int LONG_CASE_EVERY = 16;
+
     private final SplittableRandom random;
     private final Set<Feature> features;
 
@@ -17,13 +19,14 @@ public final class Dice {
     }
 
     /** Keeps a random share of the allowed features, since a bug is found sooner, and smaller, among few. */
-    static Dice swarm(long seed, Set<Feature> allowed) {
+    static Dice swarm(long seed, Menu menu) {
         Dice dice = new Dice(seed, EnumSet.noneOf(Feature.class));
         int percent = dice.among(15, 30, 50, 80);
         Arrays.stream(Feature.values())
-                .filter(_ -> dice.chance(percent))
-                .filter(allowed::contains)
+                .filter(feature -> feature == Feature.HOT_ROWS ? seed % LONG_CASE_EVERY == 13 : dice.chance(percent))
+                .filter(menu.allowed()::contains)
                 .forEach(dice.features::add);
+        dice.features.addAll(menu.required());
         return dice;
     }
 

@@ -40,7 +40,9 @@ public enum Feature {
     CRASHES,
     WRONG_CLOCKS,
     WIPES,
-    RESTORES;
+    RESTORES,
+    /** Dozens of transactions, mostly on the same few rows, some of them very late. */
+    HOT_ROWS;
 
     @Override
     public String toString() {

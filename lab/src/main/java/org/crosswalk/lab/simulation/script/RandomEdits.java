@@ -50,10 +50,10 @@ public final class RandomEdits {
 
     private Change draw(Table table) {
         List<List<Value>> keys = List.copyOf(shown.rows(table.name()).keySet());
-        boolean isNew = keys.isEmpty() || dice.chance(40);
+        boolean isNew = keys.isEmpty() || dice.chance(dice.has(Feature.HOT_ROWS) ? 5 : 40);
         List<Value> key =
                 isNew ? table.key().stream().map(column -> value(table, column)).toList() : dice.oneOf(keys);
-        if (!isNew && dice.chance(35)) {
+        if (!isNew && dice.chance(dice.has(Feature.HOT_ROWS) ? 15 : 35)) {
             return new Change(Change.Op.DELETE, table.name(), key, Map.of());
         }
         Map<String, Value> cells = new TreeMap<>();

@@ -3,14 +3,13 @@ package org.crosswalk.lab.simulation.script;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.EnumSet;
 import java.util.Set;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Plan;
 import org.junit.jupiter.api.Test;
 
 class CaseTest {
-    private static final Set<Feature> ALL = EnumSet.allOf(Feature.class);
+    private static final Menu ALL = Menu.without();
 
     @Test
     void everySeedGivesAValidNetworkAndAlwaysTheSame() {
@@ -29,7 +28,7 @@ class CaseTest {
     void forbiddingAFeatureThatASeedDoesNotDrawLeavesItsCaseAsItIs() {
         for (long seed = 0; seed < 100; seed++) {
             Case drawn = Case.drawn(seed, ALL);
-            assertEquals(drawn, Case.drawn(seed, drawn.features()));
+            assertEquals(drawn, Case.drawn(seed, new Menu(drawn.features(), Set.of())));
         }
     }
 }
