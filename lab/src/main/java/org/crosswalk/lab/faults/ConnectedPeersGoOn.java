@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
 
@@ -28,11 +29,20 @@ record ConnectedPeersGoOn(long withinMs) implements Checker {
                                             || fault.touched().contains(peer)))) {
                 var shown = shownAt.getOrDefault(sheet.id(), new TreeMap<>()).ceilingEntry(sheet.entry());
                 if (shown == null || shown.getValue() > dueMs) {
-                    complain.accept(
-                            ack + " showed " + (shown == null ? "never" : "only at " + shown.getValue() + " ms"));
+                    complain.accept(ack + " showed " + (shown == null ? "never" : "only at " + shown.getValue() + " ms")
+                            + ", and was held: " + reasons(logbook, peer, ack));
                 }
             }
         }
+    }
+
+    private static List<String> reasons(Logbook logbook, String peer, Logbook.Ack ack) {
+        return logbook.looks(peer).stream()
+                .flatMap(look -> look.held().stream())
+                .filter(hold -> hold.transaction().equals(ack.transaction()))
+                .map(Hold::message)
+                .distinct()
+                .toList();
     }
 
     /** For each sheet, when each of its entries was first seen. */

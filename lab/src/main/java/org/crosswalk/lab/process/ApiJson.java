@@ -61,7 +61,8 @@ final class ApiJson {
                 hold.required("reason").asText(),
                 hold.required("message").asText(),
                 table,
-                key(table, hold),
+                // A transaction that waits for a peer may have no row to name.
+                hold.required("key").isEmpty() ? List.of() : key(table, hold),
                 "");
     }
 

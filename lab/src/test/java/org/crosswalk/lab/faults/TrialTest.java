@@ -1,0 +1,109 @@
+package org.crosswalk.lab.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.crosswalk.lab.process.Patience;
+import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** One small run, which must keep every promise. Its record is then falsified, to show that each checker can fail. */
+class TrialTest {
+    private static final String PEER = "c0";
+
+    /** Speed is for benchmarks to judge, and not for a test that may run on a busy machine. */
+    private static final long WITHIN_MS = Patience.LIMIT.toMillis();
+
+    @SuppressWarnings("NullAway.Init")
+    private static Logbook logbook;
+
+    @BeforeAll
+    static void run() throws IOException, InterruptedException {
+        logbook = new Trial(new Ring(5), 25, 4, List.of(Harm.values()), 2, 2_000, 1).run();
+    }
+
+    @Test
+    void everyPromiseHolds() {
+        assertThat(logbook.faults.stream().map(Logbook.Fault::harm)).contains(Harm.values());
+        assertThat(logbook.acks).hasSizeGreaterThan(30);
+        assertThat(Checker.all(WITHIN_MS))
+                .allSatisfy(checker -> assertThat(checker.complaints(logbook)).isEmpty());
+    }
+
+    @Test
+    void aLostEntryIsNoticed() {
+        assertNoticed(new NothingAcknowledgedIsLost(), tables -> remove(tables, "tally", Sheet.key(0)));
+    }
+
+    @Test
+    void aMissingGradeIsNoticed() {
+        Consumer<Tables> lie =
+                tables -> remove(tables, "grade", first(tables, "grade").subList(0, 1));
+        assertNoticed(new TransactionsAreWhole(), lie);
+        assertNoticed(new PeersConverge(WITHIN_MS), lie);
+    }
+
+    @Test
+    void anOrphanIsNoticed() {
+        assertNoticed(
+                new ReadsKeepTheSchema(),
+                tables -> remove(tables, "sheet", first(tables, "sheet").subList(0, 1)));
+    }
+
+    @Test
+    void aSkippedEntryIsNoticed() {
+        assertNoticed(
+                new OriginsKeepTheirOrder(),
+                tables -> List.copyOf(tables.rows("sheet").keySet()).stream()
+                        .filter(key -> Sheet.number(key, Sheet.ID) / Ring.MOST_CAMPUSES % 2 == 0)
+                        .forEach(key -> remove(tables, "sheet", key)));
+    }
+
+    @Test
+    void aChangedMarkIsNoticed() {
+        assertNoticed(new RowsHaveSupport(), tables -> {
+            List<Value> row = new ArrayList<>(first(tables, "grade"));
+            row.set(Sheet.MARK, new Value.Int(Sheet.number(row, Sheet.MARK) + 1));
+            tables.apply(List.of(new Step.Change(table(tables, "grade"), row.subList(0, 1), row)));
+        });
+    }
+
+    @Test
+    void aLateSheetIsNoticed() {
+        assertThat(new ConnectedPeersGoOn(-1_000).complaints(logbook)).isNotEmpty();
+    }
+
+    /** Adds a falsified last look for as long as the checker reads. */
+    private static void assertNoticed(Checker checker, Consumer<Tables> lie) {
+        List<Logbook.Look> looks = logbook.looks(PEER);
+        Logbook.Look last = looks.getLast();
+        Tables tables = last.after().copy();
+        lie.accept(tables);
+        looks.add(new Logbook.Look(last.beganMs(), tables, last.held(), tables, last.endedMs()));
+        try {
+            assertThat(checker.complaints(logbook)).isNotEmpty();
+        } finally {
+            looks.removeLast();
+        }
+    }
+
+    private static List<Value> first(Tables tables, String table) {
+        return tables.rows(table).values().iterator().next();
+    }
+
+    private static void remove(Tables tables, String table, List<Value> key) {
+        tables.apply(List.of(new Step.Change(table(tables, table), key, null)));
+    }
+
+    private static Table table(Tables tables, String name) {
+        return Objects.requireNonNull(tables.peer().tables().get(name));
+    }
+}
