@@ -132,6 +132,8 @@ public final class Machine {
         return List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + Path.of("..", "bin", "peer.jvmargs").toAbsolutePath(),
+                // These peers live for seconds, too short for the optimising compiler to pay.
+                "-XX:TieredStopAtLevel=1",
                 "-cp",
                 System.getProperty("java.class.path"),
                 "org.crosswalk.cli.Main");
