@@ -1,0 +1,37 @@
+# Showing a transaction whole
+
+**Problem.** Exchange derives from whatever has arrived, so a message under one transaction can hold effects of another
+that is still on its way. The Python models joined exchange to completion with sixteen separate rules, and 13 of 54,000 runs still showed a split or
+undid a delete.
+
+| option | outcome |
+|---|---|
+| Shared epochs | Every step needs word from all 300 peers, and the slowest sets the pace (reasoned). |
+| Transactions that touch one row wait for each other, and cycles of them merge | Exact, but waiting spreads through each origin's order: one bulk import would stall everybody who shares a course with it (reasoned). |
+| **A gate on each advert and piece of news** | Only the row that needs two transactions waits for both. |
+
+Gates rest on one invariant: whatever has a gate travels under a transaction in that gate, so when the gate is sealed, it has
+arrived. Only suppression can break that, when a row stays silent because an unsealed transaction has already covered it. So a row is
+picked once for each set of its unsealed transactions, smaller sets first. Nearly always there is one set. With more than three rivals in one
+row, only the smallest and the largest are picked, and a step may then briefly lack an effect that another carrier brings.
+
+## Acknowledgements without debts on disk
+
+Dijkstra and Scholten's scheme keeps, for each message, which others it caused, and that would have to survive a crash. Here a message has a depth, and is
+acknowledged when no unsettled message of its transaction is one deeper. The outboxes alone give that after a restart.
+
+## Claims
+
+A first design relaunched a stuck message under a new transaction of its addressee. It needed acknowledgements to wait for
+seals, which can deadlock, and was dropped before it was built. A stuck message now keeps its transaction, and the addressee closes all claims of a link
+at once, after a barrier on its own outboxes. Claims need no place in acknowledgements: links are FIFO and every frame
+starts with the board, so nobody hears of a seal before its claims.
+
+A peer with one neighbour gets no claims, or three days offline would flood the board. It is told no seal until it has its backlog. A first version
+treated every such peer so, and showed half of a transaction that came back from it into another table; it must now be a laptop, or only echo.
+
+## Own edits
+
+An own edit shows at once, and its news once also ended adverts that had come back round a cycle, so a row flickered until the echo returned. The
+simulator found it. Delaying all such news until the seal split the replacement of a placeholder into two steps; only news of the row's own
+passes, against adverts from a neighbour, is delayed now.
