@@ -39,7 +39,9 @@ public final class Admission {
      */
     public Result admit(Map<RowId, Rows.Opened> opened, List<Stamp> released) {
         Map<Stamp, Set<RowId>> named = new HashMap<>();
-        opened.forEach((row, what) -> what.named().forEach(stamp -> named.computeIfAbsent(stamp, _ -> new LinkedHashSet<>()).add(row)));
+        opened.forEach((row, what) -> what.named()
+                .forEach(stamp ->
+                        named.computeIfAbsent(stamp, _ -> new LinkedHashSet<>()).add(row)));
         court.touched().add(named);
         Set<RowId> rows = new LinkedHashSet<>(opened.keySet());
         released.forEach(stamp -> court.touched().from(stamp, false).values().forEach(rows::addAll));
@@ -62,28 +64,39 @@ public final class Admission {
 
         SortedSet<Stamp> shown = new TreeSet<>(wereHeld);
         // A row that several transactions have changed back to what it was still shows them all.
-        opened.forEach((row, what) -> shown.addAll(changes.containsKey(row) || what.carriers().size() > 1 ? what.carriers() : Set.of()));
-        shown.removeIf(stamp -> verdict.holds().containsKey(stamp) && !parts.policy().isOwn(stamp));
+        opened.forEach((row, what) ->
+                shown.addAll(changes.containsKey(row) || what.carriers().size() > 1 ? what.carriers() : Set.of()));
+        shown.removeIf(
+                stamp -> verdict.holds().containsKey(stamp) && !parts.policy().isOwn(stamp));
         return new Result(shown, new ArrayList<>(changes.values()));
     }
 
     /** The row as clients see it, with the entries behind it. */
     public Inspection inspect(RowId row) {
         View view = view(row);
-        if (!Objects.equals(view.values(), court.tables().get(row)) && parts.rows().thaw(row)) {
+        if (!Objects.equals(view.values(), court.tables().get(row))
+                && parts.rows().thaw(row)) {
             view = view(row);
         }
         boolean isLent = view.values() == null && court.tables().get(row) != null;
-        return new Inspection(isLent ? new View(view.history, holds::has, true) : view, parts.rows().get(row), parts.catalogue());
+        return new Inspection(
+                isLent ? new View(view.history, holds::has, true) : view,
+                parts.rows().get(row),
+                parts.catalogue());
     }
 
     private View view(RowId row) {
-        return new View(History.of(court.tables().relation(row), parts.rows().get(row), parts.policy()), holds::has, false);
+        return new View(
+                History.of(court.tables().relation(row), parts.rows().get(row), parts.policy()), holds::has, false);
     }
 
     /** Where there is a fault, the past decides who is held and what shows instead. Returns whether any had to be fetched. */
     private boolean thaw(Trial trial) {
-        return !trial.accused().isEmpty() && trial.scene.actors().keySet().stream().filter(parts.rows()::thaw).count() > 0;
+        return !trial.accused().isEmpty()
+                && trial.scene.actors().keySet().stream()
+                                .filter(parts.rows()::thaw)
+                                .count()
+                        > 0;
     }
 
     /** Brings the standing disputes that a trial bears on into the next one, and returns whether there were any. */

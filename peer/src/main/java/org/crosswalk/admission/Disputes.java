@@ -49,9 +49,11 @@ final class Disputes {
     /** Takes a dispute out, to be tried again. */
     Dispute remove(long id) {
         Decoder in = new Decoder(requireNonNull(batch.get(Space.DISPUTE.key().number(id))));
-        Dispute dispute = new Dispute(in.list(() -> Stamp.read(in)), in.list(() -> Stamp.read(in)), in.list(in::fixed64));
+        Dispute dispute =
+                new Dispute(in.list(() -> Stamp.read(in)), in.list(() -> Stamp.read(in)), in.list(in::fixed64));
         batch.delete(Space.DISPUTE.key().number(id));
-        dispute.watches().forEach(fact -> batch.delete(Space.WATCH.key().fixed64(fact).number(id)));
+        dispute.watches()
+                .forEach(fact -> batch.delete(Space.WATCH.key().fixed64(fact).number(id)));
         batch.count(WATCHES, -dispute.watches().size());
         return dispute;
     }
@@ -75,7 +77,8 @@ final class Disputes {
     private BloomFilter<Long> filter() {
         room = Math.max(MIN_CAPACITY, batch.counter(WATCHES));
         BloomFilter<Long> filter = BloomFilter.create(Funnels.longFunnel(), 2 * room, 0.005);
-        batch.forEach(Space.WATCH.key(), (key, _) -> filter.put(Decoder.ofKey(key).fixed64()));
+        batch.forEach(
+                Space.WATCH.key(), (key, _) -> filter.put(Decoder.ofKey(key).fixed64()));
         return filter;
     }
 }

@@ -32,18 +32,25 @@ record History(Relation relation, RowId id, List<Spell> spells, Stamp arrivingIn
                         candidate,
                         new Unit(source, policy.isOwn(source)),
                         new Unit(start, policy.isOwn(start) && start.equals(source) && candidate.isEnteredHere()),
-                        end.equals(Stamp.LAST) ? null : new Unit(end, candidate.overriders().contains(end))));
+                        end.equals(Stamp.LAST)
+                                ? null
+                                : new Unit(end, candidate.overriders().contains(end))));
             }
         }
         Stamp arriving = Stamp.LAST;
         for (Advert advert : row.adverts()) {
-            boolean inserts = advert.entry().column() == Relation.EXISTS && !advert.entry().isMarker();
-            arriving = inserts && !advert.gate().visible() && advert.bornIn().isBefore(arriving) ? advert.bornIn() : arriving;
+            boolean inserts = advert.entry().column() == Relation.EXISTS
+                    && !advert.entry().isMarker();
+            arriving = inserts && !advert.gate().visible() && advert.bornIn().isBefore(arriving)
+                    ? advert.bornIn()
+                    : arriving;
         }
         return new History(relation, row.id(), spells, arriving);
     }
 
     boolean isChangedBy(Stamp transaction) {
-        return spells.stream().anyMatch(spell -> spell.start().stamp().equals(transaction) || (spell.end() != null && spell.end().stamp().equals(transaction)));
+        return spells.stream()
+                .anyMatch(spell -> spell.start().stamp().equals(transaction)
+                        || (spell.end() != null && spell.end().stamp().equals(transaction)));
     }
 }

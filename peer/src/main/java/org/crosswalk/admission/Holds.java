@@ -35,7 +35,11 @@ public final class Holds {
 
     void put(Stamp stamp, Reason reason) {
         batch.count(COUNT, get(stamp) == null ? 1 : 0);
-        Encoder out = new Encoder().flag(reason.direct()).flag(reason.derived()).text(reason.code()).text(reason.message());
+        Encoder out = new Encoder()
+                .flag(reason.direct())
+                .flag(reason.derived())
+                .text(reason.code())
+                .text(reason.message());
         batch.put(key(stamp), reason.row().write(out));
     }
 
@@ -61,7 +65,9 @@ public final class Holds {
     /** @throws IllegalArgumentException if the cursor is not one that an earlier page gave */
     public List<Hold> page(@Nullable String afterCursor, int limit) {
         List<Hold> page = new ArrayList<>();
-        Encoder first = afterCursor == null ? Space.HOLD.key() : Space.HOLD.key().raw(HexFormat.of().parseHex(afterCursor)).octet(0);
+        Encoder first = afterCursor == null
+                ? Space.HOLD.key()
+                : Space.HOLD.key().raw(HexFormat.of().parseHex(afterCursor)).octet(0);
         batch.scan(Space.HOLD.key(), first, (key, value) -> {
             Reason reason = read(value);
             page.add(new Hold(

@@ -40,7 +40,8 @@ public final class Inspection {
         List<Explanation.Cell> cells = new ArrayList<>();
         for (int column = 0; column < relation.table().columns().size(); column++) {
             if (relation.keyPosition(column) < 0) {
-                cells.add(new Explanation.Cell(relation.table().columns().get(column).name(), sources(column)));
+                cells.add(new Explanation.Cell(
+                        relation.table().columns().get(column).name(), sources(column)));
             }
         }
         return new Explanation(row.shown(), sources(Relation.EXISTS), cells);
@@ -51,11 +52,14 @@ public final class Inspection {
         for (Spell spell : view.history.spells()) {
             String state = spell.column() == column ? state(spell) : null;
             if (state != null) {
-                sources.put(spell.entry(), source(spell.entry(), spell.candidate().route(), state));
+                sources.put(
+                        spell.entry(), source(spell.entry(), spell.candidate().route(), state));
             }
         }
         for (Advert advert : row.adverts()) {
-            if (advert.entry().column() == column && !advert.entry().isMarker() && !advert.gate().visible()) {
+            if (advert.entry().column() == column
+                    && !advert.entry().isMarker()
+                    && !advert.gate().visible()) {
                 sources.putIfAbsent(advert.entry(), source(advert.entry(), advert.route(), "arriving"));
             }
         }
@@ -67,7 +71,9 @@ public final class Inspection {
     private @Nullable String state(Spell spell) {
         Spell shown = view.shown(spell.column());
         if (shown != null && view.isOn(spell)) {
-            return shown.equals(spell) ? "shown" : shown.entry().value().equals(spell.entry().value()) ? "agrees" : "lost";
+            return shown.equals(spell)
+                    ? "shown"
+                    : shown.entry().value().equals(spell.entry().value()) ? "agrees" : "lost";
         }
         if (!spell.candidate().overriders().isEmpty()) {
             return spell.start().isDirect() ? null : "overridden";

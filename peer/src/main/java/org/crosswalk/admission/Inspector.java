@@ -65,11 +65,15 @@ final class Inspector {
         RowId row = view.history.id();
         Relation relation = view.history.relation();
         if (view.values() == null) {
-            view.editsOfHiddenInsert().forEach(editor -> faults.add(new Fault(Violation.rowHeld(relation, row.key()), editor, row, List.of(row))));
+            view.editsOfHiddenInsert()
+                    .forEach(editor ->
+                            faults.add(new Fault(Violation.rowHeld(relation, row.key()), editor, row, List.of(row))));
             return;
         }
         for (Violation violation : view.violations()) {
-            Unit blamed = violation.columns().equals(List.of(EXISTS)) ? requireNonNull(view.shown(EXISTS)).start() : culprit(view, violation.columns());
+            Unit blamed = violation.columns().equals(List.of(EXISTS))
+                    ? requireNonNull(view.shown(EXISTS)).start()
+                    : culprit(view, violation.columns());
             faults.add(new Fault(violation, blamed, row, List.of(row)));
         }
         for (List<Integer> unique : relation.table().uniques()) {
@@ -89,14 +93,19 @@ final class Inspector {
         Map<RowId, Unit> culprits = new HashMap<>();
         rivals.removeIf(row -> !slot.holds(scene.actor(row).view.values()));
         rivals.forEach(row -> culprits.put(row, culprit(scene.actor(row).view, slot.columns())));
-        Comparator<Unit> standing = Comparator.<Unit>comparingLong(unit -> -(long) policy.rank(slot.relation().id(), unit.stamp()))
+        Comparator<Unit> standing = Comparator.<Unit>comparingLong(
+                        unit -> -(long) policy.rank(slot.relation().id(), unit.stamp()))
                 .thenComparingInt(unit -> closeness(policy, unit))
                 .thenComparing(Comparator.naturalOrder());
         rivals.sort(Comparator.comparing((RowId row) -> requireNonNull(culprits.get(row)), standing)
                 .thenComparing(RowId::key, Comparators.lexicographical(Values::compare)));
         for (int i = 1; i < rivals.size(); i++) {
             RowId loser = rivals.get(i);
-            faults.add(new Fault(Violation.unique(slot), requireNonNull(culprits.get(loser)), loser, List.of(loser, rivals.getFirst())));
+            faults.add(new Fault(
+                    Violation.unique(slot),
+                    requireNonNull(culprits.get(loser)),
+                    loser,
+                    List.of(loser, rivals.getFirst())));
         }
     }
 
@@ -125,9 +134,10 @@ final class Inspector {
         }
         Unit writer = culprit(child, reference.key().columns());
         Violation violation = Violation.orphan(reference, slot.values());
-        faults.add(remover != null && blame.compare(remover, writer) > 0
-                ? new Fault(violation, remover, removed, involved)
-                : new Fault(violation, writer, row, involved));
+        faults.add(
+                remover != null && blame.compare(remover, writer) > 0
+                        ? new Fault(violation, remover, removed, involved)
+                        : new Fault(violation, writer, row, involved));
     }
 
     private static boolean has(Slot slot, Spell spell) {
@@ -138,7 +148,10 @@ final class Inspector {
     private void inspectChildren(Scene.Actor parent) {
         for (Reference reference : scene.tables.toChildren(parent.history.relation())) {
             Set<Slot> deserted = new LinkedHashSet<>();
-            parent.states.stream().map(reference::childrenOf).filter(Objects::nonNull).forEach(deserted::add);
+            parent.states.stream()
+                    .map(reference::childrenOf)
+                    .filter(Objects::nonNull)
+                    .forEach(deserted::add);
             deserted.remove(reference.childrenOf(parent.view.values()));
             for (Slot slot : deserted) {
                 scene.overlay.find(slot).forEach(child -> inspectParent(scene.actor(child).view, reference));
@@ -151,7 +164,8 @@ final class Inspector {
      * have brought it. Null if the row cannot be lent.
      */
     private @Nullable View loan(RowId row) {
-        return loans.computeIfAbsent(row, _ -> Optional.of(scene.lent(row)).filter(this::isSound)).orElse(null);
+        return loans.computeIfAbsent(row, _ -> Optional.of(scene.lent(row)).filter(this::isSound))
+                .orElse(null);
     }
 
     private boolean isSound(View loan) {
@@ -170,7 +184,9 @@ final class Inspector {
         }
         for (List<Integer> unique : relation.table().uniques()) {
             Slot slot = Slot.of(relation, unique, values);
-            if (slot != null && scene.overlay.candidates(slot).stream().anyMatch(other -> !other.equals(row) && claims(other, slot))) {
+            if (slot != null
+                    && scene.overlay.candidates(slot).stream()
+                            .anyMatch(other -> !other.equals(row) && claims(other, slot))) {
                 return false;
             }
         }
@@ -183,7 +199,9 @@ final class Inspector {
     }
 
     private Unit culprit(View view, List<Integer> columns) {
-        List<Integer> cells = columns.stream().filter(column -> view.history.relation().keyPosition(column) < 0).toList();
+        List<Integer> cells = columns.stream()
+                .filter(column -> view.history.relation().keyPosition(column) < 0)
+                .toList();
         return view.writers(cells).stream().max(blame).orElseThrow();
     }
 }

@@ -28,7 +28,8 @@ public final class Overlay {
     public void note(RowId row, @Nullable List<Value> values) {
         Relation relation = tables.relation(row);
         relation.table().uniques().forEach(unique -> enter(Slot.of(relation, unique, values), row));
-        tables.toParents(relation).forEach(reference -> enter(Slot.of(relation, reference.key().columns(), values), row));
+        tables.toParents(relation)
+                .forEach(reference -> enter(Slot.of(relation, reference.key().columns(), values), row));
     }
 
     public List<RowId> find(Slot slot) {

@@ -27,7 +27,8 @@ public record Reference(Relation child, Table.ForeignKey key, Relation parent) {
         }
         List<Value> values = new ArrayList<>(slot.values());
         for (int i = 0; i < values.size(); i++) {
-            if (!relation.type(columns.get(i)).equals(slot.relation().type(slot.columns().get(i)))) {
+            if (!relation.type(columns.get(i))
+                    .equals(slot.relation().type(slot.columns().get(i)))) {
                 Value fitted = relation.type(columns.get(i)).fitOrKeep(values.get(i));
                 values.set(i, Values.compare(fitted, values.get(i)) == 0 ? fitted : values.get(i));
             }

@@ -23,6 +23,8 @@ public record Slot(Relation relation, List<Integer> columns, List<Value> values)
     }
 
     Encoder write(Encoder out) {
-        return out.fixed32(relation.id()).list(columns, column -> out.number(column)).tuple(values);
+        return out.fixed32(relation.id())
+                .list(columns, column -> out.number(column))
+                .tuple(values);
     }
 }

@@ -2,8 +2,8 @@ package org.crosswalk.admission;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -38,7 +38,9 @@ public final class Tables {
             for (Table.ForeignKey key : child.table().foreignKeys()) {
                 Reference reference = new Reference(child, key, catalogue.relation(peer, key.parent()));
                 toParents.computeIfAbsent(child, _ -> new ArrayList<>()).add(reference);
-                toChildren.computeIfAbsent(reference.parent(), _ -> new ArrayList<>()).add(reference);
+                toChildren
+                        .computeIfAbsent(reference.parent(), _ -> new ArrayList<>())
+                        .add(reference);
             }
         }
     }
@@ -62,7 +64,11 @@ public final class Tables {
     /** Whether a visible row is there only because a mapping within this peer derives it from the other. */
     public boolean followsFrom(RowId row, RowId other) {
         String peer = relation(row).peer();
-        return get(row) != null && rows.get(row).restsOn(rows.get(other), mapping -> catalogue.mapping(mapping).source().equals(peer));
+        return get(row) != null
+                && rows.get(row)
+                        .restsOn(
+                                rows.get(other),
+                                mapping -> catalogue.mapping(mapping).source().equals(peer));
     }
 
     public long placeholders() {
@@ -94,7 +100,13 @@ public final class Tables {
         if (slot.isKey()) {
             found.add(RowId.of(slot.relation(), slot.values()));
         } else {
-            listed(former(slot.relation(), slot.columns().getFirst(), slot.values().getFirst()), slot.relation(), found);
+            listed(
+                    former(
+                            slot.relation(),
+                            slot.columns().getFirst(),
+                            slot.values().getFirst()),
+                    slot.relation(),
+                    found);
         }
         return found;
     }
@@ -103,14 +115,17 @@ public final class Tables {
         Relation relation = history.relation();
         for (Reference reference : toChildren(relation)) {
             int column = reference.key().parentColumns().getFirst();
-            Consumer<Value> note = value -> batch.put(former(relation, column, value).tuple(history.id().key()), Batch.NOTHING);
+            Consumer<Value> note = value ->
+                    batch.put(former(relation, column, value).tuple(history.id().key()), Batch.NOTHING);
             if (reference.key().parentColumns().equals(relation.table().key())) {
                 continue;
             }
             if (relation.keyPosition(column) >= 0) {
                 note.accept(history.id().key().get(relation.keyPosition(column)));
             }
-            history.spells().stream().filter(spell -> spell.column() == column).forEach(spell -> note.accept(spell.entry().value()));
+            history.spells().stream()
+                    .filter(spell -> spell.column() == column)
+                    .forEach(spell -> note.accept(spell.entry().value()));
         }
     }
 
@@ -138,12 +153,17 @@ public final class Tables {
         for (List<Integer> unique : relation.table().uniques()) {
             Slot slot = Slot.of(relation, unique, values);
             if (slot != null && !slot.holds(other)) {
-                write(slot.write(Space.UNIQUE.key()), enters ? new Encoder().tuple(row.key()).toBytes() : null);
+                write(
+                        slot.write(Space.UNIQUE.key()),
+                        enters ? new Encoder().tuple(row.key()).toBytes() : null);
             }
         }
         for (Reference reference : toParents(relation)) {
             List<Integer> columns = reference.key().columns();
-            Slot slot = startsKey(relation, columns) || relation.table().uniques().contains(columns) ? null : Slot.of(relation, columns, values);
+            Slot slot =
+                    startsKey(relation, columns) || relation.table().uniques().contains(columns)
+                            ? null
+                            : Slot.of(relation, columns, values);
             if (slot != null && !slot.holds(other)) {
                 write(slot.write(Space.CHILD.key()).tuple(row.key()), enters ? Batch.NOTHING : null);
             }

@@ -34,7 +34,8 @@ final class Touched {
         Encoder first = stamp.writeByOrigin(Space.TOUCHED.key());
         batch.scan(withLater ? Space.TOUCHED.key().fixed32(stamp.origin()) : first, first, (key, value) -> {
             Decoder in = new Decoder(value);
-            found.computeIfAbsent(Stamp.readByOrigin(Decoder.ofKey(key)), _ -> new LinkedHashSet<>()).addAll(in.list(() -> RowId.read(in)));
+            found.computeIfAbsent(Stamp.readByOrigin(Decoder.ofKey(key)), _ -> new LinkedHashSet<>())
+                    .addAll(in.list(() -> RowId.read(in)));
             return true;
         });
         return found;

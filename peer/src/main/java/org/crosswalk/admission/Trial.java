@@ -46,7 +46,8 @@ final class Trial {
             Set<RowId> changed = new LinkedHashSet<>();
             for (Fault fault : faults) {
                 changed.addAll(fault.involved());
-                accused.computeIfAbsent(fault.blamed(), _ -> new LinkedHashSet<>()).addAll(fault.involved());
+                accused.computeIfAbsent(fault.blamed(), _ -> new LinkedHashSet<>())
+                        .addAll(fault.involved());
                 if (held.putIfAbsent(fault.blamed(), fault) == null) {
                     changed.addAll(rowsOf(fault.blamed().stamp()));
                 }
@@ -80,7 +81,8 @@ final class Trial {
 
     /** The rows of a transaction, by transaction, and under strict order those of all that are held with it. */
     NavigableMap<Stamp, Set<RowId>> touchedBy(Stamp stamp) {
-        return touched.computeIfAbsent(stamp, _ -> court.touched().from(stamp, court.policy().isStrict(stamp)));
+        return touched.computeIfAbsent(
+                stamp, _ -> court.touched().from(stamp, court.policy().isStrict(stamp)));
     }
 
     Set<RowId> rowsOf(Stamp stamp) {
@@ -90,12 +92,15 @@ final class Trial {
     }
 
     boolean isHeld(Unit unit) {
-        return (!held.isEmpty() && (held.containsKey(unit) || isBehindHold(unit))) || court.isWaiting().test(unit.stamp());
+        return (!held.isEmpty() && (held.containsKey(unit) || isBehindHold(unit)))
+                || court.isWaiting().test(unit.stamp());
     }
 
     private boolean isBehindHold(Unit unit) {
         return court.policy().isStrict(unit.stamp())
-                && held.headMap(unit).keySet().stream().anyMatch(other -> other.stamp().origin() == unit.stamp().origin());
+                && held.headMap(unit).keySet().stream()
+                        .anyMatch(
+                                other -> other.stamp().origin() == unit.stamp().origin());
     }
 
     private List<Unit> byStanding() {
@@ -115,8 +120,13 @@ final class Trial {
         if (faults.isEmpty()) {
             return true;
         }
-        faults.forEach(fault -> accused.computeIfAbsent(unit, _ -> new LinkedHashSet<>()).addAll(fault.involved()));
-        held.put(unit, faults.stream().min(Comparator.comparing(fault -> fault.violation().reason())).orElseThrow());
+        faults.forEach(fault ->
+                accused.computeIfAbsent(unit, _ -> new LinkedHashSet<>()).addAll(fault.involved()));
+        held.put(
+                unit,
+                faults.stream()
+                        .min(Comparator.comparing(fault -> fault.violation().reason()))
+                        .orElseThrow());
         scene.refresh(rows);
         return false;
     }

@@ -26,12 +26,19 @@ record Verdict(SortedMap<Stamp, Holds.Reason> holds, List<Disputes.Dispute> disp
             boolean direct = trial.held().containsKey(new Unit(unit.stamp(), true));
             boolean derived = trial.held().containsKey(new Unit(unit.stamp(), false));
             Violation violation = fault.violation();
-            holds.put(unit.stamp(), new Holds.Reason(direct, derived, violation.reason().code(), violation.message(), fault.row()));
-            String message = "it comes after " + unit.stamp().name(catalogue) + ", which is held, and strict_order names its origin";
-            trial.touchedBy(unit.stamp()).tailMap(unit.stamp(), false).forEach((later, rows) -> rows.stream()
-                    .filter(row -> trial.scene.actor(row).history.isChangedBy(later))
-                    .findFirst()
-                    .ifPresent(row -> holds.putIfAbsent(later, new Holds.Reason(false, true, Violation.Reason.ROW_HELD.code(), message, row))));
+            holds.put(
+                    unit.stamp(),
+                    new Holds.Reason(direct, derived, violation.reason().code(), violation.message(), fault.row()));
+            String message = "it comes after " + unit.stamp().name(catalogue)
+                    + ", which is held, and strict_order names its origin";
+            trial.touchedBy(unit.stamp())
+                    .tailMap(unit.stamp(), false)
+                    .forEach((later, rows) -> rows.stream()
+                            .filter(row -> trial.scene.actor(row).history.isChangedBy(later))
+                            .findFirst()
+                            .ifPresent(row -> holds.putIfAbsent(
+                                    later,
+                                    new Holds.Reason(false, true, Violation.Reason.ROW_HELD.code(), message, row))));
         });
         return new Verdict(holds, split(trial, policy, holds.keySet()));
     }
@@ -54,8 +61,11 @@ record Verdict(SortedMap<Stamp, Holds.Reason> holds, List<Disputes.Dispute> disp
                 Set<Stamp> heldHere = new TreeSet<>();
                 Set<Long> watches = new HashSet<>();
                 for (Stamp stamp : accused) {
-                    watches.addAll(footprints.getOrDefault(stamp, new Footprint()).watches());
-                    trial.touchedBy(stamp).keySet().stream().filter(held::contains).forEach(heldHere::add);
+                    watches.addAll(
+                            footprints.getOrDefault(stamp, new Footprint()).watches());
+                    trial.touchedBy(stamp).keySet().stream()
+                            .filter(held::contains)
+                            .forEach(heldHere::add);
                 }
                 done.addAll(accused);
                 disputes.add(new Disputes.Dispute(List.copyOf(accused), List.copyOf(heldHere), List.copyOf(watches)));
@@ -66,9 +76,11 @@ record Verdict(SortedMap<Stamp, Holds.Reason> holds, List<Disputes.Dispute> disp
 
     /** All who probe or watch a fact that is both probed and watched are tied together. */
     private static MutableGraph<Stamp> ties(Map<Stamp, Footprint> footprints) {
-        MutableGraph<Stamp> ties = GraphBuilder.undirected().allowsSelfLoops(true).build();
+        MutableGraph<Stamp> ties =
+                GraphBuilder.undirected().allowsSelfLoops(true).build();
         Map<Long, Stamp> watchers = new HashMap<>();
-        footprints.forEach((stamp, footprint) -> footprint.watches().forEach(fact -> watchers.putIfAbsent(fact, stamp)));
+        footprints.forEach(
+                (stamp, footprint) -> footprint.watches().forEach(fact -> watchers.putIfAbsent(fact, stamp)));
         footprints.forEach((stamp, footprint) -> {
             ties.addNode(stamp);
             footprint.probes().forEach(fact -> ties.putEdge(stamp, watchers.getOrDefault(fact, stamp)));

@@ -41,7 +41,9 @@ final class View {
         Arrays.setAll(row, column -> {
             int position = relation.keyPosition(column);
             Spell spell = shown[column + 1];
-            return position >= 0 ? history.id().key().get(position) : spell == null ? Value.NULL : spell.entry().value();
+            return position >= 0
+                    ? history.id().key().get(position)
+                    : spell == null ? Value.NULL : spell.entry().value();
         });
         values = shown[0] == null ? null : List.of(row);
     }
@@ -62,7 +64,8 @@ final class View {
         List<Violation> found = new ArrayList<>(0);
         for (Spell spell : shown) {
             if (spell != null && spell.entry().kind() == Entry.Kind.FAILED) {
-                found.add(Violation.failure(history.relation(), spell.column(), spell.entry().value()));
+                found.add(Violation.failure(
+                        history.relation(), spell.column(), spell.entry().value()));
             }
         }
         found.addAll(Violation.of(history.relation(), requireNonNull(values)));
@@ -76,7 +79,8 @@ final class View {
     boolean hasStarted(Spell spell) {
         Rule.Sharing sharing = isLent ? spell.entry().sharing() : Rule.Sharing.NONE;
         return sharing == Rule.Sharing.ANY_SOURCE
-                || (!isHeld.test(spell.source()) && (sharing == Rule.Sharing.SAME_SOURCE || !isHeld.test(spell.start())));
+                || (!isHeld.test(spell.source())
+                        && (sharing == Rule.Sharing.SAME_SOURCE || !isHeld.test(spell.start())));
     }
 
     /** The writers of these columns; or that of the row, if it came later. */
@@ -154,7 +158,8 @@ final class View {
         }
         return history.spells().stream()
                 .noneMatch(next -> next.column() == spell.column()
-                        && next.entry().source().origin() == spell.entry().source().origin()
+                        && next.entry().source().origin()
+                                == spell.entry().source().origin()
                         && !next.start().stamp().isBefore(end.stamp())
                         && next.end() != null
                         && !isHeld.test(next.end()));

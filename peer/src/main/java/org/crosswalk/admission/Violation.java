@@ -39,15 +39,18 @@ public record Violation(Reason reason, List<Integer> columns, String message) {
             } catch (ValueException e) {
                 found.add(new Violation(Reason.TYPE, List.of(column), name(relation, column) + ": " + e.getMessage()));
             }
-            if (row.get(column) instanceof Value.Null && table.columns().get(column).notNull()) {
-                found.add(new Violation(Reason.NOT_NULL, List.of(column), name(relation, column) + " must not be NULL"));
+            if (row.get(column) instanceof Value.Null
+                    && table.columns().get(column).notNull()) {
+                found.add(
+                        new Violation(Reason.NOT_NULL, List.of(column), name(relation, column) + " must not be NULL"));
             }
         }
         Value[] slots = row.toArray(new Value[0]);
         for (Table.Check check : table.checks()) {
             if (fails(check, slots)) {
                 List<Integer> columns = check.condition().slots();
-                String message = describe(relation, columns, Relation.project(row, columns)) + " breaks CHECK (" + check.text() + ")";
+                String message = describe(relation, columns, Relation.project(row, columns)) + " breaks CHECK ("
+                        + check.text() + ")";
                 found.add(new Violation(Reason.CHECK, columns, message));
             }
         }
@@ -55,7 +58,8 @@ public record Violation(Reason reason, List<Integer> columns, String message) {
     }
 
     static Violation failure(Relation relation, int column, Value cause) {
-        String place = column == Relation.EXISTS ? "the key of " + relation.table().name() : name(relation, column);
+        String place =
+                column == Relation.EXISTS ? "the key of " + relation.table().name() : name(relation, column);
         return cause instanceof Value.Text(String why)
                 ? new Violation(Reason.TYPE, List.of(column), place + ": " + why)
                 : new Violation(Reason.NOT_NULL, List.of(column), place + " must not be NULL");
@@ -63,13 +67,19 @@ public record Violation(Reason reason, List<Integer> columns, String message) {
 
     public static Violation unique(Slot slot) {
         List<Integer> columns = slot.columns();
-        return new Violation(Reason.UNIQUE, columns, "another row already has " + describe(slot.relation(), columns, slot.values()) + ", which is UNIQUE");
+        return new Violation(
+                Reason.UNIQUE,
+                columns,
+                "another row already has " + describe(slot.relation(), columns, slot.values()) + ", which is UNIQUE");
     }
 
     public static Violation orphan(Reference reference, List<Value> values) {
         List<Integer> columns = reference.key().columns();
         String parent = describe(reference.parent(), reference.key().parentColumns(), values);
-        return new Violation(Reason.FOREIGN_KEY, columns, "a row of " + reference.child().table().name() + " refers to " + parent + ", which would not exist");
+        return new Violation(
+                Reason.FOREIGN_KEY,
+                columns,
+                "a row of " + reference.child().table().name() + " refers to " + parent + ", which would not exist");
     }
 
     static Violation rowHeld(Relation relation, List<Value> key) {
@@ -80,7 +90,8 @@ public record Violation(Reason reason, List<Integer> columns, String message) {
     /** Such as {@code exam(student = 7, course = 'L101')}. */
     public static String describe(Relation relation, List<Integer> columns, List<Value> values) {
         return IntStream.range(0, columns.size())
-                .mapToObj(i -> relation.table().columns().get(columns.get(i)).name() + " = " + Values.text(values.get(i)))
+                .mapToObj(
+                        i -> relation.table().columns().get(columns.get(i)).name() + " = " + Values.text(values.get(i)))
                 .collect(Collectors.joining(", ", relation.table().name() + "(", ")"));
     }
 
@@ -93,6 +104,7 @@ public record Violation(Reason reason, List<Integer> columns, String message) {
     }
 
     private static String name(Relation relation, int column) {
-        return relation.table().name() + "." + relation.table().columns().get(column).name();
+        return relation.table().name() + "."
+                + relation.table().columns().get(column).name();
     }
 }

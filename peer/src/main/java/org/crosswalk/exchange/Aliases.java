@@ -8,7 +8,6 @@ import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Rule;
 import org.crosswalk.value.Value;
 
-
 /** Makes a binding follow its placeholder to the neighbours that were sent it, whose own rows may hold it too. */
 final class Aliases {
     private final Catalogue catalogue;
@@ -23,7 +22,16 @@ final class Aliases {
 
     /** The entry of an alias that binds it to this value, on the evidence of another entry. */
     static Entry binding(Value value, Entry evidence) {
-        return new Entry(0, Entry.Kind.VALUE, value, evidence.source(), Stamp.FIRST, evidence.conversions(), 0, false, Rule.Sharing.NONE);
+        return new Entry(
+                0,
+                Entry.Kind.VALUE,
+                value,
+                evidence.source(),
+                Stamp.FIRST,
+                evidence.conversions(),
+                0,
+                false,
+                Rule.Sharing.NONE);
     }
 
     /** Tells the neighbours that know a placeholder what the round has changed about it. */
@@ -63,7 +71,9 @@ final class Aliases {
 
     private void tell(Row alias, String neighbour, boolean afresh, Derivation round, Mail mail) {
         for (Pass pass : alias.passes) {
-            if (pass.has(Pass.CARRIES) && pass.entry().kind() == Entry.Kind.VALUE && !policy.distrusts(neighbour, pass.entry().source())) {
+            if (pass.has(Pass.CARRIES)
+                    && pass.entry().kind() == Entry.Kind.VALUE
+                    && !policy.distrusts(neighbour, pass.entry().source())) {
                 round.forward(alias, pass, afresh, () -> mail.to(neighbour, alias.id));
             }
         }

@@ -62,9 +62,14 @@ final class Archive {
     /** The adverts that are over for everybody, with their passes, and the transactions by which they were. */
     private Map<Advert, Stamp> finished(Row row) {
         Map<Long, Time> closed = new HashMap<>();
-        row.news.stream().filter(news -> isSettled(news.gate())).forEach(news -> closed.merge(news.token(), news.at(), Time::min));
+        row.news.stream()
+                .filter(news -> isSettled(news.gate()))
+                .forEach(news -> closed.merge(news.token(), news.at(), Time::min));
         Map<Cell, Time> overridden = new HashMap<>();
-        row.adverts.stream().filter(this::isOverride).forEach(marker -> overridden.merge(new Cell(marker.entry.column(), marker.entry.target()), marker.born, Time::min));
+        row.adverts.stream()
+                .filter(this::isOverride)
+                .forEach(marker -> overridden.merge(
+                        new Cell(marker.entry.column(), marker.entry.target()), marker.born, Time::min));
         Map<Advert, Time> ends = new HashMap<>();
         for (Advert advert : row.adverts) {
             boolean canBeCut = !advert.entry.isMarker() && !(advert.entry.value() instanceof Value.Null);
@@ -72,7 +77,9 @@ final class Archive {
             ends.put(advert, isSettled(advert.gate) ? advert.end(closed).min(cut) : Time.NEVER);
         }
         for (Pass pass : row.passes) {
-            Time end = pass.gate.isSealed(seals) ? pass.advert.end(closed).min(closed.getOrDefault(pass.token, Time.NEVER)) : Time.NEVER;
+            Time end = pass.gate.isSealed(seals)
+                    ? pass.advert.end(closed).min(closed.getOrDefault(pass.token, Time.NEVER))
+                    : Time.NEVER;
             ends.merge(pass.advert, end, Time::max);
         }
         Map<Advert, Stamp> finished = new HashMap<>();
@@ -91,10 +98,14 @@ final class Archive {
         part.parts = row.parts++;
         Set<Advert> cold = new HashSet<>(finished);
         Set<Cell> kept = new HashSet<>();
-        row.adverts.stream().filter(advert -> !cold.contains(advert) && !advert.entry.isMarker()).forEach(advert -> kept.add(cell(advert)));
+        row.adverts.stream()
+                .filter(advert -> !cold.contains(advert) && !advert.entry.isMarker())
+                .forEach(advert -> kept.add(cell(advert)));
         for (Advert marker : row.adverts) {
             Stamp target = marker.entry.target();
-            if (isOverride(marker) && marker.born.stamp().isBefore(horizon) && !kept.contains(new Cell(marker.entry.column(), target))) {
+            if (isOverride(marker)
+                    && marker.born.stamp().isBefore(horizon)
+                    && !kept.contains(new Cell(marker.entry.column(), target))) {
                 cold.add(marker);
                 row.lastMarked = row.lastMarked.isBefore(target) ? target : row.lastMarked;
             }
@@ -107,7 +118,9 @@ final class Archive {
         row.passes.forEach(pass -> needed.add(pass.token));
         row.adverts.forEach(advert -> Arrays.stream(advert.witness).forEach(needed::add));
         List<News> all = new ArrayList<>(row.news);
-        all.removeIf(news -> needed.contains(news.token()) || !isSettled(news.gate()) || !news.at().stamp().isBefore(horizon));
+        all.removeIf(news -> needed.contains(news.token())
+                || !isSettled(news.gate())
+                || !news.at().stamp().isBefore(horizon));
         part.news.addAll(all);
         row.forget(new HashSet<>(all)::contains);
         row.horizon = row.horizon.isBefore(horizon) ? horizon : row.horizon;

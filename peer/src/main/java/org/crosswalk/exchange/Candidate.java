@@ -11,6 +11,8 @@ public final class Candidate {
     final List<Lifetime> lives = new ArrayList<>(2);
     /** When it arrives and is not cut. */
     Lifetime live = Lifetime.NONE;
+    /** When a better entry with the same source is live. */
+    Lifetime outdone = Lifetime.NONE;
     /** When it is live and no echo of a better entry. */
     Lifetime standing = Lifetime.NONE;
     /** The own transactions whose markers cut it. */
@@ -40,7 +42,12 @@ public final class Candidate {
         int best = 0;
         for (int i = 1; i < adverts.size(); i++) {
             int order = lives.get(i).end(0).compareTo(lives.get(best).end(0));
-            best = order > 0 || (order == 0 && adverts.get(i).route.size() < adverts.get(best).route.size()) ? i : best;
+            best = order > 0
+                            || (order == 0
+                                    && adverts.get(i).route.size()
+                                            < adverts.get(best).route.size())
+                    ? i
+                    : best;
         }
         return adverts.get(best).route;
     }

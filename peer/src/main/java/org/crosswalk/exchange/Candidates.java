@@ -56,7 +56,8 @@ public final class Candidates {
     static List<List<Candidate>> contests(List<Candidate> candidates) {
         List<List<Candidate>> contests = new ArrayList<>(candidates.size());
         for (int start = 0, end = 1; start < candidates.size(); end++) {
-            if (end == candidates.size() || Policy.contest(candidates.get(start).entry, candidates.get(end).entry) != 0) {
+            if (end == candidates.size()
+                    || Policy.contest(candidates.get(start).entry, candidates.get(end).entry) != 0) {
                 contests.add(candidates.subList(start, end));
                 start = end;
             }
@@ -83,7 +84,8 @@ public final class Candidates {
             }
             // A derived marker may rest on the very entry that it cuts, so it cannot act in its own phase.
             boolean isLogged = marker.adverts.getFirst().witness.length == 0;
-            Lifetime cut = Lifetime.of(isLogged ? marker.live.start(0) : marker.live.start(0).next(), Time.NEVER);
+            Lifetime cut = Lifetime.of(
+                    isLogged ? marker.live.start(0) : marker.live.start(0).next(), Time.NEVER);
             if (policy.isOwn(editor)) {
                 named.forEach(candidate -> override(candidate, editor, cut));
             } else if (policy.isOwn(marker.entry.target()) && policy.acceptsDeletes(row.owner(), editor)) {
@@ -110,7 +112,8 @@ public final class Candidates {
         }
         Map<Stamp, Lifetime> better = new HashMap<>();
         for (Candidate candidate : contest) {
-            candidate.standing = candidate.live.minus(better.getOrDefault(candidate.entry.source(), Lifetime.NONE));
+            candidate.outdone = better.getOrDefault(candidate.entry.source(), Lifetime.NONE);
+            candidate.standing = candidate.live.minus(candidate.outdone);
             better.merge(candidate.entry.source(), candidate.live, Lifetime::or);
         }
     }

@@ -47,7 +47,10 @@ final class Conclusions {
             Value value = evaluate(term, slots);
             if (value == null || value instanceof Value.Null) {
                 failure = value == null ? rule.failure(catalogue) : failure == null ? Value.NULL : failure;
-                value = names.name(Names.Sort.LOOSE, rule.id(), Term.slotsOf(rule.key()).stream().map(s -> slots[s]).toList());
+                value = names.name(
+                        Names.Sort.LOOSE,
+                        rule.id(),
+                        Term.slotsOf(rule.key()).stream().map(s -> slots[s]).toList());
             }
             key.add(value);
         }
@@ -62,7 +65,9 @@ final class Conclusions {
         Relation target = rule.target();
         if (target == null) {
             Value id = cell.term().evaluate(slots, names);
-            boolean offers = carrier.kind() == Entry.Kind.VALUE && key.failure() == null && !key.row().key().contains(id);
+            boolean offers = carrier.kind() == Entry.Kind.VALUE
+                    && key.failure() == null
+                    && !key.row().key().contains(id);
             return offers ? Aliases.binding(id, carrier) : null;
         }
         if (policy.distrusts(target, carrier.source())) {
@@ -89,14 +94,26 @@ final class Conclusions {
         boolean sharesMore = cell.sharing().compareTo(carrier.sharing()) > 0;
         // What a transaction derives at its own origin must not beat what it wrote there.
         boolean comesHome = target.peer().equals(catalogue.peer(carrier.source().origin()));
-        boolean converts = cell.converts() || sharesMore || comesHome || (carrier.column() != EXISTS && !value.equals(carrier.value()));
+        boolean converts = cell.converts()
+                || sharesMore
+                || comesHome
+                || (carrier.column() != EXISTS && !value.equals(carrier.value()));
         int conversions = carrier.conversions() + (converts ? 1 : 0);
         if (depth > Rule.MAX_DEPTH || conversions > Entry.MAX_CONVERSIONS) {
             stops.add(rule.mapping());
             return null;
         }
         Rule.Sharing sharing = sharesMore ? cell.sharing() : carrier.sharing();
-        return new Entry(cell.column(), kind, value, carrier.source(), carrier.target(), conversions, depth, carrier.patch(), sharing);
+        return new Entry(
+                cell.column(),
+                kind,
+                value,
+                carrier.source(),
+                carrier.target(),
+                conversions,
+                depth,
+                carrier.patch(),
+                sharing);
     }
 
     private @Nullable Value evaluate(Term term, Value[] slots) {

@@ -56,6 +56,8 @@ final class Cover {
         Entry passed = pass.entry();
         return passed.column() == entry.column()
                 && pass.has(role)
-                && (role == Pass.CARRIES ? passed.equals(entry) : passed.depth() == entry.depth() && passed.agreesWith(entry));
+                && (role == Pass.CARRIES
+                        ? passed.equals(entry)
+                        : passed.depth() == entry.depth() && passed.agreesWith(entry));
     }
 }

@@ -81,7 +81,7 @@ final class Derivation {
         for (Pass pass : passes) {
             isNew |= pass.isNew;
             isStirred |= pass.isStirred;
-            }
+        }
         if (!isStirred) {
             return null;
         }
@@ -147,7 +147,8 @@ final class Derivation {
         Time end = Time.NEVER;
         for (int i = 0; i < passes.size(); i++) {
             Row row = rows.get(i);
-            end = end.min(row.end(passes.get(i), withThisRound ? row.news.size() : row.oldNews, gate -> gate.isWithin(world, seals)));
+            end = end.min(row.end(
+                    passes.get(i), withThisRound ? row.news.size() : row.oldNews, gate -> gate.isWithin(world, seals)));
         }
         return end;
     }

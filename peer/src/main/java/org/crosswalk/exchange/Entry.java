@@ -43,13 +43,22 @@ public record Entry(
 
     /** An entry as a local edit makes it. A default counts as converted, so that a real value gets ahead of it. */
     public static Entry own(int column, Kind kind, Value value, Stamp source, boolean patch) {
-        return new Entry(column, kind, value, source, Stamp.FIRST, kind == Kind.DEFAULT ? 1 : 0, 0, patch, Rule.Sharing.NONE);
+        return new Entry(
+                column, kind, value, source, Stamp.FIRST, kind == Kind.DEFAULT ? 1 : 0, 0, patch, Rule.Sharing.NONE);
     }
 
     /** The marker by which the local transaction {@code editor} ends this entry. */
     public Entry endedBy(Stamp editor, boolean travels) {
         return new Entry(
-                column, travels ? Kind.ERASE : Kind.REJECT, travels ? value : Value.NULL, editor, source, 0, 0, true, Rule.Sharing.NONE);
+                column,
+                travels ? Kind.ERASE : Kind.REJECT,
+                travels ? value : Value.NULL,
+                editor,
+                source,
+                0,
+                0,
+                true,
+                Rule.Sharing.NONE);
     }
 
     public boolean isMarker() {

@@ -42,7 +42,7 @@ public final class Exchange {
         this.self = self;
         this.parts = parts;
         nullable = plan.nullable();
-        
+
         indexes = new Indexes(parts.batch());
         stops = new Stops(parts.batch());
         picker = new Picker(parts.policy(), parts.seals(), stops, nonce);
@@ -75,14 +75,18 @@ public final class Exchange {
             Delivery own = mail.to(self, delivery.row());
             delivery.adverts().forEach(advert -> advert.by(Advert.Way.RECEIVED).gate = advert.gate.receivedBy(peer));
             own.adverts().addAll(delivery.adverts());
-            delivery.news().forEach(news -> own.news().add(news.behind(news.gate().receivedBy(peer))));
+            delivery.news()
+                    .forEach(news -> own.news().add(news.behind(news.gate().receivedBy(peer))));
         }
         return run(Gate.of(carrier, List.of()).receivedBy(peer), mail);
     }
 
     /** The names of the mappings at which the chase was stopped. */
     public List<String> stopped() {
-        return stops.mappings().stream().map(id -> parts.catalogue().mapping(id).name()).sorted().toList();
+        return stops.mappings().stream()
+                .map(id -> parts.catalogue().mapping(id).name())
+                .sorted()
+                .toList();
     }
 
     private Result run(Gate carrier, Mail mail) {
@@ -128,8 +132,12 @@ public final class Exchange {
         picker.pick(row, carrier);
         if (row.id.kind() == RowId.Kind.TABLE) {
             keepEchoesUntilSealed(row);
-            row.adverts.subList(known, row.adverts.size()).forEach(advert -> arrivals.add(new Arrival(row.id, advert.gate)));
-            row.news.subList(row.oldNews, row.news.size()).forEach(news -> arrivals.add(new Arrival(row.id, news.gate())));
+            row.adverts
+                    .subList(known, row.adverts.size())
+                    .forEach(advert -> arrivals.add(new Arrival(row.id, advert.gate)));
+            row.news
+                    .subList(row.oldNews, row.news.size())
+                    .forEach(news -> arrivals.add(new Arrival(row.id, news.gate())));
             if (!row.passes.isEmpty()) {
                 indexes.add(relation(row), row);
             }
@@ -142,7 +150,11 @@ public final class Exchange {
         for (int i = row.oldNews; i < row.news.size(); i++) {
             News news = row.news.get(i);
             Gate returned = news.gate().receivedBy(parts.policy().self());
-            if (returned.returned() && !news.gate().returned() && row.passes.stream().anyMatch(pass -> pass.token == news.token()) && row.adverts.stream().anyMatch(advert -> advert.restsOn(news.token()) && advert.way == Advert.Way.RECEIVED)) {
+            if (returned.returned()
+                    && !news.gate().returned()
+                    && row.passes.stream().anyMatch(pass -> pass.token == news.token())
+                    && row.adverts.stream()
+                            .anyMatch(advert -> advert.restsOn(news.token()) && advert.way == Advert.Way.RECEIVED)) {
                 row.news.set(i, news.behind(returned));
             }
         }
@@ -152,7 +164,9 @@ public final class Exchange {
     private boolean isNew(Row row, int known, Advert advert) {
         for (Pass pass : row.passes) {
             Entry passed = pass.entry();
-            if (Policy.contest(passed, advert.entry) == 0 && passed.source().equals(advert.entry.source()) && advert.restsOn(pass.token)) {
+            if (Policy.contest(passed, advert.entry) == 0
+                    && passed.source().equals(advert.entry.source())
+                    && advert.restsOn(pass.token)) {
                 int order = parts.policy().order(row.id).compare(passed, advert.entry);
                 if (order == 0 || (order < 0 && row.id.kind() != RowId.Kind.STAGED)) {
                     return false;
@@ -169,11 +183,22 @@ public final class Exchange {
 
     private void addNulls(Row row, Advert advert) {
         Entry exists = advert.entry;
-        if (row.id.kind() == RowId.Kind.TABLE && exists.column() == Relation.EXISTS && exists.kind() == Entry.Kind.VALUE) {
+        if (row.id.kind() == RowId.Kind.TABLE
+                && exists.column() == Relation.EXISTS
+                && exists.kind() == Entry.Kind.VALUE) {
             for (int column : nullable.getOrDefault(relation(row), Set.of())) {
                 Entry entry = new Entry(
-                        column, Entry.Kind.DEFAULT, Value.NULL, exists.source(), Stamp.FIRST, exists.conversions() + 1, exists.depth(), exists.patch(), exists.sharing());
-                row.adverts.add(new Advert(entry, advert.born, advert.witness, advert.route, advert.gate).by(advert.way));
+                        column,
+                        Entry.Kind.DEFAULT,
+                        Value.NULL,
+                        exists.source(),
+                        Stamp.FIRST,
+                        exists.conversions() + 1,
+                        exists.depth(),
+                        exists.patch(),
+                        exists.sharing());
+                row.adverts.add(
+                        new Advert(entry, advert.born, advert.witness, advert.route, advert.gate).by(advert.way));
             }
         }
     }

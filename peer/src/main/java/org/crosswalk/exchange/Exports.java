@@ -62,7 +62,8 @@ final class Exports {
             Grouped grouped = requireNonNull(rules.get(offer.row().owner()));
             Value[] slots = grouped.matcher().slots(grouped.group(), offer.row().key());
             if (isUpset(row, offer)) {
-                Firing firing = new Firing(grouped.rule(), grouped.matcher(), conclusions, round, Firing.AFRESH, (_, _) -> offer);
+                Firing firing = new Firing(
+                        grouped.rule(), grouped.matcher(), conclusions, round, Firing.AFRESH, (_, _) -> offer);
                 grouped.matcher().within(slots, grouped.join(), round, firing);
             } else if (offer.adverts().stream().allMatch(advert -> isCovered(row, advert))) {
                 continue;
@@ -89,7 +90,9 @@ final class Exports {
     private boolean isCovered(Row row, Advert advert) {
         for (Pass pass : row.passes) {
             Entry passed = pass.entry();
-            boolean isEarlier = passed.source().origin() == advert.entry.source().origin() && passed.source().isBefore(advert.entry.source());
+            boolean isEarlier =
+                    passed.source().origin() == advert.entry.source().origin()
+                            && passed.source().isBefore(advert.entry.source());
             if ((passed.equals(advert.entry) || (isEarlier && Passing.restates(advert.entry, passed)))
                     && !advert.born.next().isBefore(pass.born)
                     && pass.gate.isWithin(advert.gate, seals)
@@ -102,7 +105,9 @@ final class Exports {
 
     private void take(Row row, Delivery offer, Gate carrier, Rule rule, Value[] slots, Derivation round, Mail mail) {
         List<Advert> kept = List.copyOf(row.adverts);
-        offer.adverts().stream().filter(advert -> kept.stream().noneMatch(advert::repeats)).forEach(row.adverts::add);
+        offer.adverts().stream()
+                .filter(advert -> kept.stream().noneMatch(advert::repeats))
+                .forEach(row.adverts::add);
         offer.news().forEach(news -> row.hear(news, row.oldNews, seals));
         picker.pick(row, carrier);
         Set<Advert> passed = new HashSet<>();
@@ -112,7 +117,11 @@ final class Exports {
         row.stir();
         RowId head = conclusions.key(rule, slots).row();
         for (Pass pass : row.passes) {
-            round.forward(row, pass, false, () -> mail.to(requireNonNull(rule.target()).peer(), Mail.address(head, pass.entry())));
+            round.forward(
+                    row,
+                    pass,
+                    false,
+                    () -> mail.to(requireNonNull(rule.target()).peer(), Mail.address(head, pass.entry())));
         }
         row.endRound();
     }

@@ -51,7 +51,8 @@ final class Firing implements Matcher.Sink {
     static boolean isStirred(Rule.Cell cell, int atom, Row row) {
         for (Pass pass : row.passes) {
             for (int i = 0; pass.isStirred && i < cell.reads().size(); i++) {
-                if (cell.reads().get(i).atom() == atom && cell.reads().get(i).column() == pass.entry().column()) {
+                if (cell.reads().get(i).atom() == atom
+                        && cell.reads().get(i).column() == pass.entry().column()) {
                     return true;
                 }
             }
@@ -67,7 +68,10 @@ final class Firing implements Matcher.Sink {
             return;
         }
         Rule.Read read = cell.reads().get(next);
-        if (next > 0 && read.column() == EXISTS && read.atom() == cell.carrier().atom() && carrier().patch()) {
+        if (next > 0
+                && read.column() == EXISTS
+                && read.atom() == cell.carrier().atom()
+                && carrier().patch()) {
             choose(cell, next + 1, rows, slots, isTriggered);
             return;
         }
@@ -82,7 +86,8 @@ final class Firing implements Matcher.Sink {
             boolean isFailed = pass.entry().kind() == Entry.Kind.FAILED;
             boolean meets = read.slot() < 0
                     ? next == 0 || !isFailed
-                    : !(isFailed && rule.structural().get(read.slot())) && matcher.bind(bound, read.slot(), pass.entry().value());
+                    : !(isFailed && rule.structural().get(read.slot()))
+                            && matcher.bind(bound, read.slot(), pass.entry().value());
             if (meets && derivation.push(row, pass)) {
                 choose(cell, next + 1, rows, bound, isTriggered || (pass.isStirred && read.atom() == trigger));
                 derivation.pop();
@@ -97,7 +102,10 @@ final class Firing implements Matcher.Sink {
 
     /** A delete finds its way by the rows that it was joined with, even if those were deleted with it. */
     private boolean mayJoin(Pass pass) {
-        return pass.has(Pass.JOINS) || (pass.entry().isMarker() && pass.entry().column() == EXISTS && carrier().isMarker());
+        return pass.has(Pass.JOINS)
+                || (pass.entry().isMarker()
+                        && pass.entry().column() == EXISTS
+                        && carrier().isMarker());
     }
 
     private Entry carrier() {

@@ -45,7 +45,9 @@ public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean r
         }
         Gate caused = causedBy(other);
         boolean hasReturned = caused.returned || (other.returned && !other.isSealed(seals));
-        return all.equals(needs) && hasReturned == caused.returned ? caused : new Gate(carrier, all, caused.edits, hasReturned, false);
+        return all.equals(needs) && hasReturned == caused.returned
+                ? caused
+                : new Gate(carrier, all, caused.edits, hasReturned, false);
     }
 
     /** This gate, with the other's edits too if it has the same carrier. */

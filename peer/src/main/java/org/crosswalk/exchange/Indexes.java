@@ -26,13 +26,15 @@ final class Indexes {
 
     /** {@code group} are the slots that are bound when the join starts, if it is that of an export. */
     void require(Rule rule, Join join, List<Integer> group) {
-        boolean isParentOfOne = rule.ifPlaceholder().size() == 1 && rule.ifPlaceholder().getFirst().slots().equals(group)
+        boolean isParentOfOne = rule.ifPlaceholder().size() == 1
+                && rule.ifPlaceholder().getFirst().slots().equals(group)
                 && !rule.ifPlaceholder().getFirst().converts();
         for (Join.Lookup lookup : join.lookups()) {
             if (lookup.column() >= 0) {
                 Body.Atom atom = rule.body().atoms().get(lookup.atom());
                 boolean onlyPlaceholders = isParentOfOne && group.contains(lookup.slot());
-                columns.computeIfAbsent(atom.relation(), _ -> new HashMap<>()).merge(lookup.column(), !onlyPlaceholders, Boolean::logicalOr);
+                columns.computeIfAbsent(atom.relation(), _ -> new HashMap<>())
+                        .merge(lookup.column(), !onlyPlaceholders, Boolean::logicalOr);
             }
         }
     }

@@ -49,6 +49,9 @@ public record Lifetime(List<Time> bounds) {
 
     /** The times whose previous phase is in this set. */
     Lifetime after() {
+        if (isEmpty()) {
+            return this;
+        }
         List<Time> later = new ArrayList<>(bounds.size());
         bounds.forEach(time -> later.add(time.next()));
         return new Lifetime(later);
@@ -57,6 +60,19 @@ public record Lifetime(List<Time> bounds) {
     /** Without the first phase of each spell. */
     Lifetime settled() {
         return and(after());
+    }
+
+    /** Each spell from its first time that is not in the other set. */
+    Lifetime startingOutside(Lifetime other) {
+        if (isApartFrom(other)) {
+            return this;
+        }
+        Lifetime started = NONE;
+        for (int i = 0; i < spells(); i++) {
+            Lifetime outside = of(start(i), end(i)).minus(other);
+            started = outside.isEmpty() ? started : started.or(of(outside.start(0), end(i)));
+        }
+        return started;
     }
 
     /** Without the spells by which an entry keeps coming back within one transaction, so that every dispute ends. */
@@ -95,7 +111,9 @@ public record Lifetime(List<Time> bounds) {
         int i = 0;
         int j = 0;
         while (i < bounds.size() || j < other.bounds.size()) {
-            int order = i == bounds.size() ? 1 : j == other.bounds.size() ? -1 : bounds.get(i).compareTo(other.bounds.get(j));
+            int order = i == bounds.size()
+                    ? 1
+                    : j == other.bounds.size() ? -1 : bounds.get(i).compareTo(other.bounds.get(j));
             Time time = order <= 0 ? bounds.get(i) : other.bounds.get(j);
             i += order <= 0 ? 1 : 0;
             j += order >= 0 ? 1 : 0;

@@ -146,13 +146,19 @@ final class Matcher {
         if (lookup.column() >= 0) {
             Value value = exactly(relation.type(lookup.column()), slots[lookup.slot()]);
             if (value != null) {
-                indexes.find(relation, lookup.column(), value, key -> visit(search, step + 1, lookup.atom(), store.get(RowId.of(relation, key)), slots));
+                indexes.find(
+                        relation,
+                        lookup.column(),
+                        value,
+                        key -> visit(search, step + 1, lookup.atom(), store.get(RowId.of(relation, key)), slots));
             }
             return;
         }
         List<Value> key = new ArrayList<>(lookup.keyColumns());
         for (int i = 0; i < lookup.keyColumns(); i++) {
-            Value value = exactly(relation.type(relation.table().key().get(i)), slots[atom.key().get(i)]);
+            Value value = exactly(
+                    relation.type(relation.table().key().get(i)),
+                    slots[atom.key().get(i)]);
             if (value == null) {
                 return;
             }

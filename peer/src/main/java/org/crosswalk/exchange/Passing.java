@@ -12,8 +12,6 @@ import java.util.Map;
  */
 final class Passing {
     private static final int FORCEFUL_SPELLS = 3;
-    /** Higher, so that a dispute has died down before an entry stops holding back its own echoes. */
-    private static final int FORCEFUL_SPELLS_AGAINST_ECHO = 8;
 
     private Passing() {}
 
@@ -31,18 +29,19 @@ final class Passing {
         List<Lifetime> force = new ArrayList<>(contest.size());
         for (Candidate candidate : contest) {
             Entry entry = candidate.entry;
-            // A changed entry waits a phase. If it is an echo, the original has stopped it by then.
-            Lifetime ready = changedWait && entry.conversions() + entry.depth() > 0 ? candidate.live.settled() : candidate.live;
-            candidate.carries = entry.kind() == Entry.Kind.REJECT ? Lifetime.NONE : ready;
-            candidate.joins = entry.isMarker() ? Lifetime.NONE : ready;
+            // A changed entry waits a phase. If it is an echo, the original holds it back by then. One that has started
+            // is not stopped by a more direct twin, whose route it may itself have opened.
+            Lifetime ready =
+                    changedWait && entry.conversions() + entry.depth() > 0 ? candidate.live.settled() : candidate.live;
+            Lifetime free = ready.startingOutside(candidate.outdone.after());
+            candidate.carries = entry.kind() == Entry.Kind.REJECT ? Lifetime.NONE : free;
+            candidate.joins = entry.isMarker() ? Lifetime.NONE : free;
             for (int i = 0; i < force.size(); i++) {
                 Entry better = contest.get(i).entry;
-                boolean isEcho = better.source().equals(entry.source());
-                if (isEcho || !better.agreesWith(entry)) {
-                    Lifetime beaten = isEcho ? contest.get(i).standing.forceful(FORCEFUL_SPELLS_AGAINST_ECHO).after() : force.get(i);
-                    candidate.joins = candidate.joins.minus(beaten);
+                if (!better.agreesWith(entry)) {
+                    candidate.joins = candidate.joins.minus(force.get(i));
                     if (policy.winsEverywhere(better.source(), entry.source())) {
-                        candidate.carries = candidate.carries.minus(beaten);
+                        candidate.carries = candidate.carries.minus(force.get(i));
                     }
                 }
             }
@@ -56,7 +55,8 @@ final class Passing {
     private static void firstOfEachRun(List<Candidate> contest) {
         Map<Integer, List<Candidate>> origins = new HashMap<>();
         for (Candidate candidate : contest) {
-            origins.computeIfAbsent(candidate.entry.source().origin(), _ -> new ArrayList<>()).add(candidate);
+            origins.computeIfAbsent(candidate.entry.source().origin(), _ -> new ArrayList<>())
+                    .add(candidate);
         }
         for (List<Candidate> ofOrigin : origins.values()) {
             // The sort is stable, so among entries of one source the better stays first.
@@ -70,7 +70,11 @@ final class Passing {
         List<Entry> statements = new ArrayList<>();
         List<Lifetime> shadows = new ArrayList<>();
         for (int start = 0, end = 1; start < bySource.size(); end++) {
-            if (end < bySource.size() && bySource.get(start).entry.source().equals(bySource.get(end).entry.source())) {
+            if (end < bySource.size()
+                    && bySource.get(start)
+                            .entry
+                            .source()
+                            .equals(bySource.get(end).entry.source())) {
                 continue;
             }
             List<Candidate> ofSource = bySource.subList(start, end);
@@ -78,7 +82,10 @@ final class Passing {
             Arrays.fill(added, Lifetime.NONE);
             for (Candidate candidate : ofSource) {
                 int i = statementOf(candidate.entry, statements, shadows);
-                candidate.carries = candidate.live.settled().minus(shadows.get(i).or(added[i]).after());
+                candidate.carries = candidate
+                        .live
+                        .settled()
+                        .minus(shadows.get(i).or(added[i]).after());
                 added[i] = added[i].or(candidate.live.forceful(FORCEFUL_SPELLS));
             }
             for (int i = 0; i < statements.size(); i++) {

@@ -60,7 +60,8 @@ final class Picker {
     }
 
     private boolean isAlike(Gate a, Gate b, Gate carrier) {
-        return a.needs().equals(b.needs()) || carrier.and(a, seals).needs().equals(carrier.and(b, seals).needs());
+        return a.needs().equals(b.needs())
+                || carrier.and(a, seals).needs().equals(carrier.and(b, seals).needs());
     }
 
     private void pickWithin(Row row, Gate world) {
@@ -69,7 +70,9 @@ final class Picker {
         Passing.decide(row.id, candidates, policy);
         Cover cover = new Cover(row);
         for (Pass pass : row.passes) {
-            Lifetime life = counts.test(pass.gate) ? Lifetime.of(pass.born, row.end(pass, row.news.size(), counts)) : Lifetime.NONE;
+            Lifetime life = counts.test(pass.gate)
+                    ? Lifetime.of(pass.born, row.end(pass, row.news.size(), counts))
+                    : Lifetime.NONE;
             Lifetime unwanted = life.isEmpty() ? life : cover.unwanted(pass, life, candidates);
             if (!unwanted.isEmpty()) {
                 row.news.add(new News(pass.token, unwanted.start(0), world));
@@ -120,9 +123,15 @@ final class Picker {
         return row.passes.size() > MAX_RETRACTED_PASSES
                 && row.passes.stream()
                                 .filter(pass -> pass.born.stamp().equals(transaction))
-                                .filter(pass -> row.end(pass, row.news.size(), _ -> true).stamp().equals(transaction))
+                                .filter(pass -> row.end(pass, row.news.size(), _ -> true)
+                                        .stamp()
+                                        .equals(transaction))
                                 .count()
-                        > (long) MAX_RETRACTED_PASSES * row.passes.stream().map(pass -> pass.entry().column()).distinct().count();
+                        > (long) MAX_RETRACTED_PASSES
+                                * row.passes.stream()
+                                        .map(pass -> pass.entry().column())
+                                        .distinct()
+                                        .count();
     }
 
     private static boolean endsAnAdvert(Row row, int firstNews) {

@@ -63,13 +63,19 @@ public final class Policy {
 
     boolean distrusts(Relation relation, Stamp stamp) {
         return isDistrustedSomewhere(stamp)
-                && catalogue.network().peer(relation.peer()).trust().distrusts(relation.table().name(), origin(stamp));
+                && catalogue
+                        .network()
+                        .peer(relation.peer())
+                        .trust()
+                        .distrusts(relation.table().name(), origin(stamp));
     }
 
     /** Whether no peer's trust can turn round the order of values from these two sources. Otherwise the loser travels on too. */
     boolean winsEverywhere(Stamp winner, Stamp loser) {
         return winner.origin() == loser.origin()
-                || !(isDistrustedSomewhere(winner) || rankedSomewhere.contains(winner.origin()) || rankedSomewhere.contains(loser.origin()));
+                || !(isDistrustedSomewhere(winner)
+                        || rankedSomewhere.contains(winner.origin())
+                        || rankedSomewhere.contains(loser.origin()));
     }
 
     private boolean isDistrustedSomewhere(Stamp stamp) {
@@ -106,7 +112,9 @@ public final class Policy {
     private int trust(RowId row, Entry a, Entry b) {
         boolean isOneOrigin = a.source().origin() == b.source().origin();
         if (row.kind() != RowId.Kind.ALIAS) {
-            if (a.value() instanceof Value.Placeholder linked && Names.Sort.of(linked) == Names.Sort.LINKED && !linked.equals(b.value())) {
+            if (a.value() instanceof Value.Placeholder linked
+                    && Names.Sort.of(linked) == Names.Sort.LINKED
+                    && !linked.equals(b.value())) {
                 // The loser is bound to the winner, and bindings must not run in circles.
                 return Values.compare(linked, b.value());
             }
@@ -115,7 +123,9 @@ public final class Policy {
             return order != 0 ? order : b.source().compareTo(a.source());
         }
         // Of two ids that claim one placeholder, this prefers the one that admission will let in.
-        int order = a.value().isReal() ? Integer.compare(rank(b.source()), rank(a.source())) : Values.compare(a.value(), b.value());
+        int order = a.value().isReal()
+                ? Integer.compare(rank(b.source()), rank(a.source()))
+                : Values.compare(a.value(), b.value());
         order = order != 0 || !a.value().isReal() ? order : Boolean.compare(isOwn(b.source()), isOwn(a.source()));
         return order != 0 ? order : a.source().compareTo(b.source());
     }
@@ -128,7 +138,9 @@ public final class Policy {
         if (row.kind() == RowId.Kind.ALIAS) {
             return isDefault ? 0 : 1;
         }
-        return entry.value() instanceof Value.Placeholder placeholder ? 1 + Names.Sort.of(placeholder).ordinal() : 0;
+        return entry.value() instanceof Value.Placeholder placeholder
+                ? 1 + Names.Sort.of(placeholder).ordinal()
+                : 0;
     }
 
     private static int directness(Entry a, Entry b) {
@@ -139,7 +151,9 @@ public final class Policy {
         order = order != 0 ? order : a.sharing().compareTo(b.sharing());
         order = order != 0 ? order : Boolean.compare(a.patch(), b.patch());
         // Values that do not fit their column can be equal in size and still differ.
-        return order != 0 || a.value().equals(b.value()) ? order : a.value().toString().compareTo(b.value().toString());
+        return order != 0 || a.value().equals(b.value())
+                ? order
+                : a.value().toString().compareTo(b.value().toString());
     }
 
     private String origin(Stamp stamp) {
@@ -148,6 +162,7 @@ public final class Policy {
 
     private Stream<Trust.Rules> allRules() {
         return catalogue.network().peers().values().stream()
-                .flatMap(peer -> Stream.concat(Stream.of(peer.trust().general()), peer.trust().tables().values().stream()));
+                .flatMap(peer ->
+                        Stream.concat(Stream.of(peer.trust().general()), peer.trust().tables().values().stream()));
     }
 }

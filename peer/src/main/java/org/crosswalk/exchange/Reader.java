@@ -30,7 +30,8 @@ public final class Reader {
         int depth = in.integer();
         Stamp source = stamp();
         Stamp target = kind == Entry.Kind.REJECT || kind == Entry.Kind.ERASE ? stamp() : Stamp.FIRST;
-        return new Entry(column, kind, value, source, target, conversions, depth, (flags & 32) != 0, SHARINGS[flags >> 3 & 3]);
+        return new Entry(
+                column, kind, value, source, target, conversions, depth, (flags & 32) != 0, SHARINGS[flags >> 3 & 3]);
     }
 
     public Delivery delivery() {
@@ -68,7 +69,8 @@ public final class Reader {
         Advert.Way way = WAYS[in.octet()];
         long[] witness = new long[in.count()];
         Arrays.setAll(witness, _ -> tokens.at(in.integer()));
-        return new Advert(entry, born, witness, routes.read(in, () -> List.copyOf(in.list(in::fixed32))), gate()).by(way);
+        return new Advert(entry, born, witness, routes.read(in, () -> List.copyOf(in.list(in::fixed32))), gate())
+                .by(way);
     }
 
     private News news(Tokens tokens) {

@@ -54,17 +54,22 @@ public final class Row {
     /** Whether every advert of this row that is still alive rests on the existence of the other, and was derived by the test's mappings. */
     public boolean restsOn(Row other, Predicate<Integer> isLocal) {
         return adverts.stream()
-                .filter(advert -> advert.entry.column() == Relation.EXISTS && news.stream().noneMatch(item -> advert.restsOn(item.token())))
+                .filter(advert -> advert.entry.column() == Relation.EXISTS
+                        && news.stream().noneMatch(item -> advert.restsOn(item.token())))
                 .allMatch(advert -> !advert.route.isEmpty()
                         && isLocal.test(advert.route.getLast())
-                        && other.passes.stream().anyMatch(pass -> pass.entry().column() == Relation.EXISTS && advert.restsOn(pass.token)));
+                        && other.passes.stream()
+                                .anyMatch(pass ->
+                                        pass.entry().column() == Relation.EXISTS && advert.restsOn(pass.token)));
     }
 
     /** Adds news, unless the row already has as much behind no more of a gate. */
     boolean hear(News item, int among, Seals seals) {
         for (int i = 0; i < among; i++) {
             News known = news.get(i);
-            if (known.token() == item.token() && !item.at().isBefore(known.at()) && known.gate().isWithin(item.gate(), seals)) {
+            if (known.token() == item.token()
+                    && !item.at().isBefore(known.at())
+                    && known.gate().isWithin(item.gate(), seals)) {
                 return false;
             }
         }

@@ -148,7 +148,8 @@ public final class Rows {
     /** A placeholder has always stood for itself. That needs no record, so its token is computed and not drawn. */
     private void addDefault(Row alias) {
         Value.Placeholder placeholder = (Value.Placeholder) alias.id.key().getFirst();
-        Entry itself = new Entry(0, Entry.Kind.DEFAULT, placeholder, Stamp.FIRST, Stamp.FIRST, 0, 0, false, Rule.Sharing.NONE);
+        Entry itself =
+                new Entry(0, Entry.Kind.DEFAULT, placeholder, Stamp.FIRST, Stamp.FIRST, 0, 0, false, Rule.Sharing.NONE);
         Advert advert = new Advert(itself, Time.FIRST, Advert.NO_TOKENS, List.of(), Gate.OPEN);
         long token = (placeholder.high() + placeholder.low() + self * 0x9e3779b97f4a7c15L) >>> 2;
         alias.adverts.add(advert);

@@ -18,7 +18,9 @@ public final class Seals {
     }
 
     public List<Stamp> all() {
-        return clocks.entrySet().stream().map(seal -> new Stamp(seal.getValue(), seal.getKey())).toList();
+        return clocks.entrySet().stream()
+                .map(seal -> new Stamp(seal.getValue(), seal.getKey()))
+                .toList();
     }
 
     /** Notes that an origin has sealed everything up to this stamp, and returns whether that is news. */

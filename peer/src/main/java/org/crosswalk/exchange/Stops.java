@@ -13,7 +13,8 @@ final class Stops {
 
     Stops(Batch batch) {
         this.batch = batch;
-        batch.forEach(Space.STOPPED.key(), (key, _) -> mappings.add(Decoder.ofKey(key).fixed32()));
+        batch.forEach(
+                Space.STOPPED.key(), (key, _) -> mappings.add(Decoder.ofKey(key).fixed32()));
     }
 
     void add(int mapping) {

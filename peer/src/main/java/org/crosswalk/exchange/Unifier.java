@@ -54,7 +54,10 @@ final class Unifier {
     }
 
     void resolve() {
-        forEachPass(staged, Pass.CARRIES, pass -> resolveAll(staged.id.key(), new ArrayList<>(), key -> move(pass, tableRow(key))));
+        forEachPass(
+                staged,
+                Pass.CARRIES,
+                pass -> resolveAll(staged.id.key(), new ArrayList<>(), key -> move(pass, tableRow(key))));
         for (Identifier identifier : context.identifiers()) {
             if (identifier.relation() == relation && Names.isBindable(idOf(identifier))) {
                 forEachPass(staged, Pass.CARRIES, pass -> {
@@ -64,21 +67,33 @@ final class Unifier {
                 });
             }
         }
-        readings.forEach(read -> context.batch().put(staged.id.write(read.row().write(Space.READER.key()).octet(read.role())), Batch.NOTHING));
+        readings.forEach(read -> context.batch()
+                .put(staged.id.write(read.row().write(Space.READER.key()).octet(read.role())), Batch.NOTHING));
     }
 
     private void move(Pass pass, RowId row) {
         Entry entry = pass.entry();
-        boolean isLinked = !entry.isMarker() && entry.value() instanceof Value.Placeholder p && Names.Sort.of(p) == Names.Sort.LINKED;
+        boolean isLinked = !entry.isMarker()
+                && entry.value() instanceof Value.Placeholder p
+                && Names.Sort.of(p) == Names.Sort.LINKED;
         follow(entry.value(), isLinked ? Pass.CARRIES : Pass.JOINS, new ArrayList<>(), null, (value, binding) -> {
             boolean isSame = value.equals(entry.value());
             Pass from = isLinked && !isSame && binding != null ? binding : pass;
             int conversions = from.entry().conversions() + (isSame ? 0 : 1);
             Value fitted = isSame ? value : relation.type(entry.column()).fitOrKeep(value);
             Entry moved = new Entry(
-                    entry.column(), entry.kind(), fitted, from.entry().source(), entry.target(), conversions, entry.depth(), entry.patch(), entry.sharing());
+                    entry.column(),
+                    entry.kind(),
+                    fitted,
+                    from.entry().source(),
+                    entry.target(),
+                    conversions,
+                    entry.depth(),
+                    entry.patch(),
+                    entry.sharing());
             if (conversions <= Entry.MAX_CONVERSIONS) {
-                boolean isLogged = pass.advert.way == Advert.Way.LOGGED && moved.source().equals(entry.source());
+                boolean isLogged =
+                        pass.advert.way == Advert.Way.LOGGED && moved.source().equals(entry.source());
                 send(moved, pass.advert.route, row, isLogged ? Advert.Way.LOGGED : Advert.Way.DERIVED);
             }
         });
@@ -105,7 +120,8 @@ final class Unifier {
             Value name = context.names().name(Names.Sort.NAMED, identifier.role(), values);
             if (!name.equals(id)) {
                 read(RowId.alias(name), Pass.CARRIES, offer -> {
-                    if (offer.entry().kind() == Entry.Kind.VALUE && Values.compare(offer.entry().value(), id) < 0) {
+                    if (offer.entry().kind() == Entry.Kind.VALUE
+                            && Values.compare(offer.entry().value(), id) < 0) {
                         bind(id, offer);
                     }
                 });
@@ -124,7 +140,10 @@ final class Unifier {
         }
         forEachPass(staged, Pass.CARRIES, pass -> {
             Entry entry = pass.entry();
-            if (entry.column() == column && !entry.isMarker() && entry.kind() != Entry.Kind.FAILED && !(entry.value() instanceof Value.Null)) {
+            if (entry.column() == column
+                    && !entry.isMarker()
+                    && entry.kind() != Entry.Kind.FAILED
+                    && !(entry.value() instanceof Value.Null)) {
                 withValue.accept(entry.value());
             }
         });
@@ -143,15 +162,31 @@ final class Unifier {
     }
 
     /** Gives the action each end of the chain of aliases from this value, and the last binding on the way there. */
-    private void follow(Value value, int role, List<Value> chain, @Nullable Pass binding, BiConsumer<Value, @Nullable Pass> action) {
+    private void follow(
+            Value value,
+            int role,
+            List<Value> chain,
+            @Nullable Pass binding,
+            BiConsumer<Value, @Nullable Pass> action) {
         if (!Names.isBindable(value)) {
             action.accept(value, binding);
         } else if (chain.contains(value)) {
-            action.accept(chain.subList(chain.indexOf(value), chain.size()).stream().min(Values::compare).orElseThrow(), binding);
+            action.accept(
+                    chain.subList(chain.indexOf(value), chain.size()).stream()
+                            .min(Values::compare)
+                            .orElseThrow(),
+                    binding);
         } else {
             chain.add(value);
-            read(RowId.alias(value), role, pass -> follow(
-                    pass.entry().value(), role, chain, pass.entry().kind() == Entry.Kind.VALUE ? pass : binding, action));
+            read(
+                    RowId.alias(value),
+                    role,
+                    pass -> follow(
+                            pass.entry().value(),
+                            role,
+                            chain,
+                            pass.entry().kind() == Entry.Kind.VALUE ? pass : binding,
+                            action));
             chain.removeLast();
         }
     }

@@ -44,9 +44,14 @@ public final class Writer {
         }
         Map<Advert, Integer> positions = new HashMap<>();
         row.adverts.forEach(advert -> positions.put(advert, positions.size()));
-        Tokens tokens = arrivals(row.adverts, row.news, row.passes, gate -> isTable && !gate.visible() ? gate : unlessSealed.apply(gate));
+        Tokens tokens = arrivals(
+                row.adverts,
+                row.news,
+                row.passes,
+                gate -> isTable && !gate.visible() ? gate : unlessSealed.apply(gate));
         out.list(row.passes, pass -> {
-            out.number((long) positions.getOrDefault(pass.advert, 0) << 2 | pass.roles).number(tokens.position(pass.token));
+            out.number((long) positions.getOrDefault(pass.advert, 0) << 2 | pass.roles)
+                    .number(tokens.position(pass.token));
             time(pass.born);
             gate(unlessSealed.apply(pass.gate));
         });

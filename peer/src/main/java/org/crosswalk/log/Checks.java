@@ -46,7 +46,8 @@ final class Checks {
             if (was != null
                     && children != null
                     && overlay.find(was).isEmpty()
-                    && !overlay.find(children).stream().allMatch(child -> draft.after == null && tables.followsFrom(child, id))) {
+                    && !overlay.find(children).stream()
+                            .allMatch(child -> draft.after == null && tables.followsFrom(child, id))) {
                 throw new RefusedException(Violation.orphan(reference, was.values()));
             }
         }
@@ -54,6 +55,7 @@ final class Checks {
 
     /** Two rows with the same UNIQUE values are one if placeholders are all that their keys differ in. */
     private static boolean willMerge(List<Value> a, List<Value> b) {
-        return IntStream.range(0, a.size()).allMatch(i -> a.get(i).equals(b.get(i)) || Names.isBindable(a.get(i)) || Names.isBindable(b.get(i)));
+        return IntStream.range(0, a.size())
+                .allMatch(i -> a.get(i).equals(b.get(i)) || Names.isBindable(a.get(i)) || Names.isBindable(b.get(i)));
     }
 }

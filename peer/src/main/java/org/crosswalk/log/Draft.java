@@ -42,8 +42,11 @@ final class Draft {
             boolean isExistence = entry.column() == Relation.EXISTS;
             boolean isOwn = candidate.isEnteredHere();
             // A deleted row keeps its derived cells, which a travelling delete needs to find its way.
-            boolean ends = row == null ? isExistence || isOwn : isInserted || (!isExistence && written.get(entry.column()));
-            boolean erases = isExistence ? row == null : row != null && !isInserted && row.get(entry.column()) instanceof Value.Null;
+            boolean ends =
+                    row == null ? isExistence || isOwn : isInserted || (!isExistence && written.get(entry.column()));
+            boolean erases = isExistence
+                    ? row == null
+                    : row != null && !isInserted && row.get(entry.column()) instanceof Value.Null;
             if (ends) {
                 entries.add(entry.endedBy(stamp, erases && policy.mayErase() && !policy.isOwn(entry.source())));
             }
@@ -54,8 +57,11 @@ final class Draft {
         }
         for (int column = 0; row != null && column < row.size(); column++) {
             boolean isGiven = written.get(column);
-            if ((isGiven || isInserted) && relation.keyPosition(column) < 0 && !(row.get(column) instanceof Value.Null)) {
-                entries.add(Entry.own(column, isGiven ? Entry.Kind.VALUE : Entry.Kind.DEFAULT, row.get(column), stamp, !isOwnRow));
+            if ((isGiven || isInserted)
+                    && relation.keyPosition(column) < 0
+                    && !(row.get(column) instanceof Value.Null)) {
+                entries.add(Entry.own(
+                        column, isGiven ? Entry.Kind.VALUE : Entry.Kind.DEFAULT, row.get(column), stamp, !isOwnRow));
             }
         }
         return new ArrayList<>(entries);

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out the edits of one local transaction, with their ON DELETE and ON UPDATE actions, on drafts of the visible rows. */
 final class Editor {
-    private record Change(Relation relation, List<Value> before, @Nullable List<Value> after) {}
+    private record Change(
+            Relation relation, List<Value> before, @Nullable List<Value> after) {}
 
     final Map<RowId, Draft> drafts = new LinkedHashMap<>();
     /** The placeholders that were given a real value in a key. */
@@ -32,6 +33,7 @@ final class Editor {
     private final Tables tables;
     /** A row whose key is bound moves only once the transaction is logged, but later edits know it by its new key. */
     private final Map<RowId, RowId> rekeyed = new HashMap<>();
+
     private final Queue<Change> unfollowed = new ArrayDeque<>();
 
     @SuppressWarnings("NullAway") // The overlay calls back only once the editor is complete.
@@ -79,8 +81,12 @@ final class Editor {
         List<Value> old = existing(row);
         List<Value> values = new ArrayList<>(old);
         cells.forEach(values::set);
-        List<Integer> moved = relation.table().key().stream().filter(column -> !values.get(column).equals(old.get(column))).toList();
-        if (moved.stream().allMatch(column -> Names.isBindable(old.get(column)) && values.get(column).isReal())) {
+        List<Integer> moved = relation.table().key().stream()
+                .filter(column -> !values.get(column).equals(old.get(column)))
+                .toList();
+        if (moved.stream()
+                .allMatch(column ->
+                        Names.isBindable(old.get(column)) && values.get(column).isReal())) {
             // Giving a placeholder key its real value binds it, so that every row that holds it follows.
             if (!moved.isEmpty()) {
                 Checks.row(relation, values);
@@ -89,7 +95,8 @@ final class Editor {
             moved.forEach(column -> bindings.put(old.get(column), values.set(column, old.get(column))));
             Draft draft = set(row, values);
             cells.keySet().stream()
-                    .filter(column -> values.get(column).isReal() || !values.get(column).equals(old.get(column)))
+                    .filter(column ->
+                            values.get(column).isReal() || !values.get(column).equals(old.get(column)))
                     .forEach(draft.written::set);
         } else {
             set(row, null);
@@ -107,17 +114,25 @@ final class Editor {
 
     /** NO ACTION and RESTRICT are left to the check at the end of the transaction. */
     private void act(Reference reference, Change change) {
-        Table.Action action = change.after() == null ? reference.key().onDelete() : reference.key().onUpdate();
+        Table.Action action = change.after() == null
+                ? reference.key().onDelete()
+                : reference.key().onUpdate();
         Slot slot = reference.childrenOf(change.before());
-        if (action == Table.Action.NO_ACTION || action == Table.Action.RESTRICT || slot == null || slot.equals(reference.childrenOf(change.after()))) {
+        if (action == Table.Action.NO_ACTION
+                || action == Table.Action.RESTRICT
+                || slot == null
+                || slot.equals(reference.childrenOf(change.after()))) {
             return;
         }
         List<Value> parent = change.after();
         Map<Integer, Value> cells = new HashMap<>();
         for (int i = 0; i < slot.columns().size(); i++) {
-            Table.Column column = reference.child().table().columns().get(slot.columns().get(i));
+            Table.Column column =
+                    reference.child().table().columns().get(slot.columns().get(i));
             Value value = action == Table.Action.CASCADE && parent != null
-                    ? column.type().fitOrKeep(parent.get(reference.key().parentColumns().get(i)))
+                    ? column.type()
+                            .fitOrKeep(
+                                    parent.get(reference.key().parentColumns().get(i)))
                     : action == Table.Action.SET_DEFAULT ? column.defaultValue() : Value.NULL;
             cells.put(slot.columns().get(i), value);
         }
@@ -163,7 +178,9 @@ final class Editor {
 
     private static List<Value> withDefaults(Relation relation, Map<Integer, Value> cells) {
         List<Value> values = new ArrayList<>(relation.table().columns().size());
-        relation.table().columns().forEach(column -> values.add(cells.getOrDefault(values.size(), column.defaultValue())));
+        relation.table()
+                .columns()
+                .forEach(column -> values.add(cells.getOrDefault(values.size(), column.defaultValue())));
         return values;
     }
 }

@@ -52,7 +52,8 @@ public final class Log {
         }
         Editor editor = new Editor(tables);
         try {
-            edits.forEach(edit -> editor.apply(parts.catalogue().relation(self, edit.table().name()), edit));
+            edits.forEach(edit ->
+                    editor.apply(parts.catalogue().relation(self, edit.table().name()), edit));
             editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor.overlay));
         } catch (RefusedException e) {
             return e.outcome();
@@ -60,9 +61,10 @@ public final class Log {
         observe(Math.max(clock() + 1, wallMs * 1000));
         Stamp stamp = new Stamp(clock(), parts.policy().self());
         List<Transaction.Write> writes = new ArrayList<>();
-        editor.drafts.forEach((row, draft) -> writes.add(new Transaction.Write(row, draft.entries(stamp, admission.inspect(row).seen(), parts.policy()))));
-        editor.bindings.forEach((placeholder, value) -> writes.add(
-                new Transaction.Write(RowId.alias(placeholder), List.of(Entry.own(0, Entry.Kind.VALUE, value, stamp, false)))));
+        editor.drafts.forEach((row, draft) -> writes.add(new Transaction.Write(
+                row, draft.entries(stamp, admission.inspect(row).seen(), parts.policy()))));
+        editor.bindings.forEach((placeholder, value) -> writes.add(new Transaction.Write(
+                RowId.alias(placeholder), List.of(Entry.own(0, Entry.Kind.VALUE, value, stamp, false)))));
         Transaction transaction = new Transaction(stamp, writes);
         batch.put(Space.LOG.key().fixed64(stamp.clock()), transaction.write(new Encoder()));
         if (id != null) {
@@ -74,7 +76,10 @@ public final class Log {
 
     public List<Transaction> after(long clock, int limit) {
         List<Transaction> found = new ArrayList<>();
-        batch.scan(Space.LOG.key(), Space.LOG.key().fixed64(clock + 1), (_, value) -> found.add(Transaction.read(new Decoder(value))) && found.size() < limit);
+        batch.scan(
+                Space.LOG.key(),
+                Space.LOG.key().fixed64(clock + 1),
+                (_, value) -> found.add(Transaction.read(new Decoder(value))) && found.size() < limit);
         return found;
     }
 

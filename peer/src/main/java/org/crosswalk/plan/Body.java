@@ -29,14 +29,22 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
             int position = relation.keyPosition(column);
             return position >= 0
                     ? key.get(position)
-                    : cells.stream().filter(use -> use.column() == column).map(Use::slot).findFirst().orElse(-1);
+                    : cells.stream()
+                            .filter(use -> use.column() == column)
+                            .map(Use::slot)
+                            .findFirst()
+                            .orElse(-1);
         }
 
         /** The first column that has this slot, the key's before others, or -1. */
         public int columnOf(int slot) {
             return key.contains(slot)
                     ? relation.table().key().get(key.indexOf(slot))
-                    : cells.stream().filter(use -> use.slot() == slot).map(Use::column).findFirst().orElse(-1);
+                    : cells.stream()
+                            .filter(use -> use.slot() == slot)
+                            .map(Use::column)
+                            .findFirst()
+                            .orElse(-1);
         }
     }
 
@@ -47,7 +55,8 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
         mapping.variables().forEach(_ -> constants.add(null));
         List<Atom> atoms = new ArrayList<>();
         for (Mapping.Atom atom : mapping.body()) {
-            Relation relation = catalogue.relation(mapping.source(), atom.table().name());
+            Relation relation =
+                    catalogue.relation(mapping.source(), atom.table().name());
             Integer[] key = new Integer[atom.table().key().size()];
             List<Use> cells = new ArrayList<>();
             for (Mapping.Term term : atom.terms()) {
@@ -73,7 +82,8 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
                 .filter(column -> relation.keyPosition(column) < 0)
                 .map(column -> new Use(column, column))
                 .toList();
-        List<@Nullable Value> constants = Arrays.asList(new Value[relation.table().columns().size()]);
+        List<@Nullable Value> constants =
+                Arrays.asList(new Value[relation.table().columns().size()]);
         return new Body(List.of(new Atom(relation, relation.table().key(), cells)), List.of(), constants);
     }
 
@@ -91,14 +101,19 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
     /** Whether a NULL in this slot fails a join or a constant. */
     public boolean isJoined(int slot) {
         return constants.get(slot) != null
-                || atoms.stream().flatMap(Atom::slots).filter(used -> used == slot).count() > 1;
+                || atoms.stream()
+                                .flatMap(Atom::slots)
+                                .filter(used -> used == slot)
+                                .count()
+                        > 1;
     }
 
     boolean mayBeNull(int slot) {
         return !isJoined(slot)
                 && atoms.stream().anyMatch(atom -> {
                     int column = atom.columnOf(slot);
-                    return column >= 0 && !atom.relation().table().columns().get(column).notNull();
+                    return column >= 0
+                            && !atom.relation().table().columns().get(column).notNull();
                 });
     }
 

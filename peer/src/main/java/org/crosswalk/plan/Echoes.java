@@ -38,7 +38,8 @@ final class Echoes implements Inventor.Renaming {
 
     /** The name under which an id of this column comes back to it. */
     Term echoOf(Flows.Column id) {
-        return new Term.Rooted(Names.Sort.LINKED, Ids.wide(id.relation().name(id.column())), flows.family(id), id.column());
+        return new Term.Rooted(
+                Names.Sort.LINKED, Ids.wide(id.relation().name(id.column())), flows.family(id), id.column());
     }
 
     @Override
@@ -63,7 +64,8 @@ final class Echoes implements Inventor.Renaming {
         }
         rooted.add(new Flows.Column(key.relation(), key.column()));
         long family = flows.family(new Flows.Column(owner.relation(), owner.columnOf(slots.getFirst())));
-        return new Term.Rooted(Names.Sort.LINKED, Ids.wide(key.relation().name(key.column())), family, slots.getFirst());
+        return new Term.Rooted(
+                Names.Sort.LINKED, Ids.wide(key.relation().name(key.column())), family, slots.getFirst());
     }
 
     private Term byColumns(Inventor.Key key, List<Integer> slots) {
@@ -73,7 +75,10 @@ final class Echoes implements Inventor.Renaming {
             if (!flows.returns(key.body(), slot, key.relation(), column)) {
                 return key.term();
             }
-            values.put(column, new Term.Computed(new Expression.Variable(slot), key.relation().type(column), 0));
+            values.put(
+                    column,
+                    new Term.Computed(
+                            new Expression.Variable(slot), key.relation().type(column), 0));
         }
         Identifier identifier = new Identifier(key.relation(), key.column(), List.copyOf(values.keySet()));
         identifiers.add(identifier);

@@ -70,7 +70,9 @@ final class Flows {
 
     /** How many different expressions make new values on the cycle of this column. */
     int makers(Relation relation, int column) {
-        return makersOnCycle.getOrDefault(node(relation, column).cycle, Set.of()).size();
+        return makersOnCycle
+                .getOrDefault(node(relation, column).cycle, Set.of())
+                .size();
     }
 
     long family(Column column) {
@@ -78,7 +80,8 @@ final class Flows {
         if (start.family == 0) {
             long family = Long.MAX_VALUE;
             List<Node> members = new ArrayList<>();
-            for (Node member : Traverser.<Node>forGraph(node -> node.sharesIdsWith).breadthFirst(start)) {
+            for (Node member :
+                    Traverser.<Node>forGraph(node -> node.sharesIdsWith).breadthFirst(start)) {
                 family = Math.min(family, Ids.wide(member.column.relation().name(member.column.column())));
                 members.add(member);
             }
@@ -104,7 +107,8 @@ final class Flows {
             case Term.Invented invented -> invented.sort() != Names.Sort.LOOSE;
             case Term.Rooted _ -> true;
             case Term.Computed _ ->
-                !term.converts() && sources(body, term.slots().getFirst()).stream().allMatch(c -> node(c).mayBeBindable);
+                !term.converts()
+                        && sources(body, term.slots().getFirst()).stream().allMatch(c -> node(c).mayBeBindable);
         };
     }
 
@@ -128,9 +132,11 @@ final class Flows {
     /** Kosaraju's algorithm. Columns share a number exactly if each reaches the other. */
     private void findCycles() {
         List<Node> finished = new ArrayList<>();
-        Traverser.<Node>forGraph(node -> node.successors).depthFirstPostOrder(nodes.values()).forEach(finished::add);
-        Traverser<Node> backwards =
-                Traverser.forGraph(node -> node.predecessors.stream().filter(before -> before.cycle < 0).toList());
+        Traverser.<Node>forGraph(node -> node.successors)
+                .depthFirstPostOrder(nodes.values())
+                .forEach(finished::add);
+        Traverser<Node> backwards = Traverser.forGraph(node ->
+                node.predecessors.stream().filter(before -> before.cycle < 0).toList());
         int cycle = 0;
         for (Node root : finished.reversed()) {
             for (Node member : root.cycle < 0 ? backwards.breadthFirst(root) : List.<Node>of()) {
@@ -165,7 +171,8 @@ final class Flows {
 
     private boolean spread(Body body, Head head) {
         boolean grown = false;
-        for (Map.Entry<Integer, Term> cell : fires(body, head) ? head.terms().entrySet() : Set.<Map.Entry<Integer, Term>>of()) {
+        for (Map.Entry<Integer, Term> cell :
+                fires(body, head) ? head.terms().entrySet() : Set.<Map.Entry<Integer, Term>>of()) {
             Node node = node(head.relation(), cell.getKey());
             if (!node.mayBePlaceholder && mayBePlaceholder(body, cell.getValue())) {
                 node.mayBePlaceholder = true;

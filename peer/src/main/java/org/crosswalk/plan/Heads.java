@@ -59,11 +59,16 @@ final class Heads {
             }
             Relation parent = catalogue.relation(child.relation().peer(), fk.parent());
             List<Term> values = child.termsOf(fk.columns());
-            Head again = descendants.stream().filter(head -> head.relation() == parent).findFirst().orElse(null);
+            Head again = descendants.stream()
+                    .filter(head -> head.relation() == parent)
+                    .findFirst()
+                    .orElse(null);
             if (again != null) {
                 closeCircle(child, fk, again);
-            } else if (!Term.slotsOf(values).isEmpty() && heads.stream().noneMatch(head -> is(head, parent, fk, values))) {
-                Head added = parent(parent, fk, values, child.ifPlaceholder().isEmpty() ? values : child.ifPlaceholder());
+            } else if (!Term.slotsOf(values).isEmpty()
+                    && heads.stream().noneMatch(head -> is(head, parent, fk, values))) {
+                Head added =
+                        parent(parent, fk, values, child.ifPlaceholder().isEmpty() ? values : child.ifPlaceholder());
                 heads.add(added);
                 List<Head> chain = new ArrayList<>(descendants);
                 chain.add(added);

@@ -74,7 +74,8 @@ final class Inventor {
     /** The placeholder of one cell, which is the same whichever mapping leaves that cell unknown. */
     static Term ofCell(Relation relation, int column, List<Term> key, boolean isShared) {
         boolean links = isShared
-                || relation.table().foreignKeys().stream().anyMatch(fk -> fk.columns().contains(column));
+                || relation.table().foreignKeys().stream()
+                        .anyMatch(fk -> fk.columns().contains(column));
         return new Term.Invented(links ? Names.Sort.LINKED : Names.Sort.LOOSE, Ids.wide(relation.name(column)), key);
     }
 
@@ -90,7 +91,8 @@ final class Inventor {
         for (List<Integer> unique : home.isKey() ? relation.table().uniques() : List.<List<Integer>>of()) {
             List<Term> values = given(home.atom(), unique);
             if (values != null && isNeverNull(relation.table(), unique, values)) {
-                return new Term.Invented(Names.Sort.NAMED, new Identifier(relation, home.column(), unique).role(), values);
+                return new Term.Invented(
+                        Names.Sort.NAMED, new Identifier(relation, home.column(), unique).role(), values);
             }
         }
         List<Integer> described = home.isKey() ? bodySlots(List.of(home.atom())) : List.of();
@@ -110,7 +112,10 @@ final class Inventor {
     private @Nullable List<Term> given(Mapping.Atom atom, List<Integer> columns) {
         List<Term> terms = new ArrayList<>();
         for (int column : columns) {
-            Mapping.Term term = atom.terms().stream().filter(t -> t.column() == column).findFirst().orElse(null);
+            Mapping.Term term = atom.terms().stream()
+                    .filter(t -> t.column() == column)
+                    .findFirst()
+                    .orElse(null);
             if (term == null || term.value().slots().stream().anyMatch(underWay::contains)) {
                 return null;
             }
@@ -150,7 +155,8 @@ final class Inventor {
         kept.sort(Comparator.comparingInt(atom -> -body.closure(atom.key()).cardinality()));
         for (Body.Atom atom : wanted.isEmpty() ? List.<Body.Atom>of() : List.copyOf(kept)) {
             kept.remove(atom);
-            BitSet known = body.closure(kept.stream().flatMap(a -> a.key().stream()).toList());
+            BitSet known =
+                    body.closure(kept.stream().flatMap(a -> a.key().stream()).toList());
             if (!wanted.stream().allMatch(known::get)) {
                 kept.add(atom);
             }

@@ -19,7 +19,12 @@ public record Join(List<Lookup> lookups) {
 
     /** The join that starts from a row of one atom. */
     public static Join from(Rule rule, int atom) {
-        List<Integer> bound = rule.body().atoms().get(atom).slots().filter(rule.structural()::get).toList();
+        List<Integer> bound = rule.body()
+                .atoms()
+                .get(atom)
+                .slots()
+                .filter(rule.structural()::get)
+                .toList();
         return plan(rule, bound, atom);
     }
 
@@ -32,8 +37,13 @@ public record Join(List<Lookup> lookups) {
         Body body = rule.body();
         BitSet bound = new BitSet();
         slots.forEach(bound::set);
-        IntStream.range(0, body.constants().size()).filter(s -> body.constants().get(s) != null).forEach(bound::set);
-        List<Integer> left = new ArrayList<>(IntStream.range(0, body.atoms().size()).filter(i -> i != start).boxed().toList());
+        IntStream.range(0, body.constants().size())
+                .filter(s -> body.constants().get(s) != null)
+                .forEach(bound::set);
+        List<Integer> left = new ArrayList<>(IntStream.range(0, body.atoms().size())
+                .filter(i -> i != start)
+                .boxed()
+                .toList());
         List<Lookup> lookups = new ArrayList<>();
         while (!left.isEmpty()) {
             Lookup next = left.stream()

@@ -41,7 +41,8 @@ public final class Names {
     }
 
     public Value.Placeholder name(Sort sort, long role, List<Value> arguments) {
-        Decoder hash = new Decoder(mac.doFinal(new Encoder().fixed64(role).tuple(arguments).toBytes()));
+        Decoder hash = new Decoder(
+                mac.doFinal(new Encoder().fixed64(role).tuple(arguments).toBytes()));
         return sorted(sort, hash.fixed64(), hash.fixed64());
     }
 

@@ -38,7 +38,9 @@ public record Plan(List<Rule> rules, List<Identifier> identifiers, Map<Relation,
         Echoes echoes = new Echoes(flows, inventedKeys);
         inventedKeys.stream().filter(key -> key.relation().peer().equals(peer)).forEach(echoes::rename);
         List<Rule> rules = new ArrayList<>();
-        List<Mapping> own = catalogue.network().mappings().stream().filter(m -> m.source().equals(peer)).toList();
+        List<Mapping> own = catalogue.network().mappings().stream()
+                .filter(m -> m.source().equals(peer))
+                .toList();
         for (Mapping mapping : own) {
             Body body = Body.of(mapping, catalogue);
             List<Head> heads = Heads.of(mapping, body, catalogue, echoes);
@@ -65,7 +67,9 @@ public record Plan(List<Rule> rules, List<Identifier> identifiers, Map<Relation,
             if (!flows.isEndless(body, head.relation(), column, term)) {
                 continue;
             }
-            List<Integer> returning = term.slots().stream().filter(slot -> flows.returns(body, slot, head.relation(), column)).toList();
+            List<Integer> returning = term.slots().stream()
+                    .filter(slot -> flows.returns(body, slot, head.relation(), column))
+                    .toList();
             reinvented.addAll(returning);
             if (!(term instanceof Term.Computed)) {
                 continue;
@@ -78,7 +82,8 @@ public record Plan(List<Rule> rules, List<Identifier> identifiers, Map<Relation,
                 cost = Math.max(cost, Math.clamp(Math.round(8 * Math.log(ways) / Math.log(2)), 1, MAX_BRANCHING_COST));
             }
         }
-        return Rules.compile(Ids.of(mapping.name() + "#" + number), Ids.of(mapping.name()), body, head, cost, reinvented);
+        return Rules.compile(
+                Ids.of(mapping.name() + "#" + number), Ids.of(mapping.name()), body, head, cost, reinvented);
     }
 
     private static List<Identifier> identifiers(List<Relation> relations, Flows flows, Echoes echoes) {
@@ -90,7 +95,9 @@ public record Plan(List<Rule> rules, List<Identifier> identifiers, Map<Relation,
                         .forEach(unique -> found.add(new Identifier(relation, id, unique)));
             }
         }
-        echoes.identifiers().stream().filter(id -> relations.contains(id.relation())).forEach(found::add);
+        echoes.identifiers().stream()
+                .filter(id -> relations.contains(id.relation()))
+                .forEach(found::add);
         return List.copyOf(found);
     }
 
@@ -117,7 +124,8 @@ public record Plan(List<Rule> rules, List<Identifier> identifiers, Map<Relation,
             slots.stream()
                     .filter(body::mayBeNull)
                     .flatMap(slot -> Flows.sources(body, slot).stream())
-                    .forEach(c -> nullable.computeIfAbsent(c.relation(), _ -> new HashSet<>()).add(c.column()));
+                    .forEach(c -> nullable.computeIfAbsent(c.relation(), _ -> new HashSet<>())
+                            .add(c.column()));
         }
         return nullable;
     }

@@ -43,7 +43,8 @@ final class Rules {
         IntStream.range(0, body.constants().size()).filter(body::isJoined).forEach(structural::set);
         identifying = new HashSet<>(keySlots);
         head.terms().forEach((column, term) -> {
-            if (head.relation().table().foreignKeys().stream().anyMatch(fk -> fk.columns().contains(column))) {
+            if (head.relation().table().foreignKeys().stream()
+                    .anyMatch(fk -> fk.columns().contains(column))) {
                 identifying.addAll(term.slots());
             }
         });
@@ -60,9 +61,21 @@ final class Rules {
             }
         });
         List<Integer> group = rules.isOneToOne() ? null : rules.keySlots;
-        boolean erases = rules.isDetermined(rules.driver) && head.ifPlaceholder().isEmpty();
+        boolean erases =
+                rules.isDetermined(rules.driver) && head.ifPlaceholder().isEmpty();
         return new Rule(
-                id, mapping, body, head.relation(), head.key(), cells, rules.structural, head.ifPlaceholder(), group, erases, cost, reinvented);
+                id,
+                mapping,
+                body,
+                head.relation(),
+                head.key(),
+                cells,
+                rules.structural,
+                head.ifPlaceholder(),
+                group,
+                erases,
+                cost,
+                reinvented);
     }
 
     /** Each row offers the value of its key column {@code id} to the placeholder {@code name}. */
@@ -70,17 +83,24 @@ final class Rules {
         Body body = Body.reading(relation, name.slots());
         Term value = new Term.Computed(new Expression.Variable(id), relation.type(id), 0);
         Rules rules = new Rules(body, new Head(relation, new TreeMap<>(), Set.of(), List.of()), List.of(name));
-        Rule.Cell cell = new Rule.Cell(0, value, rules.reads(new Read(0, EXISTS, -1), value), false, true, Rule.Sharing.NONE);
-        return new Rule(0, 0, body, null, List.of(name), List.of(cell), rules.structural, List.of(), null, false, 0, List.of());
+        Rule.Cell cell =
+                new Rule.Cell(0, value, rules.reads(new Read(0, EXISTS, -1), value), false, true, Rule.Sharing.NONE);
+        return new Rule(
+                0, 0, body, null, List.of(name), List.of(cell), rules.structural, List.of(), null, false, 0, List.of());
     }
 
     /** The body row that the head row stands for. */
     private int driver(Head head) {
-        Comparator<Integer> fitness = Comparator.<Integer>comparingLong(
-                        i -> keySlots.stream().filter(body.closure(atom(i).key())::get).count())
+        Comparator<Integer> fitness = Comparator.<Integer>comparingLong(i -> keySlots.stream()
+                        .filter(body.closure(atom(i).key())::get)
+                        .count())
                 .thenComparing(this::isDetermined)
-                .thenComparingLong(i -> atom(i).slots().filter(carried::contains).count())
-                .thenComparing(i -> atom(i).relation().table().name().equals(head.relation().table().name()))
+                .thenComparingLong(
+                        i -> atom(i).slots().filter(carried::contains).count())
+                .thenComparing(i -> atom(i).relation()
+                        .table()
+                        .name()
+                        .equals(head.relation().table().name()))
                 .thenComparingInt(i -> -i);
         return IntStream.range(0, body.atoms().size()).boxed().max(fitness).orElseThrow();
     }
@@ -88,7 +108,8 @@ final class Rules {
     private Rule.Cell cell(int column, Term term, boolean isDefault, boolean converts) {
         Read direct = term.slots().stream()
                 .map(this::source)
-                .min(Comparator.comparing((Read read) -> read.column() == EXISTS).thenComparing(read -> read.atom() != driver))
+                .min(Comparator.comparing((Read read) -> read.column() == EXISTS)
+                        .thenComparing(read -> read.atom() != driver))
                 .orElse(new Read(driver, EXISTS, -1));
         Read asker = isEntity(direct.atom()) ? null : asker(direct.atom());
         Read carrier = asker == null ? direct : asker;
@@ -118,7 +139,9 @@ final class Rules {
                 .boxed()
                 .min(Comparator.comparing((Integer i) -> i != driver).thenComparing(i -> !isEntity(i)))
                 .orElseThrow();
-        return atom(best).key().contains(slot) ? new Read(best, EXISTS, -1) : new Read(best, atom(best).columnOf(slot), slot);
+        return atom(best).key().contains(slot)
+                ? new Read(best, EXISTS, -1)
+                : new Read(best, atom(best).columnOf(slot), slot);
     }
 
     /** The cell whose value was looked up in this atom, perhaps by way of other look-up tables, or null. */
@@ -159,7 +182,8 @@ final class Rules {
     /** The head keeps the key by which the row was joined, or names the row in some other way beside what it takes from it. */
     private boolean isParent(Body.Atom atom) {
         return atom.key().stream().allMatch(slot -> carried.contains(slot) && body.isJoined(slot))
-                || (atom.slots().anyMatch(identifying::contains) && atom.slots().filter(carried::contains).count() > 1);
+                || (atom.slots().anyMatch(identifying::contains)
+                        && atom.slots().filter(carried::contains).count() > 1);
     }
 
     private boolean isOneToOne() {

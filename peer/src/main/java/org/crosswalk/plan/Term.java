@@ -29,7 +29,10 @@ public sealed interface Term {
         public Value evaluate(Value[] slots, Names names) {
             Value value = expression.evaluate(slots);
             if (value instanceof Value.Placeholder && converts()) {
-                return names.name(Names.Sort.LOOSE, role, slots().stream().map(slot -> slots[slot]).toList());
+                return names.name(
+                        Names.Sort.LOOSE,
+                        role,
+                        slots().stream().map(slot -> slots[slot]).toList());
             }
             return type.fitOrKeep(value);
         }

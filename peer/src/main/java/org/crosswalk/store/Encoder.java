@@ -83,12 +83,16 @@ public final class Encoder {
             case Value.Int v -> octet(INT).signed(v.value());
             case Value.Real v -> octet(REAL).fixed64(Double.doubleToLongBits(v.value()));
             case Value.Decimal v ->
-                octet(DECIMAL).signed(v.value().scale()).bytes(v.value().unscaledValue().toByteArray());
+                octet(DECIMAL)
+                        .signed(v.value().scale())
+                        .bytes(v.value().unscaledValue().toByteArray());
             case Value.Text v -> octet(TEXT).text(v.value());
             case Value.Bool v -> octet(v.value() ? TRUE : FALSE);
             case Value.Date v -> octet(DATE).signed(v.value().toEpochDay());
             case Value.Timestamp v ->
-                octet(TIMESTAMP).signed(v.value().toEpochSecond(ZoneOffset.UTC)).number(v.value().getNano());
+                octet(TIMESTAMP)
+                        .signed(v.value().toEpochSecond(ZoneOffset.UTC))
+                        .number(v.value().getNano());
             case Value.Placeholder v -> octet(PLACEHOLDER).fixed64(v.high()).fixed64(v.low());
         };
     }

@@ -76,7 +76,8 @@ record Firing(Catalogue catalogue, Names names, Rule rule, Match match) {
         boolean sharingRose = cell.sharing().compareTo(carrier.sharing()) > 0;
         boolean converted = cell.converts()
                 || sharingRose
-                || Ids.of(Objects.requireNonNull(rule.target()).peer()) == carrier.source().origin()
+                || Ids.of(Objects.requireNonNull(rule.target()).peer())
+                        == carrier.source().origin()
                 || (carrier.column() != Relation.EXISTS && !carrier.value().equals(value));
         int conversions = carrier.conversions() + (converted ? 1 : 0);
         int depth = match.read().stream().mapToInt(Entry::depth).max().orElseThrow() + rule.cost(match.values());

@@ -17,7 +17,6 @@ import org.crosswalk.value.Value;
 /** One row through the phases: what arrives in it now, what it had before, and so what passes. */
 final class Row {
     private static final int FORCEFUL_SPELLS = 3;
-    private static final int FORCEFUL_SPELLS_AGAINST_ECHOES = 8;
 
     private final Site site;
     private final RowId id;
@@ -27,11 +26,13 @@ final class Row {
 
     private Set<Entry> arrived = new LinkedHashSet<>();
     private Set<Entry> live = new LinkedHashSet<>();
+    private Set<Entry> free = new LinkedHashSet<>();
     private final List<Entry> carriers = new ArrayList<>();
     private final List<Entry> joinable = new ArrayList<>();
 
     private Set<Entry> arrivedBefore = Set.of();
     private Set<Entry> liveBefore = Set.of();
+    private Set<Entry> freeBefore = Set.of();
     /** For each entry that stood before (in an export: was live), which spell of its transaction that was. */
     private Map<Entry, Integer> spellBefore = Map.of();
 
@@ -80,7 +81,7 @@ final class Row {
     }
 
     boolean changed() {
-        return !arrived.equals(arrivedBefore) || !live.equals(liveBefore);
+        return !arrived.equals(arrivedBefore) || !live.equals(liveBefore) || !free.equals(freeBefore);
     }
 
     void logMarker(Entry marker) {
@@ -98,6 +99,8 @@ final class Row {
         arrived.forEach(cuts::remember);
         arrivedBefore = arrived;
         liveBefore = live;
+        freeBefore = free;
+        free = new LinkedHashSet<>();
         arrived = new LinkedHashSet<>();
         live = new LinkedHashSet<>();
         carriers.clear();
@@ -117,6 +120,9 @@ final class Row {
             return;
         }
         live.add(entry);
+        if (isFree(entry)) {
+            free.add(entry);
+        }
         if (passes(entry, true)) {
             carriers.add(entry);
         }
@@ -132,6 +138,16 @@ final class Row {
         }
     }
 
+    private boolean isFree(Entry entry) {
+        boolean isReady = liveBefore.contains(entry)
+                || id.kind() == RowId.Kind.ALIAS
+                || (entry.conversions() == 0 && entry.depth() == 0);
+        return isReady
+                && (freeBefore.contains(entry)
+                        || liveBefore.stream()
+                                .noneMatch(other -> other.source().equals(entry.source()) && beats(other, entry)));
+    }
+
     private boolean passes(Entry entry, boolean asCarrier) {
         return switch (id.kind()) {
             case STAGED -> true;
@@ -139,18 +155,15 @@ final class Row {
             case TABLE, ALIAS ->
                 entry.kind() != Entry.Kind.REJECT
                         && (entry.kind() != Entry.Kind.ERASE || asCarrier)
-                        && (liveBefore.contains(entry)
-                                || id.kind() == RowId.Kind.ALIAS
-                                || (entry.conversions() == 0 && entry.depth() == 0))
+                        && free.contains(entry)
                         && liveBefore.stream().noneMatch(other -> blocked(entry, other, asCarrier));
         };
     }
 
     private boolean blocked(Entry entry, Entry by, boolean asCarrier) {
         return beats(by, entry)
-                && (!Order.agree(by, entry) || by.source().equals(entry.source()))
-                && wasForceful(
-                        by, by.source().equals(entry.source()) ? FORCEFUL_SPELLS_AGAINST_ECHOES : FORCEFUL_SPELLS)
+                && !Order.agree(by, entry)
+                && wasForceful(by)
                 && !(asCarrier
                         && !sameOrigin(by, entry)
                         && mayBeJudgedOtherwise(site.originOf(by), site.originOf(entry)));
@@ -164,7 +177,7 @@ final class Row {
                 && by.patch() == entry.patch()
                 && by.target().equals(entry.target())
                 && (by.source().isBefore(entry.source()) || (by.source().equals(entry.source()) && beats(by, entry)))
-                && wasForceful(by, FORCEFUL_SPELLS)
+                && wasForceful(by)
                 && liveBefore.stream()
                         .noneMatch(between -> between.column() == entry.column()
                                 && sameOrigin(between, entry)
@@ -181,8 +194,8 @@ final class Row {
                 .toList();
     }
 
-    private boolean wasForceful(Entry entry, int spells) {
-        return spellBefore.getOrDefault(entry, Integer.MAX_VALUE) <= spells;
+    private boolean wasForceful(Entry entry) {
+        return spellBefore.getOrDefault(entry, Integer.MAX_VALUE) <= FORCEFUL_SPELLS;
     }
 
     private boolean beats(Entry one, Entry other) {
