@@ -52,7 +52,7 @@ final class Closer {
             long closed = last == null ? Long.MAX_VALUE : board.closed(link.id, self);
             if (last == null || closed >= last) {
                 claimed.remove(link.id);
-            } else if (link.taken() > closed) {
+            } else if (link.taken() > closed && !link.isRecovering) {
                 underWay.add(new Closing(link.id, self, link.taken()));
             }
         }

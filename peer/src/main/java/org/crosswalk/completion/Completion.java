@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,10 +24,13 @@ import org.crosswalk.store.Encoder;
 public final class Completion {
     /** Takes the frame for one connection. */
     public interface Wire {
-        void send(String neighbour, long connection, Encoder frame);
+        void send(String neighbour, Encoder frame);
     }
 
     private static final int DELIVERIES_PER_MESSAGE = 200;
+    /** What one part of an errand counts as. */
+    private static final int DELIVERIES_PER_ERRAND = 500;
+
     private static final int DELIVERIES_PER_TURN = 2_000;
     private static final int CLAIMS_PER_FRAME = 2_000;
     private static final long TICK_MS = 250;
@@ -48,6 +52,8 @@ public final class Completion {
     private long nowMs;
     private long activity;
     private boolean mustSync;
+    private boolean isRecovering;
+    private boolean isGathering;
 
     public Completion(String name, Exchange.Parts parts, Exchange exchange, Gatekeeper gatekeeper) {
         this.exchange = exchange;
@@ -65,7 +71,7 @@ public final class Completion {
             links.put(link.id, link);
             for (Outbox.Unsettled message : link.outbox.unsettled.values()) {
                 debts.sent(message.wave());
-                if (message.wave().depth() == 1) {
+                if (message.wave().isLaunched()) {
                     launcher.resume(message.claim());
                 }
             }
@@ -78,14 +84,14 @@ public final class Completion {
         nowMs = now;
     }
 
-    public void connected(String neighbour, long connection) {
+    public void connected(String neighbour) {
         if (connections == 0) {
             // It was this peer that was away, so the others get their time to answer.
             links.values().forEach(link -> link.stalledSinceMs = Math.max(link.stalledSinceMs, nowMs));
         }
         Link link = link(neighbour);
         connections += link.isConnected ? 0 : 1;
-        link.connect(connection, nowMs);
+        link.connect(nowMs);
         activity++;
     }
 
@@ -99,14 +105,16 @@ public final class Completion {
     }
 
     /** Decodes and checks a frame, which throws if it is malformed, and returns how to take it in. That gives its clock. */
-    public LongSupplier read(String neighbour, Decoder in) {
+    public LongSupplier read(String neighbour, Decoder in, Escort escort) {
         Link link = link(neighbour);
         Frame frame = Frame.read(in);
         customs.check(frame, link);
         List<Link.Inbound> messages = new ArrayList<>();
         for (Frame.Numbered numbered : frame.messages()) {
-            messages.add(new Link.Inbound(numbered.sequence(), Message.read(numbered.message())));
-            customs.check(messages.getLast().message(), link);
+            Message message = Message.read(numbered.message());
+            customs.check(message, link);
+            Escort.Errand errand = message.errand().length == 0 ? null : escort.read(neighbour, message.wave().carrier(), message.errand());
+            messages.add(new Link.Inbound(numbered.sequence(), message, errand));
         }
         return () -> {
             receive(link, frame);
@@ -121,19 +129,57 @@ public final class Completion {
         changed();
     }
 
+    public Port port(String neighbour) {
+        return new Port(link(neighbour));
+    }
+
+    /**
+     * To others, a recovering peer is as good as absent: it closes no claim, and tells no leaf of a seal.
+     *
+     * @param gathering whether a sweep of all rows will follow, so that what repairs bring need not be noted
+     */
+    public void setRecovering(boolean recovering, boolean gathering) {
+        isRecovering = recovering;
+        isGathering = gathering;
+    }
+
+    /** Queues a part of an own repair. */
+    public void spread(Stamp repair, Map<String, List<Delivery>> outgoing) {
+        letters(new Message.Wave(repair, 1), outgoing).forEach(this::send);
+    }
+
+    /** Queues an errand for a neighbour's {@link Escort}. */
+    public void post(String neighbour, Stamp repair, Encoder errand) {
+        Message message = new Message(new Message.Wave(repair, 1), List.of(), errand.toBytes());
+        send(new Launcher.Letter(Ids.of(neighbour), message, message.toBytes()));
+    }
+
+    /** Seals an own repair, and with it every transaction of this peer's log. */
+    public void sealRepair(Stamp repair) {
+        commit(repair, Map.of());
+        links.values().forEach(link -> link.awaitsSeal = true);
+    }
+
+    /** Numbers further messages beyond all that this peer had claimed before it started over. */
+    public void leapPastClaims() {
+        Map<Integer, Long> highest = new HashMap<>();
+        board.read(0, claim -> highest.merge(claim.addressee(), claim.sender() == self ? claim.sequence() : 0, Math::max), _ -> {});
+        links.forEach((id, link) -> new Port(link).leapPast(Math.max(highest.getOrDefault(id, 0L), board.closed(self, id))));
+    }
+
     /** Takes in a bounded amount from the neighbours in turn, and then settles, claims, seals and closes what it can. */
     public void work() {
         for (int budget = DELIVERIES_PER_TURN, before = 0; budget > 0 && budget != before; ) {
             before = budget;
             for (Link link : links.values()) {
-                budget -= link.inbox.isEmpty() ? 0 : take(link, link.inbox.remove());
+                budget -= link.inbox.isEmpty() ? 0 : take(link, link.inbox.element());
             }
         }
         if (connections > 0) {
             launcher.launchQueued(this::send);
         }
         for (Link link : links.values()) {
-            if (!link.outbox.unsettled.isEmpty() && link.isStuck(nowMs)) {
+            if (!link.outbox.unsettled.isEmpty() && (link.isRecovering || link.isStuck(nowMs))) {
                 claimAll(link);
             }
             if (!estate.isEmpty() && link.isAbsent(nowMs) && link.inbox.isEmpty()) {
@@ -142,7 +188,7 @@ public final class Completion {
                 estate.execute(link, mayAct ? this::publish : _ -> {}, mayAct ? this::seal : _ -> {});
             }
         }
-        for (List<Closing> due = closer.due(); !due.isEmpty(); due = closer.due()) {
+        for (List<Closing> due = isRecovering ? List.of() : closer.due(); !due.isEmpty(); due = closer.due()) {
             due.forEach(this::publish);
         }
         seal(launcher.seal());
@@ -150,10 +196,11 @@ public final class Completion {
     }
 
     /** Sends what is due, and returns whether the turn's writes must be durable before that leaves. */
-    public boolean flush(long clock, Wire wire) {
+    public boolean flush(long clock, Escort escort, Wire wire) {
         for (Link link : links.values()) {
-            if (link.isConnected && (isUrgent(link) || (hasSeals(link) && nowMs >= gossipAtMs(link)))) {
-                flush(link, clock, wire);
+            List<Frame.Numbered> messages = link.isConnected ? depart(link, escort) : List.of();
+            if (link.isConnected && (!messages.isEmpty() || isUrgent(link) || (hasSeals(link) && nowMs >= gossipAtMs(link)))) {
+                flush(link, clock, messages, wire);
             }
         }
         boolean result = mustSync;
@@ -209,23 +256,32 @@ public final class Completion {
     /** Returns how much work that was. */
     private int take(Link link, Link.Inbound inbound) {
         Message message = inbound.message();
-        Stamp carrier = message.wave().carrier();
-        if (link.take(inbound.sequence())) {
+        Escort.Errand errand = inbound.errand();
+        changed();
+        if (errand != null && inbound.sequence() > link.taken() && !errand.run(result -> follow(link, message.wave(), result, Set.of()))) {
+            return DELIVERIES_PER_ERRAND;
+        }
+        link.inbox.remove();
+        if (link.take(inbound.sequence()) && errand == null) {
             Set<Long> edits = new HashSet<>();
             message.deliveries().forEach(delivery -> delivery.forEachGate(gate -> edits.addAll(gate.edits())));
-            Exchange.Result result = exchange.receive(carrier, message.deliveries());
-            gatekeeper.arrive(carrier, result.arrivals(), edits, link);
-            letters(message.wave().next(), result.outgoing()).forEach(this::send);
+            follow(link, message.wave(), exchange.receive(message.wave().carrier(), message.deliveries()), edits);
         }
         debts.taken(link, inbound.sequence(), message.wave());
-        changed();
-        return message.deliveries().size() + 1;
+        return errand == null ? message.deliveries().size() + 1 : DELIVERIES_PER_ERRAND;
     }
 
-    private static List<Launcher.Letter> letters(Message.Wave wave, Map<String, List<Delivery>> outgoing) {
+    private void follow(Link link, Message.Wave wave, Exchange.Result result, Set<Long> edits) {
+        if (!isGathering || !wave.carrier().isRepair()) {
+            gatekeeper.arrive(wave.carrier(), result.arrivals(), edits, link);
+        }
+        letters(wave.next(), result.outgoing()).forEach(this::send);
+    }
+
+    private List<Launcher.Letter> letters(Message.Wave wave, Map<String, List<Delivery>> outgoing) {
         List<Launcher.Letter> letters = new ArrayList<>();
         outgoing.forEach((neighbour, deliveries) -> {
-            for (List<Delivery> some : Lists.partition(deliveries, DELIVERIES_PER_MESSAGE)) {
+            for (List<Delivery> some : Lists.partition(link(neighbour).isMuted ? List.<Delivery>of() : deliveries, DELIVERIES_PER_MESSAGE)) {
                 Message message = new Message(wave, some);
                 letters.add(new Launcher.Letter(Ids.of(neighbour), message, message.toBytes()));
             }
@@ -247,15 +303,16 @@ public final class Completion {
         return link.outbox.add(letter.message(), letter.bytes()).claim();
     }
 
+    /** A repair changes nothing that is not claimed anyway, so it is waited for while that is possible, and never holds anybody up. */
     private void claimAll(Link link) {
         link.claimedAtMs = nowMs;
-        for (Outbox.Unsettled message : link.outbox.claimAll()) {
-            if (!link.isLeaf) {
+        for (Outbox.Unsettled message : link.outbox.claimAll(!link.isConnected)) {
+            if (!link.isLeaf && !message.wave().carrier().isRepair()) {
                 publish(message.claim());
             }
             debts.settled(message.wave());
+            changed();
         }
-        changed();
     }
 
     private void publish(Claim claim) {
@@ -280,7 +337,22 @@ public final class Completion {
         }
     }
 
-    private void flush(Link link, long clock, Wire wire) {
+    private static List<Frame.Numbered> depart(Link link, Escort escort) {
+        if (!link.outbox.canSend() || !escort.clear(link.name)) {
+            return List.of();
+        }
+        List<Frame.Numbered> messages = new ArrayList<>();
+        link.outbox.send(messages);
+        for (Frame.Numbered numbered : messages) {
+            Message.Wave wave = Message.Wave.read(new Decoder(numbered.message()));
+            if (wave.isLaunched()) {
+                escort.accompany(link.name, wave.carrier());
+            }
+        }
+        return messages;
+    }
+
+    private void flush(Link link, long clock, List<Frame.Numbered> messages, Wire wire) {
         Frame frame = new Frame(clock, link.takenOnConnection);
         link.takenTold = link.takenOnConnection;
         if (link.boardTold < board.last()) {
@@ -290,7 +362,7 @@ public final class Completion {
                     Frame part = new Frame(clock, frame.taken());
                     part.claims().addAll(frame.claims());
                     frame.claims().clear();
-                    wire.send(link.name, link.connection, part.write(new Encoder()));
+                    wire.send(link.name, part.write(new Encoder()));
                 }
             }, frame.closings()::add);
             link.boardTold = board.last();
@@ -301,16 +373,15 @@ public final class Completion {
         }
         frame.acknowledged().addAll(link.toAcknowledge);
         link.toAcknowledge.clear();
-        link.outbox.send(frame.messages());
+        frame.messages().addAll(messages);
         if (!frame.messages().isEmpty()) {
             launcher.bequeath(link, links, frame.wills());
         }
-        wire.send(link.name, link.connection, frame.write(new Encoder()));
+        wire.send(link.name, frame.write(new Encoder()));
     }
 
     private boolean isUrgent(Link link) {
         return !link.toAcknowledge.isEmpty()
-                || link.outbox.canSend()
                 || link.takenTold != link.takenOnConnection
                 || link.boardTold < board.last()
                 || (link.awaitsSeal && hasSeals(link));
@@ -318,7 +389,7 @@ public final class Completion {
 
     /** No claims are published for a leaf. Instead it hears of no seal until it has all that was queued for it. */
     private boolean hasSeals(Link link) {
-        return link.sealsTold < gossip.last() && !(link.isLeaf && link.outbox.isBehind());
+        return link.sealsTold < gossip.last() && !(link.isLeaf && (isRecovering || link.outbox.isBehind()));
     }
 
     private long gossipAtMs(Link link) {

@@ -1,26 +1,33 @@
 package org.crosswalk.completion;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.crosswalk.exchange.Advert;
 import org.crosswalk.exchange.Delivery;
+import org.crosswalk.exchange.Retraction;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 
 /** Lets in from a neighbour only what its mappings to this peer can produce. */
 final class Customs {
     private final Catalogue catalogue;
+    /** For each neighbour, one of its mappings to this peer. */
+    private final Map<String, Integer> mappings = new HashMap<>();
     private final Map<String, Set<Relation>> writable = new HashMap<>();
 
     Customs(Catalogue catalogue, String self) {
         this.catalogue = catalogue;
         for (Mapping mapping : catalogue.network().mappings()) {
             if (mapping.target().equals(self)) {
+                mappings.put(mapping.source(), Ids.of(mapping.name()));
                 Set<Relation> tables = writable.computeIfAbsent(mapping.source(), _ -> new HashSet<>());
                 mapping.head().forEach(atom -> addWithParents(catalogue.relation(self, atom.table().name()), tables));
             }
@@ -46,6 +53,7 @@ final class Customs {
             int columns = 1;
             if (row.kind() == RowId.Kind.ALIAS) {
                 require(!tables.isEmpty() && row.owner() == 0 && row.key().size() == 1 && Names.isBindable(row.key().getFirst()));
+                Retraction.noteSender(delivery, requireNonNull(mappings.get(from.name)));
             } else {
                 Relation table = catalogue.relation(row.owner());
                 require(row.kind() != RowId.Kind.EXPORT && tables.contains(table) && row.key().size() == table.table().key().size());

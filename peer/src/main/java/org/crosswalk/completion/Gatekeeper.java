@@ -160,7 +160,7 @@ public final class Gatekeeper {
     }
 
     private void listOverdue(Stamp transaction, Pending entry) {
-        if (!entry.isListed && !parts.policy().isOwn(transaction) && !parts.seals().has(transaction)) {
+        if (!entry.isListed && !transaction.isRepair() && !parts.policy().isOwn(transaction) && !parts.seals().has(transaction)) {
             Link link = entry.cameBy;
             String peer = link != null && !link.isConnected ? link.name : parts.catalogue().peer(transaction.origin());
             parcels.open(transaction, entry.parcels).rows().stream()

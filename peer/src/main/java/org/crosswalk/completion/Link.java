@@ -6,10 +6,11 @@ import java.util.List;
 import java.util.Queue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Batch;
+import org.jspecify.annotations.Nullable;
 
 /** One peer's side of its dealings with one neighbour. */
 final class Link {
-    record Inbound(long sequence, Message message) {}
+    record Inbound(long sequence, Message message, Escort.@Nullable Errand errand) {}
 
     /** How long a lost connection has to come back before it counts as an absence. */
     static final long GRACE_MS = 1_000;
@@ -29,8 +30,9 @@ final class Link {
     private final Batch batch;
     private final String takenCounter;
 
+    boolean isRecovering;
+    boolean isMuted;
     boolean isConnected;
-    long connection;
     /** Since when it has been cut off or, if it is connected, has had messages to take and taken none. */
     long stalledSinceMs;
 
@@ -55,9 +57,8 @@ final class Link {
         takenCounter = "taken " + id;
     }
 
-    void connect(long number, long nowMs) {
+    void connect(long nowMs) {
         isConnected = true;
-        connection = number;
         stalledSinceMs = nowMs;
         heardAtMs = nowMs;
         claimedAtMs = nowMs;

@@ -31,6 +31,7 @@ final class Outbox {
     final NavigableMap<Long, Unsettled> unsettled = new TreeMap<>();
     private final Queue<InFlight> inFlight = new ArrayDeque<>();
     private int inFlightBytes;
+    private long first;
     private long sent;
     private long taken;
 
@@ -74,11 +75,25 @@ final class Outbox {
         return message;
     }
 
-    /** Settles every message without an acknowledgement, and returns them. */
-    List<Unsettled> claimAll() {
-        List<Unsettled> claimed = List.copyOf(unsettled.values());
-        unsettled.clear();
-        batch.setCounter(claimedCounter, last());
+    /** The first message that is not acknowledged, or the one after the last. */
+    long first() {
+        first = next(first);
+        return first;
+    }
+
+    void skipTo(long sequence) {
+        batch.setCounter(lastCounter, Math.max(last(), sequence));
+    }
+
+    /** Settles the messages without an acknowledgement, perhaps but for those of repairs, and returns them. */
+    List<Unsettled> claimAll(boolean withRepairs) {
+        List<Unsettled> claimed = unsettled.values().stream()
+                .filter(message -> withRepairs || !message.wave().carrier().isRepair())
+                .toList();
+        for (Unsettled message : claimed) {
+            unsettled.remove(message.claim().sequence());
+            batch.setCounter(claimedCounter, Math.max(batch.counter(claimedCounter), message.claim().sequence()));
+        }
         return claimed;
     }
 
@@ -86,7 +101,7 @@ final class Outbox {
     void rewind() {
         inFlight.clear();
         inFlightBytes = 0;
-        sent = next(0) - 1;
+        sent = first() - 1;
         taken = sent;
     }
 

@@ -19,7 +19,7 @@ public final class Advert {
     final Entry entry;
     final Time born;
     /** The sorted tokens of every {@link Pass}, at any peer, that the derivation rests on. */
-    final long[] witness;
+    long[] witness;
     /** The ids of the mappings that carried the entry here. */
     final List<Integer> route;
 

@@ -69,7 +69,7 @@ final class Aliases {
         return found;
     }
 
-    private void tell(Row alias, String neighbour, boolean afresh, Derivation round, Mail mail) {
+    void tell(Row alias, String neighbour, boolean afresh, Derivation round, Mail mail) {
         for (Pass pass : alias.passes) {
             if (pass.has(Pass.CARRIES)
                     && pass.entry().kind() == Entry.Kind.VALUE

@@ -37,6 +37,8 @@ public final class Exchange {
     private final Chase chase;
     private final Aliases aliases;
     private final Unifier.Context unifying;
+    private final Resender resender;
+    private final long tokenSeries;
 
     public Exchange(String self, Parts parts, Plan plan, Names names, long nonce) {
         this.self = self;
@@ -51,6 +53,17 @@ public final class Exchange {
         chase = new Chase(self, plan.rules(), parts.rows(), indexes, conclusions, exports);
         aliases = new Aliases(parts.catalogue(), parts.rows(), parts.policy());
         unifying = new Unifier.Context(self, parts.batch(), parts.rows(), names, plan.identifiers());
+        resender = new Resender(parts, plan.rules(), indexes, conclusions, aliases);
+        tokenSeries = picker.lastToken();
+    }
+
+    public Resender resender() {
+        return resender;
+    }
+
+    /** The number after which this start draws its tokens, one by one. */
+    public long tokenSeries() {
+        return tokenSeries;
     }
 
     /** Takes in the entries of an own transaction, by row. */

@@ -24,6 +24,10 @@ final class Picker {
         lastToken = (nonce + policy.self()) * 0x9e3779b97f4a7c15L >>> 2;
     }
 
+    long lastToken() {
+        return lastToken;
+    }
+
     void pick(Row row, Gate carrier) {
         for (Gate world : worlds(row, carrier)) {
             int heard;

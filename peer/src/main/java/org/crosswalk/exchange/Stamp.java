@@ -17,6 +17,23 @@ public record Stamp(long clock, int origin) implements Comparable<Stamp> {
     /** After every transaction. */
     public static final Stamp LAST = new Stamp(Long.MAX_VALUE, 0);
 
+    private static final int REPAIR_EVERY = 1_000;
+
+    /** The repair of a peer that has always been sealed. */
+    public static Stamp sealedRepair(int origin) {
+        return new Stamp(0, origin);
+    }
+
+    /** The first repair from this stamp on. */
+    public Stamp nextRepair() {
+        return new Stamp(clock - clock % REPAIR_EVERY + REPAIR_EVERY - 1, origin);
+    }
+
+    /** A repair travels as a transaction does, but only brings again what others have done. No transaction has such a clock. */
+    public boolean isRepair() {
+        return clock == 0 || clock % REPAIR_EVERY == REPAIR_EVERY - 1;
+    }
+
     public static Stamp read(Decoder in) {
         return new Stamp(in.fixed64(), in.fixed32());
     }

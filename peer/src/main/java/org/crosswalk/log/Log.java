@@ -1,8 +1,13 @@
 package org.crosswalk.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Tables;
 import org.crosswalk.exchange.Entry;
@@ -19,7 +24,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A peer's own transactions: the only data that cannot be computed again. */
 public final class Log {
-    private static final String CLOCK = "clock";
+    /** A transaction as it is stored, followed by its client's id if it has one. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Page(long clock, byte[] bytes) {
+        public Transaction transaction() {
+            return Transaction.read(new Decoder(bytes));
+        }
+    }
+
+    /** Like the log, the counters whose names start with this survive when the peer starts over. */
+    public static final String KEPT = "kept ";
+
+    private static final String CLOCK = KEPT + "clock";
+    private static final String LAST = KEPT + "last logged";
+    private static final String SIZE = KEPT + "logged";
+    private static final int RECENT_BYTES = 64 * 1024;
+    private static final long MAX_LEAP_US = 1L << 30;
 
     private final String self;
     private final Exchange.Parts parts;
@@ -27,12 +47,31 @@ public final class Log {
     private final Tables tables;
     private final Admission admission;
 
-    public Log(String self, Exchange.Parts parts, Tables tables, Admission admission) {
+    private final long nonce;
+    /** The end of the log, which is deposited at once. It holds every page after {@code recentAfter}. */
+    private final NavigableMap<Long, Page> recent = new TreeMap<>();
+
+    private long recentAfter;
+    private long recentBytes;
+    private boolean hasLeapt;
+
+    public Log(String self, Exchange.Parts parts, Tables tables, Admission admission, long nonce) {
+        this.nonce = nonce;
         this.self = self;
         this.parts = parts;
         this.tables = tables;
         this.admission = admission;
         batch = parts.batch();
+        recentAfter = last();
+    }
+
+    /** The clock of the latest transaction. */
+    public long last() {
+        return batch.counter(LAST);
+    }
+
+    public long size() {
+        return batch.counter(SIZE);
     }
 
     public long clock() {
@@ -58,29 +97,96 @@ public final class Log {
         } catch (RefusedException e) {
             return e.outcome();
         }
-        observe(Math.max(clock() + 1, wallMs * 1000));
-        Stamp stamp = new Stamp(clock(), parts.policy().self());
+        Stamp stamp = draw(wallMs);
         List<Transaction.Write> writes = new ArrayList<>();
         editor.drafts.forEach((row, draft) -> writes.add(new Transaction.Write(
                 row, draft.entries(stamp, admission.inspect(row).seen(), parts.policy()))));
         editor.bindings.forEach((placeholder, value) -> writes.add(new Transaction.Write(
                 RowId.alias(placeholder), List.of(Entry.own(0, Entry.Kind.VALUE, value, stamp, false)))));
         Transaction transaction = new Transaction(stamp, writes);
-        batch.put(Space.LOG.key().fixed64(stamp.clock()), transaction.write(new Encoder()));
-        if (id != null) {
-            batch.put(Space.REQUEST.key().text(id), stamp.write(new Encoder()));
-        }
+        Encoder out = transaction.write(new Encoder());
+        add(stamp, id, (id == null ? out : out.text(id)).toBytes());
         apply.accept(transaction);
         return committed(stamp);
     }
 
+    /** Takes back a page that a neighbour has kept. Returns null if the log has it already. */
+    public @Nullable Transaction adopt(byte[] page) {
+        Decoder in = new Decoder(page);
+        Transaction transaction = Transaction.read(in);
+        if (batch.get(key(transaction.stamp().clock())) != null) {
+            return null;
+        }
+        observe(transaction.stamp().clock());
+        add(transaction.stamp(), in.hasMore() ? in.text() : null, page);
+        return transaction;
+    }
+
+    /** The stamp of a repair, after all that this peer has seen. */
+    public Stamp drawRepair(long wallMs) {
+        Stamp repair = draw(wallMs).nextRepair();
+        observe(repair.clock());
+        return repair;
+    }
+
     public List<Transaction> after(long clock, int limit) {
         List<Transaction> found = new ArrayList<>();
-        batch.scan(
-                Space.LOG.key(),
-                Space.LOG.key().fixed64(clock + 1),
-                (_, value) -> found.add(Transaction.read(new Decoder(value))) && found.size() < limit);
+        scan(clock, page -> found.add(page.transaction()) && found.size() < limit);
         return found;
+    }
+
+    public Page page(long clock) {
+        return clock > recentAfter ? requireNonNull(recent.get(clock)) : new Page(clock, requireNonNull(batch.get(key(clock))));
+    }
+
+    /** Visits the pages after a clock while the visitor returns true. */
+    public void scan(long afterClock, Predicate<Page> visitor) {
+        if (afterClock < recentAfter) {
+            batch.scan(Space.LOG.key(), key(afterClock + 1), (key, bytes) -> visitor.test(new Page(Decoder.ofKey(key).fixed64(), bytes)));
+            return;
+        }
+        for (Page page : recent.tailMap(afterClock, false).values()) {
+            if (!visitor.test(page)) {
+                return;
+            }
+        }
+    }
+
+    private Stamp draw(long wallMs) {
+        long aheadUs = clock() - wallMs * 1000;
+        if (!hasLeapt && aheadUs > 0) {
+            // This disk may be an old copy. Where the time of day does not keep it from counting the same stamps again, chance must.
+            observe(clock() + Math.floorMod(nonce, Math.clamp(aheadUs / 16, 1, MAX_LEAP_US)));
+        }
+        hasLeapt = true;
+        Stamp stamp;
+        do {
+            observe(Math.max(clock() + 1, wallMs * 1000));
+            stamp = new Stamp(clock(), parts.policy().self());
+        } while (stamp.isRepair());
+        return stamp;
+    }
+
+    private void add(Stamp stamp, @Nullable String id, byte[] bytes) {
+        batch.put(key(stamp.clock()), bytes);
+        batch.setCounter(LAST, Math.max(last(), stamp.clock()));
+        batch.count(SIZE, 1);
+        if (id != null) {
+            batch.put(Space.REQUEST.key().text(id), stamp.write(new Encoder()));
+        }
+        if (stamp.clock() > recentAfter) {
+            recent.put(stamp.clock(), new Page(stamp.clock(), bytes));
+            recentBytes += bytes.length;
+        }
+        while (recentBytes > RECENT_BYTES) {
+            Page oldest = requireNonNull(recent.pollFirstEntry()).getValue();
+            recentBytes -= oldest.bytes().length;
+            recentAfter = oldest.clock();
+        }
+    }
+
+    private static Encoder key(long clock) {
+        return Space.LOG.key().fixed64(clock);
     }
 
     private Outcome committed(Stamp stamp) {

@@ -1,6 +1,8 @@
 package org.crosswalk.log;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Reader;
 import org.crosswalk.exchange.RowId;
@@ -16,6 +18,12 @@ public record Transaction(Stamp stamp, List<Write> writes) {
     public static Transaction read(Decoder in) {
         Reader reader = new Reader(in);
         return new Transaction(Stamp.read(in), in.list(() -> new Write(RowId.read(in), in.list(reader::entry))));
+    }
+
+    public Map<RowId, List<Entry>> byRow() {
+        Map<RowId, List<Entry>> byRow = new LinkedHashMap<>();
+        writes.forEach(write -> byRow.put(write.row(), write.entries()));
+        return byRow;
     }
 
     public Encoder write(Encoder out) {

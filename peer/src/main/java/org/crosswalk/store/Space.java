@@ -53,7 +53,11 @@ public enum Space {
     /** number: a step of the visible tables. */
     STEP('s'),
     /** neighbour, position: a piece of its encrypted log. */
-    DEPOSIT('n');
+    DEPOSIT('n'),
+    /** recovering peer: the last row that has been sent again for it. */
+    RESENT('R'),
+    /** number: this peer has drawn the tokens after it since it started over. */
+    SERIES('S');
 
     private final char code;
 

@@ -1,0 +1,283 @@
+package org.crosswalk.recovery;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.crosswalk.completion.Completion;
+import org.crosswalk.completion.Escort;
+import org.crosswalk.completion.Gatekeeper;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.log.Log;
+import org.crosswalk.network.Network;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.recovery.Neighbour.Fact;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.jspecify.annotations.Nullable;
+
+/** Stands between the links and completion: it greets neighbours, wraps every frame, and runs recoveries, its own and theirs. */
+public final class Recovery {
+    /** The parts of a peer that recovery works with. */
+    public record Parts(Exchange.Parts shared, Exchange exchange, Completion completion, Gatekeeper gatekeeper, Log log) {}
+
+    /**
+     * @param nonce random, and new whenever the peer starts or starts over
+     * @param session how often it has started over since its process began
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Start(String name, byte[] peerKey, long nonce, long session) {}
+
+    /** Takes a frame for one connection. */
+    public interface Wire {
+        void send(String neighbour, long connection, byte[] frame);
+    }
+
+    /** A frame that has been decoded and checked. */
+    public interface Reception {
+        /** Returns false if the frame shows that this disk is an old copy. The peer must then start over. */
+        boolean takeInto(Recovery current);
+    }
+
+    private final Start start;
+    private final long definition;
+    private final Log log;
+    private final Completion completion;
+    private final Map<String, Neighbour> neighbours = new LinkedHashMap<>();
+    private final Lineage lineage;
+    private final Depositor depositor;
+    private final Errands errands;
+    private final Supply supply;
+    private final Rebuild rebuild;
+    private final Escort escort = new Deposits();
+    private boolean mustSync = true;
+    private long activity;
+
+    public Recovery(Start start, Parts parts) {
+        this.start = start;
+        log = parts.log();
+        completion = parts.completion();
+        Batch batch = parts.shared().batch();
+        Network network = parts.shared().catalogue().network();
+        definition = 0;
+        for (String name : network.neighbours(start.name())) {
+            neighbours.put(name, new Neighbour(network.peer(name), completion.port(name), batch));
+        }
+        lineage = new Lineage(batch, start.nonce());
+        Vault vault = new Vault(start.peerKey(), start.nonce());
+        depositor = new Depositor(batch, log, vault, neighbours.values());
+        Replay replay = new Replay(batch, log, parts.exchange(), depositor);
+        Resending resending = new Resending(batch, parts.exchange().resender(), completion);
+        errands = new Errands(parts.shared(), parts.exchange(), vault, replay);
+        supply = new Supply(batch, Ids.of(start.name()), depositor, resending, completion);
+        rebuild = new Rebuild(start.name(), parts, neighbours.values(), replay, resending);
+    }
+
+    public void connected(String neighbour, long connection) {
+        disconnected(neighbour);
+        neighbour(neighbour).session = new Session(connection);
+    }
+
+    public void disconnected(String name) {
+        Neighbour neighbour = neighbour(name);
+        if (neighbour.open() != null) {
+            completion.disconnected(name);
+        }
+        neighbour.session = null;
+    }
+
+    /** @throws RuntimeException if the frame is malformed */
+    public Reception read(String name, byte[] bytes) {
+        byte[] frame = neighbour(name).fragments.join(bytes);
+        if (frame == null) {
+            return _ -> true;
+        }
+        Decoder in = new Decoder(frame, 1);
+        if (frame[0] == Hello.KIND) {
+            Hello hello = Hello.read(in);
+            return current -> current.hear(current.neighbour(name), hello);
+        }
+        checkArgument(frame[0] == Envelope.KIND);
+        Envelope envelope = Envelope.read(in);
+        LongSupplier rest = in.hasMore() ? completion.read(name, in, escort) : () -> 0;
+        return current -> {
+            if (envelope.session() == current.start.session()) {
+                take(neighbour(name), envelope, rest);
+            }
+            return true;
+        };
+    }
+
+    public boolean isRecovering() {
+        return rebuild.stage() != Stage.READY;
+    }
+
+    public List<String> waitingFor() {
+        return rebuild.waitingFor();
+    }
+
+    public long onOneDisk() {
+        return depositor.onOneDisk();
+    }
+
+    public long activity() {
+        return activity;
+    }
+
+    /** Whether there is work that waits for no input. */
+    public boolean isDue() {
+        return rebuild.isDue() || neighbours.values().stream().anyMatch(supply::isDue);
+    }
+
+    public boolean isIdle() {
+        return !isDue() && neighbours.values().stream().map(Neighbour::open).allMatch(session -> session == null || session.unconfirmed.isEmpty());
+    }
+
+    public void work(long wallMs) {
+        if (rebuild.work(wallMs)) {
+            changed();
+        }
+        for (Neighbour neighbour : neighbours.values()) {
+            if (supply.isDue(neighbour)) {
+                supply.next(neighbour);
+                changed();
+            }
+        }
+    }
+
+    /** The next of the rows that a recovery has brought back, or null. */
+    public Gatekeeper.@Nullable Opening sweep() {
+        return rebuild.sweep();
+    }
+
+    /** Sends what is due, and returns whether the turn's writes must be durable before that leaves. */
+    public boolean flush(boolean isSynced, Wire wire) {
+        mustSync |= completion.flush(log.clock(), escort, (name, frame) -> requireNonNull(neighbour(name).open()).frames.add(frame.toBytes()));
+        if (rebuild.stage() != Stage.GATHERING) {
+            depositor.offerTheRest();
+        }
+        boolean syncs = isSynced || mustSync;
+        mustSync = false;
+        if (syncs) {
+            lineage.advance();
+        }
+        for (Neighbour neighbour : neighbours.values()) {
+            Session session = neighbour.session;
+            if (session != null) {
+                Consumer<byte[]> send = frame -> wire.send(neighbour.name, session.connection, frame);
+                greet(neighbour, session, send);
+                wrap(session, frame -> Fragments.cut(frame, send));
+            }
+        }
+        return syncs;
+    }
+
+    private boolean hear(Neighbour neighbour, Hello hello) {
+        Session session = requireNonNull(neighbour.session);
+        if (session.heard != null && session.heard.session() != hello.session()) {
+            connected(neighbour.name, session.connection);
+            return hear(neighbour, hello);
+        }
+        if (isRecovering() && !neighbour.is(Fact.HAS_GREETED)) {
+            neighbour.set(Fact.HAS_GREETED, 1);
+            lineage.forgive(hello.seen());
+            neighbour.port.leapPast(hello.taken());
+            changed();
+        } else if (!lineage.hasHad(hello.seen())) {
+            return false;
+        }
+        session.heard = hello;
+        if (hello.definition() == definition) {
+            follow(neighbour, hello.progress());
+            if (!session.isOpen) {
+                session.isOpen = true;
+                completion.connected(neighbour.name);
+            }
+        }
+        return true;
+    }
+
+    private void follow(Neighbour neighbour, Hello.Progress progress) {
+        if (progress.stage() != Stage.READY) {
+            neighbour.setRecovering(true);
+        }
+        if (progress.stage() == Stage.GATHERING && progress.life() != neighbour.get(Fact.LIFE)) {
+            supply.begin(neighbour, progress.life());
+            rebuild.addFellow(neighbour);
+            changed();
+        }
+        neighbour.set(Fact.SUPPLY_ENDS_AT, progress.suppliedLife() == rebuild.life() ? progress.suppliedUpTo() : 0);
+    }
+
+    private void take(Neighbour neighbour, Envelope envelope, LongSupplier rest) {
+        Session session = neighbour.open();
+        if (session != null) {
+            neighbour.set(Fact.SEEN_RUN, requireNonNull(session.heard).run());
+            neighbour.set(Fact.SEEN_TURN, envelope.turn());
+            depositor.confirmed(neighbour, session, envelope.confirmed());
+            for (Deposit deposit : envelope.deposits()) {
+                depositor.keep(neighbour, session, deposit);
+                changed();
+            }
+            log.observe(rest.getAsLong());
+            // Only now, since the seal of its repair comes in the same frame.
+            neighbour.setRecovering(envelope.isRecovering());
+        }
+    }
+
+    private void greet(Neighbour neighbour, Session session, Consumer<byte[]> send) {
+        Hello.Progress progress = new Hello.Progress(
+                rebuild.life(), rebuild.stage(), rebuild.calm(), neighbour.get(Fact.LIFE), neighbour.get(Fact.SUPPLIED_UP_TO));
+        if (!progress.equals(session.told)) {
+            session.told = progress;
+            send.accept(new Hello(start.session(), definition, start.nonce(), neighbour.seen(), neighbour.port.taken(), progress).toBytes());
+        }
+    }
+
+    private void wrap(Session session, Consumer<byte[]> send) {
+        boolean hasNews = !session.deposits.isEmpty() || session.kept != session.keptTold || session.toldRecovering != isRecovering();
+        if (session.isOpen && session.frames.isEmpty() && hasNews) {
+            session.frames.add(Batch.NOTHING);
+        }
+        for (byte[] frame : session.frames) {
+            long theirs = requireNonNull(session.heard).session();
+            send.accept(new Envelope(theirs, lineage.current().turn(), isRecovering(), session.kept, session.deposits).wrap(frame));
+            session.deposits.clear();
+            session.keptTold = session.kept;
+            session.toldRecovering = isRecovering();
+        }
+        session.frames.clear();
+    }
+
+    private void changed() {
+        activity++;
+        mustSync = true;
+    }
+
+    private Neighbour neighbour(String name) {
+        return requireNonNull(neighbours.get(name), name);
+    }
+
+    private final class Deposits implements Escort {
+        /** A log that is still being gathered has gaps, so nothing of it is offered. */
+        @Override
+        public boolean clear(String name) {
+            return rebuild.stage() == Stage.GATHERING || depositor.offer(neighbour(name), requireNonNull(neighbour(name).open()));
+        }
+
+        @Override
+        public void accompany(String name, Stamp own) {
+            depositor.accompany(requireNonNull(neighbour(name).open()), own.clock());
+        }
+
+        @Override
+        public Errand read(String name, Stamp carrier, byte[] errand) {
+            return errands.read(neighbour(name), carrier, new Decoder(errand));
+        }
+    }
+}

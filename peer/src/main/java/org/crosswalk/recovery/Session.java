@@ -1,0 +1,42 @@
+package org.crosswalk.recovery;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** One connection, from when it opens or either end starts over. */
+final class Session {
+    record InFlight(long clock, int bytes) {}
+
+    final long connection;
+    /** Completion's frames of this turn, which leave once the turn's version is known. */
+    final List<byte[]> frames = new ArrayList<>();
+
+    @Nullable
+    Hello heard;
+
+    Hello.@Nullable Progress told;
+    boolean isOpen;
+    boolean toldRecovering = true;
+
+    /** Deposits that leave with this turn. */
+    final List<Deposit> deposits = new ArrayList<>();
+
+    final Queue<InFlight> unconfirmed = new ArrayDeque<>();
+    long unconfirmedBytes;
+    /** All own transactions after the first of these clocks and up to the second have been sent. */
+    long sentAfter;
+
+    long sent;
+    long accompanied;
+    /** The latest deposit that has come. */
+    long kept;
+
+    long keptTold;
+
+    Session(long connection) {
+        this.connection = connection;
+    }
+}
