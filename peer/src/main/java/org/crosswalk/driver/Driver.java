@@ -131,9 +131,13 @@ final class Driver implements Receiver {
         Status after = engine.status();
         List<Runnable> answers = reads.stream().map(read -> read.apply(engine)).toList();
         reads.clear();
+        boolean hasStartedOver = engine.stepSeries() != steps.series();
         meters.turns.addSince(startNs);
         syncer.release(ready.mustSync() || !answers.isEmpty(), () -> {
             status = after;
+            if (hasStartedOver) {
+                throw new StartedOverException();
+            }
             carryOut(ready);
             answers.forEach(Runnable::run);
         });

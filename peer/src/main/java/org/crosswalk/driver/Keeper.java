@@ -90,7 +90,12 @@ public final class Keeper {
         if (diskFull != wasFull) {
             LOG.warning(diskFull ? "the disk is full, so edits are refused" : "the disk has room again");
         }
-        if (problem != null) {
+        if (problem instanceof StartedOverException) {
+            LOG.warning(problem.getMessage());
+            instance.stop(new UnavailableException("recovering", name + " is recovering its data"));
+            failures.clear();
+            reopen();
+        } else if (problem != null) {
             meters.failures.increment();
             instance.stop(report(problem));
             failures.clear();

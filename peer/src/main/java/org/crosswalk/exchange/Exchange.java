@@ -54,11 +54,16 @@ public final class Exchange {
         aliases = new Aliases(parts.catalogue(), parts.rows(), parts.policy());
         unifying = new Unifier.Context(self, parts.batch(), parts.rows(), names, plan.identifiers());
         resender = new Resender(parts, plan.rules(), indexes, conclusions, aliases);
-        tokenSeries = picker.lastToken();
+        tokenSeries = picker.draw();
     }
 
     public Resender resender() {
         return resender;
+    }
+
+    /** Takes the {@link #tokenSeries} of each start of the repair's origin since it started over. */
+    public Retraction retraction(Stamp repair, long[] series) {
+        return new Retraction(parts, picker, repair, series);
     }
 
     /** The number after which this start draws its tokens, one by one. */

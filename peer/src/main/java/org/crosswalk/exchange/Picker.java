@@ -24,8 +24,9 @@ final class Picker {
         lastToken = (nonce + policy.self()) * 0x9e3779b97f4a7c15L >>> 2;
     }
 
-    long lastToken() {
-        return lastToken;
+    /** A token that no pass has had or will have. */
+    long draw() {
+        return ++lastToken;
     }
 
     void pick(Row row, Gate carrier) {

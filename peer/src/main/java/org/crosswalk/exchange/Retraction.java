@@ -17,14 +17,15 @@ public final class Retraction {
     private static final long TOKENS_PER_START = 1L << 32;
 
     private final Exchange.Parts parts;
+    private final Picker picker;
     private final Stamp repair;
     private final long[] series;
     private final Set<Integer> mappings = new HashSet<>();
     private @Nullable RowId last;
 
-    /** @param series for each start of the neighbour since it started over, the number after which it drew its tokens */
-    public Retraction(Exchange.Parts parts, Stamp repair, long[] series) {
+    Retraction(Exchange.Parts parts, Picker picker, Stamp repair, long[] series) {
         this.parts = parts;
+        this.picker = picker;
         this.repair = repair;
         this.series = series;
         String neighbour = parts.catalogue().peer(repair.origin());
@@ -59,8 +60,8 @@ public final class Retraction {
 
     private Delivery retract(Row row) {
         Gate gate = Gate.of(repair, List.of());
-        // The stale adverts may share every token that this peer can name with sound ones, so they get one that is never drawn.
-        long mark = series[0];
+        // The stale adverts may share every token that this peer can name with sound ones, so they get one of their own.
+        long mark = picker.draw();
         Delivery delivery = new Delivery(row.id);
         delivery.news().add(new News(mark, Time.FIRST, gate));
         row.passes.stream()

@@ -98,6 +98,8 @@ public final class Rows {
                 row.news.set(i, item.behind(item.gate().opened(seals)));
             }
         }
+        // News that takes something back from the first time on names no transaction.
+        opened.named().remove(Stamp.FIRST);
         if (!opened.carriers().isEmpty()) {
             changed.put(id, row);
         }

@@ -16,13 +16,11 @@ final class Errands {
     private static final int RETURN = 1;
     private static final int RETRACT = 2;
 
-    private final Exchange.Parts parts;
     private final Exchange exchange;
     private final Vault vault;
     private final Replay replay;
 
-    Errands(Exchange.Parts parts, Exchange exchange, Vault vault, Replay replay) {
-        this.parts = parts;
+    Errands(Exchange exchange, Vault vault, Replay replay) {
         this.exchange = exchange;
         this.vault = vault;
         this.replay = replay;
@@ -54,7 +52,7 @@ final class Errands {
 
     private Escort.Errand retracting(Stamp repair, long[] series) {
         checkArgument(series.length > 0);
-        Retraction retraction = new Retraction(parts, repair, series);
+        Retraction retraction = exchange.retraction(repair, series);
         return results -> {
             List<Delivery> news = retraction.next();
             if (news != null) {

@@ -73,7 +73,7 @@ public final class Recovery {
         depositor = new Depositor(batch, log, vault, neighbours.values());
         Replay replay = new Replay(batch, log, parts.exchange(), depositor);
         Resending resending = new Resending(batch, parts.exchange().resender(), completion);
-        errands = new Errands(parts.shared(), parts.exchange(), vault, replay);
+        errands = new Errands(parts.exchange(), vault, replay);
         supply = new Supply(batch, Ids.of(start.name()), depositor, resending, completion);
         rebuild = new Rebuild(start.name(), parts, neighbours.values(), replay, resending);
     }

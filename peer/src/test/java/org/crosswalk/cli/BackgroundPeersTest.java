@@ -21,7 +21,6 @@ import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,7 +92,6 @@ class BackgroundPeersTest {
     }
 
     @Test
-    @Disabled("the engine does not yet recover a log from its neighbours")
     void aPeerRestoredFromABackupGetsTheRestFromItsNeighbour() throws Exception {
         restoreNorthWithTwoOfFourStudents();
         run(0, "up", net, "--data", data);

@@ -22,7 +22,6 @@ import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.network.Network;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -163,7 +162,6 @@ class RunningPeerTest {
     }
 
     @Test
-    @Disabled("the engine does not yet recover a log from its neighbours")
     void aPeerThatLostItsDiskAnswersOnlyItsStatusUntilItHasRecovered() throws Exception {
         north.commit(students(1, 1));
         await("the log is on two disks", () -> north.status().onOneDisk() == 0);

@@ -13,6 +13,8 @@ final class Reader {
     private long series;
     private long shown;
     private boolean sameDisk;
+    /** No client can read a peer that is recovering, so its steps are not followed. */
+    private boolean wasRecovering;
 
     Reader(Peer peer, Observer observer) {
         this.peer = peer;
@@ -30,7 +32,7 @@ final class Reader {
 
     /** Catches up with the steps that reached the disk but were not published before the peer stopped. */
     void opened(Engine engine) {
-        if (!sameDisk || engine.stepSeries() != series) {
+        if (!sameDisk || wasRecovering || isRecovering(engine) || engine.stepSeries() != series) {
             startOver(engine).run();
             return;
         }
@@ -49,11 +51,16 @@ final class Reader {
     /** Returns what publishes the turn that the engine has just taken. */
     Runnable turned(Engine engine, List<Step> steps) {
         observer.turned(peer.name(), engine, steps);
-        return engine.stepSeries() == series ? () -> publish(steps) : startOver(engine);
+        return wasRecovering || engine.stepSeries() != series ? startOver(engine) : () -> publish(steps);
+    }
+
+    private static boolean isRecovering(Engine engine) {
+        return engine.status().state().equals("recovering");
     }
 
     private Runnable startOver(Engine engine) {
         sameDisk = true;
+        wasRecovering = isRecovering(engine);
         series = engine.stepSeries();
         long last = engine.lastStep();
         Tables read = Tables.readFrom(engine, peer);

@@ -44,7 +44,9 @@ final class Saboteur {
             case WIPE -> replaceDisk(fault, new MemoryStore());
             case RESTORE -> {
                 List<MemoryStore> kept = backups.getOrDefault(host.name(), List.of());
-                if (!kept.isEmpty()) {
+                // A mark that is sent again to an old copy would overtake those that the copy lacks.
+                boolean isAsked = attempts.stream().anyMatch(attempt -> attempt.peer().equals(host.name()) && !attempt.isAnswered());
+                if (!kept.isEmpty() && !isAsked) {
                     replaceDisk(fault, kept.get(kept.size() / 2));
                 }
             }
