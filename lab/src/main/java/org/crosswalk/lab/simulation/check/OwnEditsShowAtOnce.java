@@ -86,7 +86,9 @@ final class OwnEditsShowAtOnce implements Checker {
                         mapping.head().stream().anyMatch(atom -> atom.table().equals(table)));
         return !mayCascade
                 && !isFilledHere
-                && change.key().stream().allMatch(Value::isReal)
+                && attempt.changes().stream()
+                        .filter(any -> any.table().equals(change.table()))
+                        .allMatch(any -> any.key().stream().allMatch(Value::isReal))
                 && !movesItsRow(table, change)
                 && attempt.changes().stream()
                         .skip(index + 1L)

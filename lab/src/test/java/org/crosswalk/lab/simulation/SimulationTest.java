@@ -1,0 +1,48 @@
+package org.crosswalk.lab.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.crosswalk.lab.simulation.script.Case;
+import org.crosswalk.lab.simulation.script.Feature;
+import org.crosswalk.lab.simulation.script.Menu;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    /** The engine does not yet recover a lost disk, or keep every promise on rows with long histories. */
+    private static final Menu MENU = Menu.without(Feature.WIPES, Feature.RESTORES, Feature.HOT_ROWS);
+
+    private static final int SEEDS = 400;
+
+    @Test
+    void aFixedSetOfSeedsKeepsEveryPromise() {
+        Findings findings = new Findings(1);
+        LongStream.range(0, SEEDS)
+                .parallel()
+                .mapToObj(seed -> Trial.play(seed, MENU))
+                .forEachOrdered(findings::add);
+        assertTrue(
+                findings.isClean(),
+                () -> findings.examples().stream()
+                        .map(Findings::report)
+                        .collect(Collectors.joining("\n", "", findings.toString())));
+    }
+
+    @Test
+    void aCaseReplaysExactlyFromItsSeedAndFromTheEditsThatItDrew() {
+        for (long seed = 0; seed < 10; seed++) {
+            Verdict first = Trial.play(seed, MENU);
+            Case played = first.played();
+            assertNotEquals(List.of(), first.attempts());
+            assertEquals(first.describe(), Trial.play(seed, MENU).describe());
+            assertEquals(
+                    first.describe(),
+                    Trial.play(played, played.blueprint().read(), Trial.MOST_ENGINE_MS)
+                            .describe());
+        }
+    }
+}
