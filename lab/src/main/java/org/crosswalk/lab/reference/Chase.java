@@ -21,9 +21,6 @@ import org.crosswalk.value.Value;
 
 /** Runs transactions one at a time, each in phases, over the rows of all peers. */
 final class Chase {
-    /** How many times one history may try a row, an entry or an alias, which takes under a second. */
-    private static final long MOST_TRIES = 400_000;
-
     /** One peer has sent another an entry that names this placeholder. */
     record Told(String from, String to, Value placeholder) {}
 
@@ -33,9 +30,10 @@ final class Chase {
     private final List<Told> told;
     private final Set<Told> sent = new LinkedHashSet<>();
     private final List<Transaction> logged = new ArrayList<>();
-    private long tries;
+    private long triesLeft;
 
-    Chase(Catalogue catalogue, Names names, Map<String, Plan> plans, List<Told> told) {
+    Chase(Catalogue catalogue, Names names, Map<String, Plan> plans, List<Told> told, long mostTries) {
+        triesLeft = mostTries;
         this.catalogue = catalogue;
         this.names = names;
         this.told = told;
@@ -130,7 +128,7 @@ final class Chase {
     }
 
     private void countTry() {
-        if (++tries > MOST_TRIES) {
+        if (--triesLeft < 0) {
             throw new TooLargeException();
         }
     }

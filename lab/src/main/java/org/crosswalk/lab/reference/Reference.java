@@ -19,8 +19,11 @@ public final class Reference {
     private final Catalogue catalogue;
     private final Names names;
     private final Map<String, Plan> plans = new TreeMap<>();
+    private final long mostTries;
 
-    public Reference(Network network, byte[] networkKey) {
+    /** {@code mostTries} is how often one history may try a row, an entry or an alias. A million take about a second. */
+    public Reference(Network network, byte[] networkKey, long mostTries) {
+        this.mostTries = mostTries;
         catalogue = new Catalogue(network);
         names = new Names(networkKey);
         network.peers().keySet().forEach(peer -> plans.put(peer, Plan.of(catalogue, peer)));
@@ -29,7 +32,7 @@ public final class Reference {
     /**
      * The meaning of these transactions, which may be given in any order, for each peer.
      *
-     * @throws TooLargeException if the chase makes more than some hundreds of rows
+     * @throws TooLargeException if the chase takes too many tries
      */
     public Map<String, Meaning> of(Collection<Transaction> transactions) {
         List<Transaction> inOrder = transactions.stream()
@@ -40,7 +43,7 @@ public final class Reference {
         Set<Chase.Told> told = new LinkedHashSet<>();
         Chase chase;
         do {
-            chase = new Chase(catalogue, names, plans, List.copyOf(told));
+            chase = new Chase(catalogue, names, plans, List.copyOf(told), mostTries);
             inOrder.forEach(chase::run);
         } while (told.addAll(chase.sent()));
 

@@ -45,7 +45,8 @@ final class Saboteur {
             case RESTORE -> {
                 List<MemoryStore> kept = backups.getOrDefault(host.name(), List.of());
                 // A mark that is sent again to an old copy would overtake those that the copy lacks.
-                boolean isAsked = attempts.stream().anyMatch(attempt -> attempt.peer().equals(host.name()) && !attempt.isAnswered());
+                boolean isAsked = attempts.stream()
+                        .anyMatch(attempt -> attempt.peer().equals(host.name()) && !attempt.isAnswered());
                 if (!kept.isEmpty() && !isAsked) {
                     replaceDisk(fault, kept.get(kept.size() / 2));
                 }

@@ -41,7 +41,7 @@ final class Logs {
         }
         Network network = NetworkReader.read(files);
         catalogue = new Catalogue(network);
-        reference = new Reference(network, new byte[32]);
+        reference = new Reference(network, new byte[32], Long.MAX_VALUE);
     }
 
     /** Begins the next transaction, whose clock is its number, counting from 1. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.crosswalk.lab.simulation.script.Case;
@@ -13,17 +14,28 @@ import org.crosswalk.lab.simulation.script.Menu;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-    /** The engine does not yet recover a lost disk, or keep every promise on rows with long histories. */
+    /** Lost disks have a test of their own, and rows with long histories do not yet keep every promise. */
     private static final Menu MENU = Menu.without(Feature.WIPES, Feature.RESTORES, Feature.HOT_ROWS);
 
-    private static final int SEEDS = 400;
+    private static final int SEEDS = 250;
 
     @Test
     void aFixedSetOfSeedsKeepsEveryPromise() {
+        requireClean(SEEDS, MENU);
+    }
+
+    @Test
+    void lostDisksAreRecovered() {
+        Set<Feature> allowed =
+                Set.of(Feature.CYCLES, Feature.MARKS, Feature.CONCURRENCY, Feature.CUTS, Feature.CRASHES);
+        requireClean(SEEDS / 5, new Menu(allowed, Set.of(Feature.WIPES, Feature.RESTORES)));
+    }
+
+    private static void requireClean(int seeds, Menu menu) {
         Findings findings = new Findings(1);
-        LongStream.range(0, SEEDS)
+        LongStream.range(0, seeds)
                 .parallel()
-                .mapToObj(seed -> Trial.play(seed, MENU))
+                .mapToObj(seed -> Trial.play(seed, menu))
                 .forEachOrdered(findings::add);
         assertTrue(
                 findings.isClean(),

@@ -21,6 +21,8 @@ public final class Scene {
     /** More than any case has. */
     private static final int ALL = 10_000;
 
+    private static final long MOST_TRIES = 400_000;
+
     private final Network network;
     private final Cluster cluster;
     private final Reference reference;
@@ -30,7 +32,7 @@ public final class Scene {
     public Scene(Network network, Cluster cluster) {
         this.network = network;
         this.cluster = cluster;
-        reference = new Reference(network, cluster.networkKey());
+        reference = new Reference(network, cluster.networkKey(), MOST_TRIES);
     }
 
     /** In the order of their sending. */
