@@ -43,3 +43,4 @@ The last also survived 700 seeds that drew only from marks, cycles, concurrency 
 | c88b2f3 | `--seed 20000 --without wipes,restores,hot_rows` | 1,500 | 9, one of them a checker's mistake | 34 |
 | fc763f8 | `--without wipes,restores,hot_rows` | 400 | 2 (seeds 300 and 368) | 3 |
 | e169bd2 | `--features marks,concurrency,offline,cuts,crashes,cycles,laptops,checks,wipes,restores` | 500 | 0 | 0 |
+| e169bd2 | `--without wipes,restores,hot_rows` | 250 | 2 (seeds 14 and 45) | 1 |
