@@ -68,4 +68,15 @@ public record Entry(
     boolean agreesWith(Entry other) {
         return value.equals(other.value) && (kind == Kind.FAILED) == (other.kind == Kind.FAILED);
     }
+
+    // The generated methods go through method handles, which only the optimising compiler sees through.
+    @Override
+    public boolean equals(Object other) {
+        return this == other || (other instanceof Entry entry && column == entry.column && conversions == entry.conversions && source.equals(entry.source) && kind == entry.kind && value.equals(entry.value) && target.equals(entry.target) && depth == entry.depth && patch == entry.patch && sharing == entry.sharing);
+    }
+
+    @Override
+    public int hashCode() {
+        return (source.hashCode() * 31 + column) * 31 + target.hashCode();
+    }
 }

@@ -73,14 +73,18 @@ final class Exports {
     }
 
     /** Whether a derivation that was not kept may now be needed. */
-    private static boolean isUpset(Row row, Delivery offer) {
+    private boolean isUpset(Row row, Delivery offer) {
         for (Advert kept : row.adverts) {
             if (offer.news().stream().anyMatch(news -> kept.restsOn(news.token()))
-                    || offer.adverts().stream().anyMatch(advert -> contradicts(advert.entry, kept.entry))) {
+                    || offer.adverts().stream().anyMatch(advert -> contradicts(advert.entry, kept.entry) && !hasEnded(row, kept, advert.born))) {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean hasEnded(Row row, Advert kept, Time by) {
+        return row.news.stream().anyMatch(news -> kept.restsOn(news.token()) && news.at().isBefore(by) && news.gate().isSealed(seals));
     }
 
     private static boolean contradicts(Entry a, Entry b) {

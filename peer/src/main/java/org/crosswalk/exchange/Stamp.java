@@ -72,4 +72,15 @@ public record Stamp(long clock, int origin) implements Comparable<Stamp> {
     public String toString() {
         return HexFormat.of().toHexDigits(clock) + "-" + HexFormat.of().toHexDigits(origin);
     }
+
+    // The generated methods go through method handles, which only the optimising compiler sees through.
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Stamp stamp && clock == stamp.clock && origin == stamp.origin;
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(clock) * 31 + origin;
+    }
 }

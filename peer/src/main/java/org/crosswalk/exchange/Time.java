@@ -27,4 +27,15 @@ public record Time(Stamp stamp, int phase) implements Comparable<Time> {
         int order = stamp.compareTo(other.stamp);
         return order != 0 ? order : Integer.compare(phase, other.phase);
     }
+
+    // The generated methods go through method handles, which only the optimising compiler sees through.
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Time time && phase == time.phase && stamp.equals(time.stamp);
+    }
+
+    @Override
+    public int hashCode() {
+        return stamp.hashCode() + phase;
+    }
 }

@@ -29,7 +29,8 @@ final class Flows {
     }
 
     private final Map<Column, Node> nodes = new LinkedHashMap<>();
-    private final Set<Integer> cyclesWithKeys = new HashSet<>();
+    /** The cycles that can make rows, and whether they can from real values, and not only as placeholder parents. */
+    private final Map<Integer, Boolean> cyclesWithKeys = new HashMap<>();
     private final Map<Integer, Set<Object>> makersOnCycle = new HashMap<>();
 
     Flows(Map<Body, List<Head>> mappings) {
@@ -64,8 +65,12 @@ final class Flows {
     boolean isEndless(Body body, Relation relation, int column, Term term) {
         return term.converts()
                 && !(term instanceof Term.Rooted)
-                && cyclesWithKeys.contains(node(relation, column).cycle)
+                && cyclesWithKeys.containsKey(node(relation, column).cycle)
                 && term.slots().stream().anyMatch(slot -> returns(body, slot, relation, column));
+    }
+
+    boolean makesRowsFromRealValues(Relation relation, int column) {
+        return cyclesWithKeys.getOrDefault(node(relation, column).cycle, false);
     }
 
     /** How many different expressions make new values on the cycle of this column. */
@@ -141,19 +146,17 @@ final class Flows {
         for (Node root : finished.reversed()) {
             for (Node member : root.cycle < 0 ? backwards.breadthFirst(root) : List.<Node>of()) {
                 member.cycle = cycle;
-                if (member.column.relation().keyPosition(member.column.column()) >= 0) {
-                    cyclesWithKeys.add(cycle);
-                }
+                
             }
             cycle++;
         }
     }
 
-    /** A cycle of other columns makes new rows too, if the rows that it passes through are keyed by what it carries. */
+    /** A cycle makes new rows if the rows that it passes through are keyed by what it carries. */
     private void noteKeyedCycles(Body body, Head head) {
         for (int column : head.terms().keySet()) {
             if (Term.slotsOf(head.key()).stream().anyMatch(slot -> returns(body, slot, head.relation(), column))) {
-                cyclesWithKeys.add(node(head.relation(), column).cycle);
+                cyclesWithKeys.merge(node(head.relation(), column).cycle, head.ifPlaceholder().isEmpty(), Boolean::logicalOr);
             }
         }
     }

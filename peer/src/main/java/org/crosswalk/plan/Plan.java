@@ -71,7 +71,7 @@ public record Plan(List<Rule> rules, List<Identifier> identifiers, Map<Relation,
                     .filter(slot -> flows.returns(body, slot, head.relation(), column))
                     .toList();
             reinvented.addAll(returning);
-            if (!(term instanceof Term.Computed)) {
+            if (!(term instanceof Term.Computed) || !flows.makesRowsFromRealValues(head.relation(), column)) {
                 continue;
             }
             if (body.atoms().stream().noneMatch(atom -> atom.slots().toList().containsAll(returning))) {

@@ -24,7 +24,18 @@ public sealed interface Value {
     /** Once fitted to a column, it has that column's scale. */
     record Decimal(BigDecimal value) implements Value {}
 
-    record Text(String value) implements Value {}
+    record Text(String value) implements Value {
+        // Keys are compared all the time, and the generated methods are slow until the optimising compiler has had them.
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Text text && value.equals(text.value);
+        }
+
+        @Override
+        public int hashCode() {
+            return value.hashCode();
+        }
+    }
 
     record Bool(boolean value) implements Value {}
 
