@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -52,11 +53,39 @@ final class Archive {
         Map<Advert, Stamp> finished = finished(row);
         List<Stamp> ends = finished.values().stream().sorted().toList();
         if (ends.size() > 2 * KEPT) {
-            Stamp last = ends.get(ends.size() - 1 - KEPT);
-            finished.values().removeIf(last::isBefore);
-            split(row, finished.keySet(), new Stamp(last.clock() + 1, 0));
+            // Picking starts at the horizon, so it is the start of a real transaction, all of which stays in the row.
+            Stamp horizon = earliestUnsettled(row, ends.get(ends.size() - KEPT));
+            finished.values().removeIf(end -> !end.isBefore(horizon));
+            keepTwins(row, finished);
+            if (!finished.isEmpty()) {
+                split(row, finished.keySet(), horizon);
+            }
         }
         row.advertsWhenFrozen = row.adverts.size();
+    }
+
+    /** What is unsettled may yet be picked in another company, which needs the history around it. */
+    private Stamp earliestUnsettled(Row row, Stamp atLatest) {
+        List<Stamp> times = new ArrayList<>(List.of(atLatest));
+        row.adverts.stream().filter(advert -> !isSettled(advert.gate)).forEach(advert -> times.add(advert.bornIn()));
+        row.news.stream()
+                .filter(news -> !isSettled(news.gate()))
+                .forEach(news -> times.add(news.at().stamp()));
+        row.passes.stream().filter(pass -> !pass.gate.isSealed(seals)).forEach(pass -> times.add(pass.born.stamp()));
+        return Collections.min(times);
+    }
+
+    /** Whether an entry is free depends on the twins that it has met since its spell began, so those stay with it. */
+    private static void keepTwins(Row row, Map<Advert, Stamp> finished) {
+        Map<Cell, List<Advert>> staying = new HashMap<>();
+        row.adverts.stream()
+                .filter(advert -> !finished.containsKey(advert) && !advert.entry.isMarker())
+                .forEach(advert -> staying.computeIfAbsent(cell(advert), _ -> new ArrayList<>())
+                        .add(advert));
+        finished.entrySet()
+                .removeIf(cold -> staying.getOrDefault(cell(cold.getKey()), List.of()).stream()
+                        .anyMatch(twin -> !twin.entry.equals(cold.getKey().entry)
+                                && !cold.getValue().isBefore(twin.bornIn())));
     }
 
     /** The adverts that are over for everybody, with their passes, and the transactions by which they were. */
