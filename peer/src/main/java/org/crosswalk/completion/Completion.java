@@ -35,7 +35,7 @@ public final class Completion {
     private static final int CLAIMS_PER_FRAME = 2_000;
     private static final long TICK_MS = 250;
     private static final long START_GRACE_MS = 3_000;
-    private static final long GOSSIP_MS_PER_LINK = 60;
+    private static final long GOSSIP_MS_PER_LINK = 200;
 
     private final int self;
     private final Exchange exchange;
@@ -221,7 +221,7 @@ public final class Completion {
                 && !gatekeeper.hasDue()
                 && (connections == 0 || launcher.queued() == 0)
                 && links.values().stream()
-                        .allMatch(link -> link.inbox.isEmpty() && !(link.isConnected && (link.outbox.size() > 0 || hasSeals(link))));
+                        .allMatch(link -> link.inbox.isEmpty() && !(link.isConnected && (link.outbox.size() > 0 || (link.awaitsSeal && hasSeals(link)))));
     }
 
     public long activity() {
@@ -268,6 +268,8 @@ public final class Completion {
             follow(link, message.wave(), exchange.receive(message.wave().carrier(), message.deliveries()), edits);
         }
         debts.taken(link, inbound.sequence(), message.wave());
+        link.untoldSinceMs = link.untoldDeliveries == 0 ? nowMs : link.untoldSinceMs;
+        link.untoldDeliveries += message.deliveries().size() + 1;
         return errand == null ? message.deliveries().size() + 1 : DELIVERIES_PER_ERRAND;
     }
 
@@ -333,7 +335,6 @@ public final class Completion {
         if (gossip.advance(last)) {
             gatekeeper.sealed(last.origin());
             estate.sealed(last.origin());
-            activity++;
         }
     }
 
@@ -354,7 +355,7 @@ public final class Completion {
 
     private void flush(Link link, long clock, List<Frame.Numbered> messages, Wire wire) {
         Frame frame = new Frame(clock, link.takenOnConnection);
-        link.takenTold = link.takenOnConnection;
+        link.untoldDeliveries = 0;
         if (link.boardTold < board.last()) {
             board.read(link.boardTold, claim -> {
                 frame.claims().add(claim);
@@ -382,7 +383,7 @@ public final class Completion {
 
     private boolean isUrgent(Link link) {
         return !link.toAcknowledge.isEmpty()
-                || link.takenTold != link.takenOnConnection
+                || link.owesReceipt(nowMs)
                 || link.boardTold < board.last()
                 || (link.awaitsSeal && hasSeals(link));
     }

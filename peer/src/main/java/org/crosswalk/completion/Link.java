@@ -19,6 +19,8 @@ final class Link {
     /** How long it may leave what it has taken in unacknowledged, without a word. */
     private static final long SILENCE_MS = 20_000;
 
+    private static final int RECEIPT_DELIVERIES = 100;
+
     final String name;
     final int id;
     /** It leads nowhere else, so nobody waits for it. */
@@ -43,7 +45,8 @@ final class Link {
     long boardTold;
     long sealsTold;
     long willsTold;
-    long takenTold;
+    int untoldDeliveries;
+    long untoldSinceMs;
     long takenOnConnection;
     long sealsToldAtMs;
     boolean awaitsSeal;
@@ -65,7 +68,7 @@ final class Link {
         boardTold = 0;
         sealsTold = 0;
         willsTold = 0;
-        takenTold = 0;
+        untoldDeliveries = 0;
         takenOnConnection = 0;
         awaitsSeal = true;
         outbox.rewind();
@@ -84,6 +87,11 @@ final class Link {
             batch.setCounter(takenCounter, sequence);
         }
         return isNew;
+    }
+
+    /** A receipt normally goes with the acknowledgement. It gets a frame of its own before the neighbour must stop or worry. */
+    boolean owesReceipt(long nowMs) {
+        return untoldDeliveries >= RECEIPT_DELIVERIES || (untoldDeliveries > 0 && nowMs - untoldSinceMs >= GRACE_MS / 2);
     }
 
     boolean isAbsent(long nowMs) {
