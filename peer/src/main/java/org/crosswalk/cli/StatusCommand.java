@@ -42,6 +42,8 @@ final class StatusCommand implements Callable<Integer> {
                 .toList();
         List<String> notes = new ArrayList<>();
         note(notes, "waits for", status.waitingFor());
+        note(notes, "older definition at", status.behind());
+        note(notes, "newer definition at", status.ahead());
         note(notes, "no link to", status.offline() ? List.of() : down);
         note(notes, "chase stopped at", status.stopped());
         return List.of(

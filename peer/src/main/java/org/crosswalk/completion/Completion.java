@@ -54,6 +54,7 @@ public final class Completion {
     private boolean mustSync;
     private boolean isRecovering;
     private boolean isGathering;
+    private long openRepair = Long.MAX_VALUE;
 
     public Completion(String name, Exchange.Parts parts, Exchange exchange, Gatekeeper gatekeeper) {
         this.exchange = exchange;
@@ -154,9 +155,15 @@ public final class Completion {
         send(new Launcher.Letter(Ids.of(neighbour), message, message.toBytes()));
     }
 
-    /** Seals an own repair, and with it every transaction of this peer's log. */
-    public void sealRepair(Stamp repair) {
+    /** Gives an own repair, which is later than all of this peer's log, its turn to be sealed, and keeps it from that for now. */
+    public void openRepair(Stamp repair) {
         commit(repair, Map.of());
+        openRepair = repair.clock();
+    }
+
+    /** Lets the open repair be sealed, and with it all that came before. */
+    public void sealRepair() {
+        openRepair = Long.MAX_VALUE;
         links.values().forEach(link -> link.awaitsSeal = true);
     }
 
@@ -191,7 +198,7 @@ public final class Completion {
         for (List<Closing> due = isRecovering ? List.of() : closer.due(); !due.isEmpty(); due = closer.due()) {
             due.forEach(this::publish);
         }
-        seal(launcher.seal());
+        seal(new Stamp(Math.min(launcher.seal().clock(), openRepair - 1), self));
         gatekeeper.tick(nowMs);
     }
 
@@ -390,7 +397,7 @@ public final class Completion {
 
     /** No claims are published for a leaf. Instead it hears of no seal until it has all that was queued for it. */
     private boolean hasSeals(Link link) {
-        return link.sealsTold < gossip.last() && !(link.isLeaf && (isRecovering || link.outbox.isBehind()));
+        return link.sealsTold < gossip.last() && !(link.isLeaf && (isRecovering || link.isOwed || link.outbox.isBehind()));
     }
 
     private long gossipAtMs(Link link) {

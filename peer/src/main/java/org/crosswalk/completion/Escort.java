@@ -18,6 +18,6 @@ public interface Escort {
     /** Sends a logged transaction along with a message of it. */
     void accompany(String neighbour, Stamp own);
 
-    /** @throws RuntimeException if it is malformed */
+    /** Decodes an errand, and throws if it is malformed. */
     Errand read(String neighbour, Stamp carrier, byte[] errand);
 }

@@ -33,6 +33,7 @@ final class Link {
     private final String takenCounter;
 
     boolean isRecovering;
+    boolean isOwed;
     boolean isMuted;
     boolean isConnected;
     /** Since when it has been cut off or, if it is connected, has had messages to take and taken none. */

@@ -39,7 +39,7 @@ final class Outbox {
         this.batch = batch;
         this.self = self;
         this.neighbour = neighbour;
-        lastCounter = "outbox last " + neighbour;
+        lastCounter = lastCounter(neighbour);
         claimedCounter = "outbox claimed " + neighbour;
         sizeCounter = "outbox size " + neighbour;
         batch.scan(prefix(), key(batch.counter(claimedCounter) + 1), (key, bytes) -> {
@@ -47,6 +47,10 @@ final class Outbox {
             note(sequence(key), message.wave(), Claim.partsOf(message));
             return true;
         });
+    }
+
+    static String lastCounter(int neighbour) {
+        return "outbox last " + neighbour;
     }
 
     long last() {

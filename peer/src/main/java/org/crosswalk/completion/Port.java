@@ -1,5 +1,7 @@
 package org.crosswalk.completion;
 
+import org.crosswalk.store.Batch;
+
 /** A link, as recovery may use it. */
 public final class Port {
     /** More messages than a lost disk can have numbered without anybody's hearing of them. */
@@ -9,6 +11,11 @@ public final class Port {
 
     Port(Link link) {
         this.link = link;
+    }
+
+    /** As {@link #last()}, in a store that is not opened. */
+    public static long last(Batch batch, int neighbour) {
+        return batch.counter(Outbox.lastCounter(neighbour));
     }
 
     /** The last of the neighbour's messages that has been taken in. */
@@ -27,7 +34,7 @@ public final class Port {
 
     /** Whether the neighbour has acknowledged all messages up to this one, or is a leaf that is no longer waited for. */
     public boolean isPast(long sequence) {
-        return link.isLeaf && !link.isConnected ? link.outbox.unsettled.floorKey(sequence) == null : link.outbox.first() > sequence;
+        return (link.isLeaf && !link.isConnected) ? link.outbox.unsettled.floorKey(sequence) == null : link.outbox.first() > sequence;
     }
 
     /** Numbers further messages far beyond one that this peer had sent before it started over. */
@@ -38,6 +45,11 @@ public final class Port {
     /** What is sent to a recovering neighbour is claimed at once, and claims on what it has sent stay open. */
     public void setRecovering(boolean isRecovering) {
         link.isRecovering = isRecovering;
+    }
+
+    /** A leaf that is owed a repair hears of no seal. */
+    public void setOwed(boolean isOwed) {
+        link.isOwed = isOwed;
     }
 
     /** What exchange derives for a muted link is dropped, and must be derived again later. */

@@ -56,7 +56,7 @@ public final class Engine {
         this.identity = identity;
         this.store = store;
         catalogue = new Catalogue(network);
-        core = open(Reset.isDue(store, identity.hasRunBefore()));
+        core = open(false);
         isOffline = core.batch.counter(OFFLINE) != 0;
     }
 
@@ -139,6 +139,8 @@ public final class Engine {
                 self,
                 core.recovery.isRecovering() ? "recovering" : "ready",
                 core.recovery.waitingFor(),
+                core.recovery.behind(),
+                core.recovery.ahead(),
                 isOffline,
                 core.holds.count(),
                 core.tables.placeholders(),
@@ -206,11 +208,10 @@ public final class Engine {
         connections.forEach(core.recovery::connected);
     }
 
-    private Core open(boolean startsOver) {
+    private Core open(boolean isOldCopy) {
         long nonce = new SplittableRandom(identity.nonce() + session).nextLong();
-        if (startsOver) {
-            Reset.run(store, nonce);
-        }
-        return new Core(catalogue, identity.networkKey(), new Recovery.Start(self, identity.peerKey(), nonce, session), store);
+        Recovery.Start start = new Recovery.Start(self, identity.peerKey(), identity.hasRunBefore(), nonce, session);
+        Reset.prepare(store, catalogue.network(), start, isOldCopy);
+        return new Core(catalogue, identity.networkKey(), start, store);
     }
 }

@@ -55,7 +55,7 @@ public final class Resender {
         Map<String, List<Delivery>> outgoing = new LinkedHashMap<>();
         RowId reached = null;
         int deliveries = 0;
-        for (RowId id : RowWalk.after(last, parts)) {
+        for (RowId id : RowWalk.after(last, parts.rows(), parts.batch())) {
             Mail mail = new Mail();
             derive(id, neighbours, round, mail);
             for (String neighbour : mail.peers()) {

@@ -43,7 +43,7 @@ public final class Retraction {
 
     /** The news for the next few rows, or null if there are no more. */
     public @Nullable List<Delivery> next() {
-        List<RowId> ids = RowWalk.after(last, parts);
+        List<RowId> ids = RowWalk.after(last, parts.rows(), parts.batch());
         if (ids.isEmpty()) {
             return null;
         }

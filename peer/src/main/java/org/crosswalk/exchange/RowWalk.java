@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
@@ -14,12 +15,12 @@ final class RowWalk {
     private RowWalk() {}
 
     /** The rows that follow one, or the first rows; none at the end. */
-    static List<RowId> after(@Nullable RowId last, Exchange.Parts parts) {
+    static List<RowId> after(@Nullable RowId last, Rows rows, Batch batch) {
         // A hidden row can be found in the store only once it is saved.
-        parts.rows().save();
+        rows.save();
         List<RowId> ids = new ArrayList<>();
         Encoder first = last == null ? Space.ROW.key() : last.write(Space.ROW.key()).octet(0);
-        parts.batch().scan(Space.ROW.key(), first, (key, _) -> {
+        batch.scan(Space.ROW.key(), first, (key, _) -> {
             ids.add(RowId.read(Decoder.ofKey(key)));
             return ids.size() < ROWS_AT_A_TIME;
         });

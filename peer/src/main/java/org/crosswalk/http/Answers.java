@@ -74,6 +74,8 @@ final class Answers {
             out.writeStringField("problem", problem);
         }
         Json.writeStrings(out, "waiting_for", status.waitingFor());
+        Json.writeStrings(out, "behind", status.behind());
+        Json.writeStrings(out, "ahead", status.ahead());
         out.writeBooleanField("offline", status.offline());
         out.writeNumberField("held", status.held());
         out.writeNumberField("placeholders", status.placeholders());

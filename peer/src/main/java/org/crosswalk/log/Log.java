@@ -24,13 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A peer's own transactions: the only data that cannot be computed again. */
 public final class Log {
-    /** A transaction as it is stored, followed by its client's id if it has one. */
+    /** A transaction as it is stored, followed by its {@link Widths} and by its client's id if it has one. */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Page(long clock, byte[] bytes) {
-        public Transaction transaction() {
-            return Transaction.read(new Decoder(bytes));
-        }
-    }
+    public record Page(long clock, byte[] bytes) {}
 
     /** Like the log, the counters whose names start with this survive when the peer starts over. */
     public static final String KEPT = "kept ";
@@ -104,7 +100,7 @@ public final class Log {
         editor.bindings.forEach((placeholder, value) -> writes.add(new Transaction.Write(
                 RowId.alias(placeholder), List.of(Entry.own(0, Entry.Kind.VALUE, value, stamp, false)))));
         Transaction transaction = new Transaction(stamp, writes);
-        Encoder out = transaction.write(new Encoder());
+        Encoder out = Widths.write(transaction, parts.catalogue(), transaction.write(new Encoder()));
         add(stamp, id, (id == null ? out : out.text(id)).toBytes());
         apply.accept(transaction);
         return committed(stamp);
@@ -113,7 +109,7 @@ public final class Log {
     /** Takes back a page that a neighbour has kept. Returns null if the log has it already. */
     public @Nullable Transaction adopt(byte[] page) {
         Decoder in = new Decoder(page);
-        Transaction transaction = Transaction.read(in);
+        Transaction transaction = read(in);
         if (batch.get(key(transaction.stamp().clock())) != null) {
             return null;
         }
@@ -131,8 +127,12 @@ public final class Log {
 
     public List<Transaction> after(long clock, int limit) {
         List<Transaction> found = new ArrayList<>();
-        scan(clock, page -> found.add(page.transaction()) && found.size() < limit);
+        scan(clock, page -> found.add(read(page)) && found.size() < limit);
         return found;
+    }
+
+    public Transaction read(Page page) {
+        return read(new Decoder(page.bytes()));
     }
 
     public Page page(long clock) {
@@ -150,6 +150,12 @@ public final class Log {
                 return;
             }
         }
+    }
+
+    private Transaction read(Decoder in) {
+        Transaction transaction = Transaction.read(in);
+        Widths.widen(transaction, parts.catalogue(), in);
+        return transaction;
     }
 
     private Stamp draw(long wallMs) {

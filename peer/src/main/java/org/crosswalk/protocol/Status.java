@@ -7,6 +7,8 @@ import java.util.List;
  *
  * @param state {@code ready} or {@code recovering}
  * @param waitingFor the neighbours that a recovering peer still has to hear from
+ * @param behind the neighbours that have not yet been there with this peer's definition
+ * @param ahead the neighbours that are there with a definition which this peer has never had
  * @param placeholders how many visible cells hold a placeholder
  * @param stopped the mappings at which the chase was stopped
  * @param onOneDisk how many acknowledged transactions no other peer has yet
@@ -17,6 +19,8 @@ public record Status(
         String peer,
         String state,
         List<String> waitingFor,
+        List<String> behind,
+        List<String> ahead,
         boolean offline,
         long held,
         long placeholders,

@@ -38,6 +38,12 @@ final class Depositor {
         this.neighbours = neighbours;
     }
 
+    /** Has the whole log deposited again, since a neighbour that may have kept some of it is gone. */
+    static void distrustAll(Batch batch) {
+        batch.setCounter(SAFE, 0);
+        batch.setCounter(SAFE_COUNT, 0);
+    }
+
     long onOneDisk() {
         long count = log.size() - batch.counter(SAFE_COUNT);
         for (Neighbour neighbour : neighbours) {

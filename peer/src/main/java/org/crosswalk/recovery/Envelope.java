@@ -9,6 +9,7 @@ import org.crosswalk.store.Encoder;
  *
  * @param session the receiver's, so that it can drop what was sent before it started over
  * @param turn of the sender's {@link Version}
+ * @param isRecovering the sender has yet to finish a repair for the receiver
  * @param confirmed the latest deposit of this connection that is on the sender's disk
  */
 record Envelope(long session, long turn, boolean isRecovering, long confirmed, List<Deposit> deposits) {

@@ -14,12 +14,15 @@ import org.crosswalk.store.Encoder;
  */
 record Hello(long session, long definition, long run, Version seen, long taken, Progress progress) {
     /**
+     * How far the recoveries of both ends have come.
+     *
      * @param life names the sender's latest recovery
+     * @param revision names its latest change of definition, or is 0
      * @param calm up to how many hops from the sender no gathering peer has anything more to send
      * @param suppliedLife the receiver's recovery for which the sender has queued everything, or 0
      * @param suppliedUpTo the last message of that
      */
-    record Progress(long life, Stage stage, int calm, long suppliedLife, long suppliedUpTo) {}
+    record Progress(long life, long revision, Stage stage, int calm, long suppliedLife, long suppliedUpTo) {}
 
     static final int KIND = 1;
     private static final int FORMAT = 1;
@@ -34,14 +37,15 @@ record Hello(long session, long definition, long run, Version seen, long taken, 
                 in.fixed64(),
                 Version.read(in),
                 in.number(),
-                new Progress(in.fixed64(), Stage.of(in.octet()), in.integer(), in.fixed64(), in.number()));
+                new Progress(in.fixed64(), in.fixed64(), Stage.of(in.octet()), in.integer(), in.fixed64(), in.number()));
     }
 
     byte[] toBytes() {
         return seen.write(new Encoder().octet(KIND).octet(FORMAT).number(session).fixed64(definition).fixed64(run))
                 .number(taken)
                 .fixed64(progress.life())
-                .octet(progress.stage().ordinal())
+                .fixed64(progress.revision())
+                .octet(progress.stage().code())
                 .number(progress.calm())
                 .fixed64(progress.suppliedLife())
                 .number(progress.suppliedUpTo())

@@ -16,6 +16,12 @@ final class Neighbour {
     enum Fact {
         SEEN_RUN(Reset.KEPT),
         SEEN_TURN(Reset.KEPT),
+        /** Its latest change of definition. */
+        REVISION(Reset.KEPT),
+        /** It is to be sent everything again, because either end has changed its definition. */
+        IS_OWED(""),
+        /** It may still have what this peer sent under an older definition. */
+        MUST_RETRACT(""),
         IS_RECOVERING(""),
         /** Its latest recovery that this peer has begun to supply. */
         LIFE(""),
@@ -62,6 +68,7 @@ final class Neighbour {
             counters.put(fact, fact.prefix + fact + " " + id);
         }
         port.setRecovering(is(Fact.IS_RECOVERING));
+        port.setOwed(is(Fact.IS_OWED));
     }
 
     long get(Fact fact) {
@@ -79,6 +86,11 @@ final class Neighbour {
     void setRecovering(boolean isRecovering) {
         set(Fact.IS_RECOVERING, isRecovering ? 1 : 0);
         port.setRecovering(isRecovering);
+    }
+
+    void setOwed(boolean isOwed) {
+        set(Fact.IS_OWED, isOwed ? 1 : 0);
+        port.setOwed(isOwed);
     }
 
     Version seen() {

@@ -1,11 +1,7 @@
 package org.crosswalk.recovery;
 
-import com.google.common.primitives.Longs;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Gatekeeper;
 import org.crosswalk.exchange.Stamp;
@@ -14,8 +10,6 @@ import org.crosswalk.log.Log;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.recovery.Neighbour.Fact;
 import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Space;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +31,11 @@ final class Rebuild {
     private final Resending resending;
     private final Gathering gathering;
     private final Sweep sweep;
+    private final Salvaged salvaged;
+    private final Revision revision;
 
-    Rebuild(String name, Recovery.Parts parts, Collection<Neighbour> neighbours, Replay replay, Resending resending) {
+    Rebuild(String name, Recovery.Parts parts, Collection<Neighbour> neighbours, Replay replay, Resending resending, Revision revision) {
+        this.revision = revision;
         this.neighbours = neighbours;
         this.replay = replay;
         this.resending = resending;
@@ -49,16 +46,21 @@ final class Rebuild {
         gatekeeper = parts.gatekeeper();
         gathering = new Gathering(neighbours, parts.shared().catalogue().network().peers().size());
         sweep = new Sweep(name, parts.shared());
-        if (stage() != Stage.READY) {
-            batch.put(Space.SERIES.key().fixed64(parts.exchange().tokenSeries()), Batch.NOTHING);
+        salvaged = new Salvaged(name, parts);
+        if (stage() != Stage.READY || neighbours.stream().anyMatch(neighbour -> neighbour.is(Fact.MUST_RETRACT))) {
+            resending.noteSeries(parts.exchange().tokenSeries());
         }
         enter(stage());
     }
 
-    static void begin(Batch batch, long nonce) {
+    static void begin(Batch batch, Stage first, long nonce) {
         batch.setCounter(LIFE, nonce | 1);
-        batch.setCounter(STAGE, Stage.GATHERING.ordinal());
+        batch.setCounter(STAGE, first.code());
         Replay.begin(batch);
+    }
+
+    static Stage stage(Batch batch) {
+        return Stage.of(batch.counter(STAGE));
     }
 
     long life() {
@@ -66,7 +68,7 @@ final class Rebuild {
     }
 
     Stage stage() {
-        return Stage.of(batch.counter(STAGE));
+        return stage(batch);
     }
 
     int calm() {
@@ -88,9 +90,9 @@ final class Rebuild {
     /** Whether there is work that waits for no neighbour. */
     boolean isDue() {
         return switch (stage()) {
-            case READY -> false;
+            case READY -> salvaged.isLeft() || revision.isDue();
             case GATHERING -> !replay.isDone() || gathering.isDue();
-            case RESENDING -> true;
+            case RESENDING, REVISING -> true;
             case RETRACTING -> !sweep.isDone() || waitingFor().isEmpty();
         };
     }
@@ -100,20 +102,26 @@ final class Rebuild {
         if (!isDue()) {
             return false;
         }
-        if (stage() == Stage.GATHERING) {
-            gather(wallMs);
-        } else if (stage() == Stage.RESENDING) {
-            resend();
-        } else if (sweep.isDone()) {
-            completion.sealRepair(repair());
-            enter(Stage.READY);
+        switch (stage()) {
+            case GATHERING -> gather(wallMs);
+            case RESENDING -> resend();
+            case RETRACTING -> finish();
+            case REVISING -> revise(wallMs);
+            case READY -> {
+                if (salvaged.isLeft()) {
+                    salvaged.dropNext();
+                } else {
+                    revision.next(wallMs);
+                }
+            }
         }
         return true;
     }
 
     /** Opens the next rows of all that was gathered, once the transactions that are due have been judged. */
     Gatekeeper.@Nullable Opening sweep() {
-        boolean isDue = (stage() == Stage.RESENDING || stage() == Stage.RETRACTING) && !sweep.isDone() && !gatekeeper.hasDue();
+        boolean isAllIn = stage() == Stage.REVISING ? replay.isDone() && salvaged.isReplayed() : stage() == Stage.RESENDING || stage() == Stage.RETRACTING;
+        boolean isDue = isAllIn && !sweep.isDone() && !gatekeeper.hasDue();
         return isDue ? gatekeeper.commit(Stamp.sealedRepair(self), sweep.next()) : null;
     }
 
@@ -128,16 +136,34 @@ final class Rebuild {
     }
 
     private void resend() {
-        Set<String> muted = new HashSet<>();
-        neighbours.stream().filter(neighbour -> !neighbour.is(Fact.IS_FELLOW)).forEach(neighbour -> muted.add(neighbour.name));
-        if (!resending.next(self, muted, repair())) {
-            List<Long> series = new ArrayList<>();
-            batch.forEach(Space.SERIES.key(), (key, _) -> series.add(Decoder.ofKey(key).fixed64()));
-            for (Neighbour neighbour : neighbours) {
-                completion.post(neighbour.name, repair(), Errands.retract(Longs.toArray(series)));
-                neighbour.set(Fact.RETRACTION, neighbour.port.last());
-            }
+        if (!resending.next(self, neighbours.stream().filter(neighbour -> !neighbour.is(Fact.IS_FELLOW)).toList(), repair())) {
+            neighbours.forEach(neighbour -> resending.finish(neighbour, repair(), true));
             enter(Stage.RETRACTING);
+        }
+    }
+
+    private void finish() {
+        if (sweep.isDone()) {
+            completion.openRepair(repair());
+            completion.sealRepair();
+            enter(Stage.READY);
+        }
+    }
+
+    /** What that derives for the neighbours is dropped. Each is sent everything once it has the new definition too. */
+    private void revise(long wallMs) {
+        if (batch.counter(REPAIR) == 0) {
+            // Nothing of the log is on its way any more, so it is all sealed.
+            batch.setCounter(REPAIR, log.drawRepair(wallMs).clock());
+            completion.openRepair(repair());
+            completion.sealRepair();
+        } else if (!replay.isDone()) {
+            replay.next(_ -> {});
+        } else if (!salvaged.isReplayed()) {
+            salvaged.replayNext();
+        } else if (sweep.isDone()) {
+            revision.begin(life());
+            enter(Stage.READY);
         }
     }
 
@@ -148,7 +174,7 @@ final class Rebuild {
     }
 
     private void enter(Stage stage) {
-        batch.setCounter(STAGE, stage.ordinal());
+        batch.setCounter(STAGE, stage.code());
         completion.setRecovering(stage != Stage.READY, stage == Stage.GATHERING);
         neighbours.forEach(neighbour -> neighbour.port.setMuted(stage == Stage.GATHERING && !neighbour.is(Fact.IS_FELLOW)));
     }

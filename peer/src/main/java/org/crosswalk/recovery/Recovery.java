@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Escort;
 import org.crosswalk.completion.Gatekeeper;
@@ -27,11 +28,13 @@ public final class Recovery {
     public record Parts(Exchange.Parts shared, Exchange exchange, Completion completion, Gatekeeper gatekeeper, Log log) {}
 
     /**
+     * One opening of a peer's store.
+     *
      * @param nonce random, and new whenever the peer starts or starts over
      * @param session how often it has started over since its process began
      */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Start(String name, byte[] peerKey, long nonce, long session) {}
+    public record Start(String name, byte[] peerKey, boolean hasRunBefore, long nonce, long session) {}
 
     /** Takes a frame for one connection. */
     public interface Wire {
@@ -46,6 +49,7 @@ public final class Recovery {
 
     private final Start start;
     private final long definition;
+    private final Batch batch;
     private final Log log;
     private final Completion completion;
     private final Map<String, Neighbour> neighbours = new LinkedHashMap<>();
@@ -53,6 +57,7 @@ public final class Recovery {
     private final Depositor depositor;
     private final Errands errands;
     private final Supply supply;
+    private final Revision revision;
     private final Rebuild rebuild;
     private final Escort escort = new Deposits();
     private boolean mustSync = true;
@@ -62,9 +67,9 @@ public final class Recovery {
         this.start = start;
         log = parts.log();
         completion = parts.completion();
-        Batch batch = parts.shared().batch();
+        batch = parts.shared().batch();
         Network network = parts.shared().catalogue().network();
-        definition = 0;
+        definition = requireNonNull(Definition.stored(batch)).fingerprint();
         for (String name : network.neighbours(start.name())) {
             neighbours.put(name, new Neighbour(network.peer(name), completion.port(name), batch));
         }
@@ -75,7 +80,8 @@ public final class Recovery {
         Resending resending = new Resending(batch, parts.exchange().resender(), completion);
         errands = new Errands(parts.exchange(), vault, replay);
         supply = new Supply(batch, Ids.of(start.name()), depositor, resending, completion);
-        rebuild = new Rebuild(start.name(), parts, neighbours.values(), replay, resending);
+        revision = new Revision(parts, neighbours.values(), resending);
+        rebuild = new Rebuild(start.name(), parts, neighbours.values(), replay, resending, revision);
     }
 
     public void connected(String neighbour, long connection) {
@@ -89,9 +95,10 @@ public final class Recovery {
             completion.disconnected(name);
         }
         neighbour.session = null;
+        revision.disconnected(neighbour);
     }
 
-    /** @throws RuntimeException if the frame is malformed */
+    /** Decodes and checks a frame, and throws if it is malformed. */
     public Reception read(String name, byte[] bytes) {
         byte[] frame = neighbour(name).fragments.join(bytes);
         if (frame == null) {
@@ -121,6 +128,16 @@ public final class Recovery {
         return rebuild.waitingFor();
     }
 
+    /** The neighbours that have not yet been there with this peer's definition. */
+    public List<String> behind() {
+        return names(neighbour -> neighbour.is(Fact.MUST_RETRACT) || runsOther(neighbour, true));
+    }
+
+    /** The neighbours that are there with a definition which this peer has never had. */
+    public List<String> ahead() {
+        return names(neighbour -> runsOther(neighbour, false));
+    }
+
     public long onOneDisk() {
         return depositor.onOneDisk();
     }
@@ -143,6 +160,9 @@ public final class Recovery {
             changed();
         }
         for (Neighbour neighbour : neighbours.values()) {
+            if (neighbour.session != null && !neighbour.session.isOpen) {
+                follow(neighbour, neighbour.session);
+            }
             if (supply.isDue(neighbour)) {
                 supply.next(neighbour);
                 changed();
@@ -171,7 +191,7 @@ public final class Recovery {
             if (session != null) {
                 Consumer<byte[]> send = frame -> wire.send(neighbour.name, session.connection, frame);
                 greet(neighbour, session, send);
-                wrap(session, frame -> Fragments.cut(frame, send));
+                wrap(session, isRecovering() || neighbour.is(Fact.IS_OWED), frame -> Fragments.cut(frame, send));
             }
         }
         return syncs;
@@ -183,7 +203,7 @@ public final class Recovery {
             connected(neighbour.name, session.connection);
             return hear(neighbour, hello);
         }
-        if (isRecovering() && !neighbour.is(Fact.HAS_GREETED)) {
+        if (rebuild.stage() == Stage.GATHERING && !neighbour.is(Fact.HAS_GREETED)) {
             neighbour.set(Fact.HAS_GREETED, 1);
             lineage.forgive(hello.seen());
             neighbour.port.leapPast(hello.taken());
@@ -192,17 +212,22 @@ public final class Recovery {
             return false;
         }
         session.heard = hello;
-        if (hello.definition() == definition) {
-            follow(neighbour, hello.progress());
-            if (!session.isOpen) {
-                session.isOpen = true;
-                completion.connected(neighbour.name);
-            }
-        }
+        follow(neighbour, session);
         return true;
     }
 
-    private void follow(Neighbour neighbour, Hello.Progress progress) {
+    /** Peers with different definitions would misread each other, so to each the other is absent. */
+    private void follow(Neighbour neighbour, Session session) {
+        Hello hello = session.heard;
+        if (hello == null || hello.definition() != definition || hello.progress().stage() == Stage.REVISING || rebuild.stage() == Stage.REVISING) {
+            return;
+        }
+        if (!session.isOpen) {
+            session.isOpen = true;
+            completion.connected(neighbour.name);
+        }
+        Hello.Progress progress = hello.progress();
+        revision.heard(neighbour, progress.revision(), rebuild.stage());
         if (progress.stage() != Stage.READY) {
             neighbour.setRecovering(true);
         }
@@ -232,26 +257,35 @@ public final class Recovery {
 
     private void greet(Neighbour neighbour, Session session, Consumer<byte[]> send) {
         Hello.Progress progress = new Hello.Progress(
-                rebuild.life(), rebuild.stage(), rebuild.calm(), neighbour.get(Fact.LIFE), neighbour.get(Fact.SUPPLIED_UP_TO));
+                rebuild.life(), revision.latest(), rebuild.stage(), rebuild.calm(), neighbour.get(Fact.LIFE), neighbour.get(Fact.SUPPLIED_UP_TO));
         if (!progress.equals(session.told)) {
             session.told = progress;
             send.accept(new Hello(start.session(), definition, start.nonce(), neighbour.seen(), neighbour.port.taken(), progress).toBytes());
         }
     }
 
-    private void wrap(Session session, Consumer<byte[]> send) {
-        boolean hasNews = !session.deposits.isEmpty() || session.kept != session.keptTold || session.toldRecovering != isRecovering();
+    private void wrap(Session session, boolean isRecovering, Consumer<byte[]> send) {
+        boolean hasNews = !session.deposits.isEmpty() || session.kept != session.keptTold || session.toldRecovering != isRecovering;
         if (session.isOpen && session.frames.isEmpty() && hasNews) {
             session.frames.add(Batch.NOTHING);
         }
         for (byte[] frame : session.frames) {
             long theirs = requireNonNull(session.heard).session();
-            send.accept(new Envelope(theirs, lineage.current().turn(), isRecovering(), session.kept, session.deposits).wrap(frame));
+            send.accept(new Envelope(theirs, lineage.current().turn(), isRecovering, session.kept, session.deposits).wrap(frame));
             session.deposits.clear();
             session.keptTold = session.kept;
-            session.toldRecovering = isRecovering();
+            session.toldRecovering = isRecovering;
         }
         session.frames.clear();
+    }
+
+    private boolean runsOther(Neighbour neighbour, boolean isFormer) {
+        Hello hello = neighbour.session == null ? null : neighbour.session.heard;
+        return hello != null && hello.definition() != definition && Definition.wasStored(batch, hello.definition()) == isFormer;
+    }
+
+    private List<String> names(Predicate<Neighbour> test) {
+        return neighbours.values().stream().filter(test).map(neighbour -> neighbour.name).toList();
     }
 
     private void changed() {

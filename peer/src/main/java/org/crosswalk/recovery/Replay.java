@@ -35,7 +35,7 @@ final class Replay {
     void next(Consumer<Exchange.Result> results) {
         int[] rows = {0};
         log.scan(batch.counter(LEFT_AFTER), page -> {
-            Transaction transaction = page.transaction();
+            Transaction transaction = log.read(page);
             results.accept(exchange.commit(transaction.stamp(), transaction.byRow()));
             batch.setCounter(LEFT_AFTER, page.clock());
             rows[0] += transaction.writes().size() + 1;

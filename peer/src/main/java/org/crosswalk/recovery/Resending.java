@@ -1,5 +1,10 @@
 package org.crosswalk.recovery;
 
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.exchange.Resender;
@@ -22,21 +27,36 @@ final class Resending {
         this.completion = completion;
     }
 
-    /** @param job the id of the peer whose recovery it is for */
+    /** Notes the tokens that this start draws as ones that no retraction may take back. */
+    void noteSeries(long series) {
+        batch.put(Space.SERIES.key().fixed64(series), Batch.NOTHING);
+    }
+
+    /** A job is named by the id of the peer that has started over. */
     void rewind(int job) {
         batch.delete(key(job));
     }
 
     /** Returns whether there was anything left. */
-    boolean next(int job, Set<String> neighbours, Stamp repair) {
+    boolean next(int job, Collection<Neighbour> neighbours, Stamp repair) {
+        Set<String> names = new HashSet<>();
+        neighbours.forEach(neighbour -> names.add(neighbour.name));
         byte[] reached = batch.get(key(job));
-        Resender.Chunk chunk = resender.after(reached == null ? null : RowId.read(new Decoder(reached)), neighbours, repair);
+        Resender.Chunk chunk = resender.after(reached == null ? null : RowId.read(new Decoder(reached)), names, repair);
         RowId last = chunk.last();
         if (last != null) {
             batch.put(key(job), last.write(new Encoder()));
             completion.spread(repair, chunk.outgoing());
         }
         return last != null;
+    }
+
+    /** Sends the last message of a repair, which may tell the neighbour to take back all from before this peer started over. */
+    void finish(Neighbour neighbour, Stamp repair, boolean retracts) {
+        List<Long> series = new ArrayList<>();
+        batch.forEach(Space.SERIES.key(), (key, _) -> series.add(Decoder.ofKey(key).fixed64()));
+        completion.post(neighbour.name, repair, retracts ? Errands.retract(Longs.toArray(series)) : Errands.giveBack(List.of()));
+        neighbour.set(Neighbour.Fact.RETRACTION, neighbour.port.last());
     }
 
     private static Encoder key(int job) {

@@ -3,42 +3,85 @@ package org.crosswalk.recovery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.crosswalk.completion.Port;
+import org.crosswalk.exchange.Salvage;
 import org.crosswalk.log.Log;
+import org.crosswalk.network.Network;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.crosswalk.store.Store;
 
-/** Makes a peer start over: it keeps its log, its clients' ids and its neighbours' deposits, and drops all that follows from logs. */
+/**
+ * Makes a peer start over: it keeps its log, its clients' ids and its neighbours' deposits, and drops all that follows from
+ * logs. A crash at any point only makes the next start do it again.
+ */
 public final class Reset {
     /** The names of the counters that survive start with this. */
     public static final String KEPT = Log.KEPT;
 
-    private static final String UNDER_WAY = KEPT + "resetting";
-    private static final Set<Space> KEPT_SPACES = Set.of(Space.LOG, Space.REQUEST, Space.DEPOSIT);
+    /** The stage that follows the reset which is under way. */
+    private static final String NEXT_STAGE = KEPT + "resetting";
+
+    private static final Set<Space> KEPT_SPACES = Set.of(Space.LOG, Space.REQUEST, Space.DEPOSIT, Space.DEFINITION, Space.SALVAGE);
     private static final int KEYS_PER_WRITE = 20_000;
 
     private Reset() {}
 
-    /** Whether a peer that opens this store must start over. */
-    public static boolean isDue(Store store, boolean hasRunBefore) {
+    /**
+     * Readies a store for opening. Nothing that was opened on it before may be used afterwards.
+     *
+     * @param isOldCopy whether a neighbour has shown that it is one
+     * @throws IllegalArgumentException if the network has changed in a way that the log cannot follow
+     */
+    public static void prepare(Store store, Network network, Recovery.Start start, boolean isOldCopy) {
         Batch batch = new Batch(store);
-        return batch.counter(UNDER_WAY) != 0 || (hasRunBefore && Lineage.isBlank(batch));
+        Definition definition = Definition.of(network, start.name());
+        Definition old = Definition.stored(batch);
+        boolean isRevised = old != null && old.fingerprint() != definition.fingerprint();
+        if (old != null && isRevised) {
+            old.requireReadableBy(network.peer(start.name()));
+        }
+        if (isOldCopy || (start.hasRunBefore() && Lineage.isBlank(batch))) {
+            batch.setCounter(NEXT_STAGE, Stage.GATHERING.code());
+        } else if (old != null && isRevised && batch.counter(NEXT_STAGE) == 0) {
+            beginRevision(store, batch, old, Ids.of(start.name()));
+        }
+        if (old != null && !definition.neighbours().containsAll(old.neighbours())) {
+            Depositor.distrustAll(batch);
+        }
+        if (!definition.equals(old)) {
+            definition.store(batch);
+        }
+        batch.commit();
+        if (batch.counter(NEXT_STAGE) != 0) {
+            run(store, start.nonce());
+        }
     }
 
-    /** Nothing that was opened on the store before may be used afterwards. */
-    public static void run(Store store, long nonce) {
+    private static void beginRevision(Store store, Batch batch, Definition old, int self) {
+        Stage stage = Rebuild.stage(batch);
+        if (stage == Stage.READY) {
+            clear(Space.SALVAGE, batch);
+            Salvage.save(store, self);
+        }
+        old.neighbours().forEach(neighbour -> Revision.noteSent(batch, Port.last(batch, Ids.of(neighbour))));
+        // A recovery that the change has interrupted starts again.
+        batch.setCounter(NEXT_STAGE, (stage == Stage.READY || stage == Stage.REVISING ? Stage.REVISING : Stage.GATHERING).code());
+    }
+
+    private static void run(Store store, long nonce) {
         Batch batch = new Batch(store);
-        batch.setCounter(UNDER_WAY, 1);
-        batch.commit();
+        Stage next = Stage.of(batch.counter(NEXT_STAGE));
         for (Space space : Space.values()) {
-            if (!KEPT_SPACES.contains(space)) {
+            if (!KEPT_SPACES.contains(space) || (space == Space.SALVAGE && next != Stage.REVISING)) {
                 clear(space, batch);
             }
         }
-        Rebuild.begin(batch, nonce);
-        batch.setCounter(UNDER_WAY, 0);
+        Rebuild.begin(batch, next, nonce);
+        batch.setCounter(NEXT_STAGE, 0);
         batch.commit();
     }
 

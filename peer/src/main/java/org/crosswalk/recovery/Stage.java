@@ -8,7 +8,14 @@ enum Stage {
     /** It has all its inputs, and sends its neighbours all that follows from them. */
     RESENDING,
     /** Its neighbours take back what it had sent before it started over. */
-    RETRACTING;
+    RETRACTING,
+    /** Its definition has changed. It works out its rows again by itself, and opens no link meanwhile. */
+    REVISING;
+
+    @SuppressWarnings("EnumOrdinal")
+    int code() {
+        return ordinal();
+    }
 
     static Stage of(long position) {
         return values()[Math.toIntExact(position)];

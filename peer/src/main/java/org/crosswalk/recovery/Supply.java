@@ -1,7 +1,6 @@
 package org.crosswalk.recovery;
 
 import java.util.List;
-import java.util.Set;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.recovery.Neighbour.Fact;
@@ -46,7 +45,7 @@ final class Supply {
             List<Deposit> deposits = depositor.keptFor(neighbour, batch.counter(returned(neighbour)));
             batch.setCounter(returned(neighbour), deposits.isEmpty() ? ALL : deposits.getLast().clock());
             completion.post(neighbour.name, carrier, Errands.giveBack(deposits));
-        } else if (!resending.next(neighbour.id, Set.of(neighbour.name), carrier)) {
+        } else if (!resending.next(neighbour.id, List.of(neighbour), carrier)) {
             // The neighbour knows that it has everything when it has taken this one in.
             completion.post(neighbour.name, carrier, Errands.giveBack(List.of()));
             neighbour.set(Fact.SUPPLIED_UP_TO, neighbour.port.last());

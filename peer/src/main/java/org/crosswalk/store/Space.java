@@ -57,7 +57,11 @@ public enum Space {
     /** recovering peer: the last row that has been sent again for it. */
     RESENT('R'),
     /** number: this peer has drawn the tokens after it since it started over. */
-    SERIES('S');
+    SERIES('S'),
+    /** The definition that the store was built with. */
+    DEFINITION('D'),
+    /** row id: what it had received when the definition changed. */
+    SALVAGE('V');
 
     private final char code;
 

@@ -14,14 +14,15 @@ public final class Host {
     /** Virtual time begins on 1 January 2030. */
     private static final long EPOCH_MS = 1_893_456_000_000L;
 
-    private final Network network;
     private final String name;
     private final byte[] networkKey;
     private final byte[] peerKey = new byte[32];
     private final Schedule schedule;
     private final Timing timing;
-    private final Reader reader;
+    private final Observer observer;
     private final Map<String, Link> links = new TreeMap<>();
+    private Network network;
+    private Reader reader;
     private MemoryStore disk = new MemoryStore();
     private @Nullable Run run;
     private boolean hasRun;
@@ -34,6 +35,7 @@ public final class Host {
         this.networkKey = networkKey;
         this.schedule = schedule;
         this.timing = timing;
+        this.observer = observer;
         this.reader = new Reader(network.peer(name), observer);
         schedule.random().nextBytes(peerKey);
     }
@@ -112,6 +114,13 @@ public final class Host {
         reader.diskReplaced();
     }
 
+    /** Stops the peer and gives it another definition, with no neighbours but some of those that the cluster began with. */
+    public void redefine(Network other) {
+        stop(true);
+        network = other;
+        reader = new Reader(other.peer(name), observer);
+    }
+
     /** As {@code SIGSTOP}: inputs wait, and its clocks run on. */
     public void pause() {
         running().pause();
@@ -153,8 +162,8 @@ public final class Host {
         return EPOCH_MS + schedule.nowMs() + skewMs;
     }
 
-    boolean answersCalls() {
-        return isUp() && !isPaused() && !offline;
+    boolean answersCallsOf(Host other) {
+        return isUp() && !isPaused() && !offline && network.neighbours(name).contains(other.name);
     }
 
     void attach(String neighbour, Link link) {

@@ -1,0 +1,131 @@
+package org.crosswalk.lab.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.Observer;
+import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+import org.junit.jupiter.api.Test;
+
+/** In a chain of three peers: east feeds north, and north feeds south. */
+class ChangeOfDefinitionTest {
+    private static final String EXAM = "CREATE TABLE exam (id INTEGER PRIMARY KEY, grade INTEGER%s);";
+    private static final String FROM_EAST = "mapping a: east.exam(id: i, grade: g) -> north.exam(id: i, grade: g).\n";
+    private static final String TO_SOUTH = "mapping b: north.exam(id: i, grade: g) -> south.exam(id: i, grade: g).\n";
+    private static final List<String> ALL = List.of("east", "north", "south");
+
+    private final Cluster cluster = new Cluster(network(ALL, "", FROM_EAST + TO_SOUTH), 1, Timing.USUAL, new Observer() {});
+
+    @Test
+    void anOfflinePeerHoldsNobodyUpAndItsEditsAreTranslated() {
+        begin();
+        cluster.host("east").setOffline(true);
+        insert("east", 3, 7);
+        Network tenfold = network(ALL, "", (FROM_EAST + TO_SOUTH).replace("grade: g).", "grade: g * 10)."));
+        redefine(tenfold, "north", "south");
+        insert("north", 4, 8);
+        cluster.runUntilQuiet();
+        assertThat(rows("south")).containsExactlyInAnyOrder("1 50", "2 60", "4 80");
+        assertThat(cluster.host("north").engine().status().behind()).containsExactly("east");
+
+        cluster.host("east").setOffline(false);
+        cluster.runUntilQuiet();
+        assertThat(rows("south")).containsExactlyInAnyOrder("1 50", "2 60", "4 80");
+        assertThat(cluster.host("east").engine().status().ahead()).containsExactly("north");
+
+        redefine(tenfold, "east");
+        assertThat(rows("south")).containsExactlyInAnyOrder("1 500", "2 60", "3 700", "4 80");
+        assertThat(cluster.host("north").engine().status().behind()).isEmpty();
+    }
+
+    @Test
+    void aNewColumnHasItsDefaultInOldRowsAlsoAfterALostDisk() {
+        begin();
+        redefine(network(ALL, ", term INTEGER NOT NULL DEFAULT 9", FROM_EAST + TO_SOUTH), "east", "north", "south");
+        assertThat(rows("north")).containsExactlyInAnyOrder("1 5 9", "2 6 9");
+
+        cluster.host("north").wipe();
+        cluster.host("north").start();
+        cluster.runUntilQuiet();
+        assertThat(rows("north")).containsExactlyInAnyOrder("1 5 9", "2 6 9");
+    }
+
+    @Test
+    void aNewPeerGetsTheRowsThatAreThere() {
+        redefine(network(List.of("east", "north"), "", FROM_EAST), "east", "north");
+        insert("east", 1, 5);
+        redefine(network(ALL, "", FROM_EAST + TO_SOUTH), "south", "north", "east");
+        assertThat(rows("south")).containsExactly("1 5");
+    }
+
+    @Test
+    void aRetiredPeerLeavesNeitherRowsNorABacklog() {
+        begin();
+        cluster.host("east").kill();
+        redefine(network(List.of("north", "south"), "", TO_SOUTH), "north", "south");
+        assertThat(rows("south")).containsExactly("2 6");
+        assertThat(cluster.host("north").engine().status().links()).allMatch(link -> link.backlog() == 0);
+        assertThat(cluster.host("north").engine().status().onOneDisk()).isZero();
+    }
+
+    @Test
+    void aChangeThatTheLogCannotFollowIsRefusedAndLosesNothing() {
+        begin();
+        Host north = cluster.host("north");
+        north.redefine(network(ALL, ", term INTEGER NOT NULL", FROM_EAST + TO_SOUTH));
+        assertThatThrownBy(north::start).hasMessageContaining("the new column term is NOT NULL");
+
+        redefine(network(ALL, "", FROM_EAST + TO_SOUTH), "north");
+        assertThat(rows("north")).containsExactlyInAnyOrder("1 5", "2 6");
+    }
+
+    private void begin() {
+        cluster.startAll();
+        insert("east", 1, 5);
+        insert("north", 2, 6);
+        cluster.runUntilQuiet();
+    }
+
+    private void redefine(Network network, String... peers) {
+        for (String peer : peers) {
+            cluster.host(peer).redefine(network);
+            cluster.host(peer).start();
+        }
+        cluster.runUntilQuiet();
+    }
+
+    private void insert(String peer, int id, int grade) {
+        Table exam = Objects.requireNonNull(cluster.host(peer).tables().peer().tables().get("exam"));
+        Edit edit = new Edit.Insert(exam, Map.of(0, new Value.Int(id), 1, new Value.Int(grade)));
+        assertThat(cluster.commit(peer, null, List.of(edit))).isInstanceOf(Outcome.Committed.class);
+    }
+
+    private List<String> rows(String peer) {
+        return cluster.host(peer).tables().rows("exam").values().stream()
+                .map(row -> row.stream().map(Values::text).collect(Collectors.joining(" ")))
+                .toList();
+    }
+
+    private static Network network(List<String> peers, String moreColumns, String mappings) {
+        Map<String, String> files = new HashMap<>(Map.of("mappings/all.map", mappings));
+        for (String peer : peers) {
+            files.put("peers/" + peer + "/schema.sql", EXAM.formatted(moreColumns));
+            files.put("peers/" + peer + "/peer.toml", "api = \"%s:7001\"\nlink = \"%s:8001\"\n".formatted(peer, peer));
+        }
+        return NetworkReader.read(files);
+    }
+}

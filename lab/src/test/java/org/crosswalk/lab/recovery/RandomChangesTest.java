@@ -1,0 +1,163 @@
+package org.crosswalk.lab.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.crosswalk.lab.reference.Meaning;
+import org.crosswalk.lab.reference.Reference;
+import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.MemoryStore;
+import org.crosswalk.lab.sim.Observer;
+import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.lab.simulation.script.Case;
+import org.crosswalk.lab.simulation.script.Dice;
+import org.crosswalk.lab.simulation.script.Feature;
+import org.crosswalk.lab.simulation.script.Menu;
+import org.crosswalk.lab.simulation.script.RandomEdits;
+import org.crosswalk.log.Transaction;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Trust;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Status;
+import org.junit.jupiter.api.Test;
+
+/** Random networks whose peers start over in the midst of edits and power cuts must end as the reference says. */
+class RandomChangesTest {
+    private static final int SEEDS = Integer.getInteger("crosswalk.seeds", 30);
+    private static final Set<Feature> FEATURES = EnumSet.of(
+            Feature.CYCLES, Feature.JOINS, Feature.FILTERS, Feature.CONSTANTS, Feature.LOOK_UPS, Feature.MANY_TO_ONE,
+            Feature.SEVERAL_HEADS, Feature.INVENTED_IDS, Feature.DEFAULTS, Feature.NULLS, Feature.NOT_NULLS, Feature.CHECKS, Feature.UNIQUES,
+            Feature.FOREIGN_KEYS, Feature.RANKS, Feature.DISTRUST, Feature.ACCEPT_DELETES, Feature.LAPTOPS);
+
+    @Test
+    void peersChangeTheirDefinitionOneByOne() {
+        for (long seed = 0; seed < SEEDS; seed++) {
+            new Play(seed).changeDefinitions();
+        }
+    }
+
+    @Test
+    void manyPeersAreOldCopiesAtOnce() {
+        for (long seed = 0; seed < SEEDS; seed++) {
+            new Play(seed).restoreMany();
+        }
+    }
+
+    static final class Play {
+        private final long seed;
+        private final SplittableRandom random;
+        private final Network whole;
+        private final Cluster cluster;
+        private final List<Host> hosts;
+
+        Play(long seed) {
+            this.seed = seed;
+            random = new SplittableRandom(seed);
+            whole = Case.drawn(seed, new Menu(FEATURES, Set.of())).blueprint().read();
+            cluster = new Cluster(whole, seed, Timing.drawn(random), new Observer() {});
+            hosts = List.copyOf(cluster.hosts());
+        }
+
+        void changeDefinitions() {
+            List<Network> versions = List.of(whole, variant(), variant());
+            for (int round = 0; round < 4; round++) {
+                Network next = versions.get(random.nextInt(versions.size()));
+                for (Host host : hosts) {
+                    if (round > 0 && random.nextInt(5) == 0) {
+                        // A mistake, which is soon put right.
+                        redefine(host, variant());
+                    }
+                    redefine(host, next);
+                }
+                edit(6);
+                settle(next);
+            }
+        }
+
+        void restoreMany() {
+            cluster.startAll();
+            edit(6);
+            settle(whole);
+            Map<String, MemoryStore> backups = new TreeMap<>();
+            hosts.forEach(host -> backups.put(host.name(), host.disk().copy()));
+            for (int round = 0; round < 3; round++) {
+                edit(6);
+                settle(whole);
+                // Every transaction must survive somewhere, so those that are struck have made none since their backup.
+                List<Host> struck = hosts.stream().filter(_ -> random.nextInt(3) > 0).toList();
+                struck.forEach(host -> backups.put(host.name(), host.disk().copy()));
+                List<Host> others = new ArrayList<>(hosts);
+                others.removeAll(struck);
+                others.forEach(host -> edit(host));
+                settle(whole);
+                struck.forEach(host -> host.restore(Objects.requireNonNull(backups.get(host.name()))));
+                for (Host host : struck) {
+                    host.start();
+                    edit(2);
+                }
+                settle(whole);
+            }
+        }
+
+        private void redefine(Host host, Network network) {
+            host.redefine(network);
+            host.start();
+            edit(2);
+        }
+
+        /** The network without some of its mappings and trust policies. */
+        private Network variant() {
+            Trust none = new Trust(Trust.Rules.NONE, Map.of(), Set.of());
+            TreeMap<String, Peer> peers = new TreeMap<>();
+            whole.peers().forEach((name, peer) -> peers.put(name, random.nextBoolean() ? peer : new Peer(name, peer.api(), peer.link(), peer.tables(), none)));
+            return new Network(peers, whole.mappings().stream().filter(_ -> random.nextInt(4) > 0).toList());
+        }
+
+        private void edit(int times) {
+            for (int i = 0; i < times; i++) {
+                Host host = hosts.get(random.nextInt(hosts.size()));
+                if (host.isUp() && random.nextInt(8) == 0) {
+                    host.cutPower();
+                    host.start();
+                } else if (host.isUp()) {
+                    edit(host);
+                }
+                cluster.runFor(1L << random.nextInt(12));
+            }
+        }
+
+        private void edit(Host host) {
+            List<Edit> edits = RandomEdits.drawn(new Dice(random.nextLong(), FEATURES), host.tables()).stream()
+                    .map(change -> change.toEdit(host.tables().peer()))
+                    .toList();
+            cluster.submit(host.name(), null, edits, _ -> {});
+        }
+
+        private void settle(Network network) {
+            cluster.runUntilQuiet();
+            List<Transaction> logs = hosts.stream().flatMap(host -> host.engine().log(0, 1_000).stream()).toList();
+            Map<String, Meaning> meanings = new Reference(network, cluster.networkKey()).of(logs);
+            for (Host host : hosts) {
+                Meaning meaning = Objects.requireNonNull(meanings.get(host.name()));
+                Status status = host.engine().status();
+                String where = "seed " + seed + " at " + host.name();
+                assertThat(status.state()).as(where).isEqualTo("ready");
+                assertThat(status.behind()).as(where).isEmpty();
+                for (String table : network.peer(host.name()).tables().keySet()) {
+                    assertThat(host.tables().rows(table)).as(where + "." + table).isEqualTo(meaning.tables().getOrDefault(table, Map.of()));
+                }
+                assertThat(host.engine().held(null, 1_000).stream().map(Hold::transaction).distinct()).as(where).containsExactlyInAnyOrderElementsOf(meaning.held());
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package org.crosswalk.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Network;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.crosswalk.store.Store;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries what neighbours have sent over a change of definition. It stands in for them until they have the new definition too,
+ * send everything again and take this back.
+ */
+public final class Salvage {
+    private final Exchange.Parts parts;
+    private final Set<Integer> peers = new HashSet<>();
+    private final Map<Integer, Mapping> mappings = new HashMap<>();
+    private final Map<Integer, Relation> tables = new HashMap<>();
+
+    public Salvage(String self, Exchange.Parts parts) {
+        this.parts = parts;
+        Network network = parts.catalogue().network();
+        network.peers().keySet().forEach(peer -> peers.add(Ids.of(peer)));
+        network.mappings().forEach(mapping -> mappings.put(Ids.of(mapping.name()), mapping));
+        parts.catalogue().relationsOf(self).forEach(table -> tables.put(table.id(), table));
+    }
+
+    /** Copies what each row has received and shown to {@link Space#SALVAGE}. It needs no definition, and changes no row. */
+    public static void save(Store store, int self) {
+        Set<Stamp> unshown = new HashSet<>();
+        Batch saved = new Batch(store);
+        saved.forEach(Space.PENDING.key(), (key, _) -> unshown.add(Stamp.readByOrigin(Decoder.ofKey(key))));
+        List<RowId> ids = List.of();
+        do {
+            // Reading the archive empties it, so that is done in a batch which is thrown away.
+            Batch scratch = new Batch(store);
+            Rows rows = new Rows(scratch, new Seals(), self);
+            ids = RowWalk.after(ids.isEmpty() ? null : ids.getLast(), rows, scratch);
+            for (RowId id : ids) {
+                rows.thaw(id);
+                Delivery received = received(rows.get(id), gate -> id.kind() == RowId.Kind.TABLE ? gate.visible() : !unshown.contains(gate.carrier()));
+                if (!received.adverts().isEmpty()) {
+                    Encoder out = new Encoder();
+                    new Writer(out).delivery(received);
+                    saved.put(id.write(Space.SALVAGE.key()), out);
+                }
+            }
+            saved.commit();
+        } while (!ids.isEmpty());
+    }
+
+    /** What the new definition still lets in of one saved row. */
+    public Delivery read(byte[] saved) {
+        Delivery delivery = new Reader(new Decoder(saved)).delivery();
+        delivery.adverts().removeIf(advert -> !isAllowed(advert, tables.get(delivery.row().owner())));
+        delivery.news().removeIf(news -> !isKnown(news.at().stamp()) || delivery.adverts().isEmpty());
+        return delivery;
+    }
+
+    private static Delivery received(Row row, Predicate<Gate> isShown) {
+        Delivery received = new Delivery(row.id);
+        for (Advert advert : row.adverts) {
+            // The NULLs were added here. An echo rests on a token that nobody will be able to close.
+            boolean isOwnWork = (advert.entry.kind() == Entry.Kind.DEFAULT && advert.entry.value() instanceof Value.Null)
+                    || row.passes.stream().anyMatch(pass -> pass.entry().source().equals(advert.entry.source()) && advert.restsOn(pass.token));
+            if (advert.way == Advert.Way.RECEIVED && isShown.test(advert.gate) && !isOwnWork) {
+                received.adverts().add(new Advert(advert.entry, advert.born, advert.witness, advert.route, Gate.OPEN));
+            }
+        }
+        row.news.stream()
+                .filter(news -> isShown.test(news.gate()) && received.adverts().stream().anyMatch(advert -> advert.restsOn(news.token())))
+                .forEach(news -> received.news().add(news.behind(Gate.OPEN)));
+        return received;
+    }
+
+    /** The table is null for an alias. */
+    private boolean isAllowed(Advert advert, @Nullable Relation table) {
+        Stamp source = advert.entry.source();
+        if (!isKnown(source) || !isKnown(advert.born.stamp()) || advert.route.isEmpty() || !mappings.keySet().containsAll(advert.route)) {
+            return false;
+        }
+        Mapping last = requireNonNull(mappings.get(advert.route.getLast()));
+        boolean comesHere = Ids.of(last.target()) == parts.policy().self() && !last.source().equals(last.target());
+        return comesHere && !(table == null ? parts.policy().distrusts(last.target(), source) : parts.policy().distrusts(table, source));
+    }
+
+    private boolean isKnown(Stamp stamp) {
+        return stamp.equals(Stamp.FIRST) || peers.contains(stamp.origin());
+    }
+}

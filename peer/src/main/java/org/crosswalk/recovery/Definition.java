@@ -1,0 +1,118 @@
+package org.crosswalk.recovery;
+
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.network.Trust;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a store remembers of the definition that it was built with.
+ *
+ * @param fingerprint changes with anything that bears on rows, at any peer; so not with addresses, indexes or comments
+ * @param shapes this peer's tables, as far as its log depends on them
+ */
+record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes) {
+    /** {@code columns} has the name and type of each. */
+    record Shape(String table, String key, List<String> columns) {
+        static Shape of(Table table) {
+            return new Shape(table.name(), table.key().toString(), table.columns().stream().map(column -> column.name() + " " + column.type()).toList());
+        }
+    }
+
+    private static final int FORMAT = 1;
+
+    static Definition of(Network network, String self) {
+        List<Object> all = new ArrayList<>();
+        for (Peer peer : network.peers().values()) {
+            all.add(List.of(peer.name(), peer.link() == null, rules(peer.trust().general()), new TreeSet<>(peer.trust().strictOrder())));
+            new TreeMap<>(peer.trust().tables()).forEach((table, rules) -> all.add(List.of(table, rules(rules))));
+            for (Table table : new TreeMap<>(peer.tables()).values()) {
+                List<Expression> checks = table.checks().stream().map(Table.Check::condition).toList();
+                all.add(List.of(table.name(), table.columns(), table.key(), table.uniques(), table.foreignKeys(), checks));
+            }
+        }
+        for (Mapping mapping : network.mappings()) {
+            all.add(List.of(mapping.name(), mapping.source(), mapping.target(), mapping.variables(), atoms(mapping.body()), mapping.conditions(), atoms(mapping.head())));
+        }
+        return new Definition(
+                Hashing.sha256().hashString(all.toString(), StandardCharsets.UTF_8).asLong(),
+                List.copyOf(network.neighbours(self)),
+                network.peer(self).tables().values().stream().map(Shape::of).toList());
+    }
+
+    static @Nullable Definition stored(Batch batch) {
+        byte[] bytes = batch.get(Space.DEFINITION.key());
+        if (bytes == null) {
+            return null;
+        }
+        Decoder in = new Decoder(bytes, 1);
+        return new Definition(in.fixed64(), in.list(in::text), in.list(() -> new Shape(in.text(), in.text(), in.list(in::text))));
+    }
+
+    /** Whether this store has ever had the definition with this fingerprint. */
+    static boolean wasStored(Batch batch, long fingerprint) {
+        return batch.counter(had(fingerprint)) != 0;
+    }
+
+    void store(Batch batch) {
+        Encoder out = new Encoder().octet(FORMAT).fixed64(fingerprint);
+        out.list(neighbours, out::text).list(shapes, shape -> out.text(shape.table()).text(shape.key()).list(shape.columns(), out::text));
+        batch.put(Space.DEFINITION.key(), out);
+        batch.setCounter(had(fingerprint), 1);
+    }
+
+    /** Throws an {@link IllegalArgumentException} if a log that was written under this definition would be misread by the peer's new one. */
+    void requireReadableBy(Peer peer) {
+        for (Shape old : shapes) {
+            String problem = problem(old, peer.tables().get(old.table()));
+            if (problem != null) {
+                throw new IllegalArgumentException("%s cannot start on its data with this definition: in table %s, %s. Nothing was changed. Undo that, or add a new table instead"
+                        .formatted(peer.name(), old.table(), problem));
+            }
+        }
+    }
+
+    private static @Nullable String problem(Shape old, @Nullable Table table) {
+        if (table == null) {
+            return "rows may have been entered, so it cannot be removed or renamed";
+        }
+        Shape shape = Shape.of(table);
+        for (int i = 0; i < old.columns().size(); i++) {
+            if (i == shape.columns().size() || !shape.columns().get(i).equals(old.columns().get(i))) {
+                return "column " + (i + 1) + " is no longer " + old.columns().get(i) + ", and columns can only be added at the end";
+            }
+        }
+        for (Table.Column added : table.columns().subList(old.columns().size(), table.columns().size())) {
+            if (added.notNull() && added.defaultValue() instanceof Value.Null) {
+                return "the new column " + added.name() + " is NOT NULL, so the rows that are there need a DEFAULT for it";
+            }
+        }
+        return shape.key().equals(old.key()) ? null : "the primary key has changed";
+    }
+
+    private static List<Object> rules(Trust.Rules rules) {
+        return List.of(new TreeMap<>(rules.rank()), new TreeSet<>(rules.distrust()), new TreeSet<>(rules.acceptDeletes()));
+    }
+
+    private static List<String> atoms(List<Mapping.Atom> atoms) {
+        return atoms.stream().map(atom -> atom.table().name() + atom.terms()).toList();
+    }
+
+    private static String had(long fingerprint) {
+        return Reset.KEPT + "definition " + fingerprint;
+    }
+}
