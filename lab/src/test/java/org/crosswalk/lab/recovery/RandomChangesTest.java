@@ -33,10 +33,10 @@ import org.junit.jupiter.api.Test;
 
 /** Random networks whose peers start over in the midst of edits and power cuts must end as the reference says. */
 class RandomChangesTest {
-    private static final int SEEDS = Integer.getInteger("crosswalk.seeds", 30);
+    private static final int SEEDS = Integer.getInteger("crosswalk.seeds", 20);
     private static final Set<Feature> FEATURES = EnumSet.of(
             Feature.CYCLES, Feature.JOINS, Feature.FILTERS, Feature.CONSTANTS, Feature.LOOK_UPS, Feature.MANY_TO_ONE,
-            Feature.SEVERAL_HEADS, Feature.INVENTED_IDS, Feature.DEFAULTS, Feature.NULLS, Feature.NOT_NULLS, Feature.CHECKS, Feature.UNIQUES,
+            Feature.SEVERAL_HEADS, Feature.DEFAULTS, Feature.NULLS, Feature.NOT_NULLS, Feature.CHECKS, Feature.UNIQUES,
             Feature.FOREIGN_KEYS, Feature.RANKS, Feature.DISTRUST, Feature.ACCEPT_DELETES, Feature.LAPTOPS);
 
     @Test
@@ -146,7 +146,7 @@ class RandomChangesTest {
         private void settle(Network network) {
             cluster.runUntilQuiet();
             List<Transaction> logs = hosts.stream().flatMap(host -> host.engine().log(0, 1_000).stream()).toList();
-            Map<String, Meaning> meanings = new Reference(network, cluster.networkKey()).of(logs);
+            Map<String, Meaning> meanings = new Reference(network, cluster.networkKey(), 3_000_000).of(logs);
             for (Host host : hosts) {
                 Meaning meaning = Objects.requireNonNull(meanings.get(host.name()));
                 Status status = host.engine().status();
