@@ -282,12 +282,14 @@ components:
           state: {enum: [shown, agrees, lost, overridden, held, arriving]}
     Status:
       type: object
-      required: [peer, state, waiting_for, offline, held, placeholders, stopped, on_one_disk, idle, activity, links]
+      required: [peer, state, waiting_for, behind, ahead, offline, held, placeholders, stopped, on_one_disk, idle, activity, links]
       properties:
         peer: {type: string}
         state: {enum: [ready, recovering, failed]}
         problem: {type: string}
         waiting_for: {$ref: "#/components/schemas/Names"}
+        behind: {$ref: "#/components/schemas/Names"}
+        ahead: {$ref: "#/components/schemas/Names"}
         offline: {type: boolean}
         held: {type: integer}
         placeholders: {type: integer}

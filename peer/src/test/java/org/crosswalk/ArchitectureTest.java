@@ -19,7 +19,17 @@ class ArchitectureTest {
             .importPackages("org.crosswalk");
 
     private static final String[] CORE = Stream.of(
-                    "value", "network", "protocol", "store", "plan", "log", "exchange", "completion", "admission", "recovery", "engine")
+                    "value",
+                    "network",
+                    "protocol",
+                    "store",
+                    "plan",
+                    "log",
+                    "exchange",
+                    "completion",
+                    "admission",
+                    "recovery",
+                    "engine")
             .map(name -> "org.crosswalk." + name + "..")
             .toArray(String[]::new);
 

@@ -43,7 +43,9 @@ final class Board {
         if (replaced != null) {
             batch.delete(Space.BOARD.key().fixed64(new Decoder(replaced, Long.BYTES).number()));
         }
-        batch.put(latest, new Encoder().fixed64(closing.sequence()).number(append(closing.write(new Encoder().flag(false)))));
+        batch.put(
+                latest,
+                new Encoder().fixed64(closing.sequence()).number(append(closing.write(new Encoder().flag(false)))));
         Encoder first = link(Space.CLAIM, closing.sender(), closing.addressee()).fixed64(before + 1);
         batch.scan(link(Space.CLAIM, closing.sender(), closing.addressee()), first, (key, position) -> {
             Encoder place = Space.BOARD.key().fixed64(new Decoder(position).number());

@@ -30,15 +30,29 @@ record Claim(int sender, int addressee, long sequence, Stamp carrier, List<Part>
 
     /** The same with only its tables, which is shorter and holds up more. */
     Claim coarse() {
-        return new Claim(sender, addressee, sequence, carrier, parts.stream().map(part -> new Part(UNKNOWN_EDIT, part.table())).distinct().toList());
+        return new Claim(
+                sender,
+                addressee,
+                sequence,
+                carrier,
+                parts.stream()
+                        .map(part -> new Part(UNKNOWN_EDIT, part.table()))
+                        .distinct()
+                        .toList());
     }
 
     static Claim read(Decoder in) {
-        return new Claim(in.fixed32(), in.fixed32(), in.fixed64(), Stamp.read(in), in.list(() -> new Part(in.fixed64(), in.fixed32())));
+        return new Claim(
+                in.fixed32(),
+                in.fixed32(),
+                in.fixed64(),
+                Stamp.read(in),
+                in.list(() -> new Part(in.fixed64(), in.fixed32())));
     }
 
     Encoder write(Encoder out) {
-        return carrier.write(writeId(out)).list(parts, part -> out.fixed64(part.edit()).fixed32(part.table()));
+        return carrier.write(writeId(out))
+                .list(parts, part -> out.fixed64(part.edit()).fixed32(part.table()));
     }
 
     Encoder writeId(Encoder out) {

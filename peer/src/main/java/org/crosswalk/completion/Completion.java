@@ -114,7 +114,9 @@ public final class Completion {
         for (Frame.Numbered numbered : frame.messages()) {
             Message message = Message.read(numbered.message());
             customs.check(message, link);
-            Escort.Errand errand = message.errand().length == 0 ? null : escort.read(neighbour, message.wave().carrier(), message.errand());
+            Escort.Errand errand = message.errand().length == 0
+                    ? null
+                    : escort.read(neighbour, message.wave().carrier(), message.errand());
             messages.add(new Link.Inbound(numbered.sequence(), message, errand));
         }
         return () -> {
@@ -170,8 +172,12 @@ public final class Completion {
     /** Numbers further messages beyond all that this peer had claimed before it started over. */
     public void leapPastClaims() {
         Map<Integer, Long> highest = new HashMap<>();
-        board.read(0, claim -> highest.merge(claim.addressee(), claim.sender() == self ? claim.sequence() : 0, Math::max), _ -> {});
-        links.forEach((id, link) -> new Port(link).leapPast(Math.max(highest.getOrDefault(id, 0L), board.closed(self, id))));
+        board.read(
+                0,
+                claim -> highest.merge(claim.addressee(), claim.sender() == self ? claim.sequence() : 0, Math::max),
+                _ -> {});
+        links.forEach(
+                (id, link) -> new Port(link).leapPast(Math.max(highest.getOrDefault(id, 0L), board.closed(self, id))));
     }
 
     /** Takes in a bounded amount from the neighbours in turn, and then settles, claims, seals and closes what it can. */
@@ -206,7 +212,8 @@ public final class Completion {
     public boolean flush(long clock, Escort escort, Wire wire) {
         for (Link link : links.values()) {
             List<Frame.Numbered> messages = link.isConnected ? depart(link, escort) : List.of();
-            if (link.isConnected && (!messages.isEmpty() || isUrgent(link) || (hasSeals(link) && nowMs >= gossipAtMs(link)))) {
+            if (link.isConnected
+                    && (!messages.isEmpty() || isUrgent(link) || (hasSeals(link) && nowMs >= gossipAtMs(link)))) {
                 flush(link, clock, messages, wire);
             }
         }
@@ -218,7 +225,9 @@ public final class Completion {
     public long wakeAtMs() {
         long wake = isSettled() ? Long.MAX_VALUE : nowMs + TICK_MS;
         for (Link link : links.values()) {
-            wake = !link.inbox.isEmpty() ? nowMs : link.isConnected && hasSeals(link) ? Math.min(wake, gossipAtMs(link)) : wake;
+            wake = !link.inbox.isEmpty()
+                    ? nowMs
+                    : link.isConnected && hasSeals(link) ? Math.min(wake, gossipAtMs(link)) : wake;
         }
         return gatekeeper.hasDue() || (connections > 0 && launcher.queued() > 0 && launcher.hasRoom()) ? nowMs : wake;
     }
@@ -228,7 +237,9 @@ public final class Completion {
                 && !gatekeeper.hasDue()
                 && (connections == 0 || launcher.queued() == 0)
                 && links.values().stream()
-                        .allMatch(link -> link.inbox.isEmpty() && !(link.isConnected && (link.outbox.size() > 0 || (link.awaitsSeal && hasSeals(link)))));
+                        .allMatch(link -> link.inbox.isEmpty()
+                                && !(link.isConnected
+                                        && (link.outbox.size() > 0 || (link.awaitsSeal && hasSeals(link)))));
     }
 
     public long activity() {
@@ -265,7 +276,9 @@ public final class Completion {
         Message message = inbound.message();
         Escort.Errand errand = inbound.errand();
         changed();
-        if (errand != null && inbound.sequence() > link.taken() && !errand.run(result -> follow(link, message.wave(), result, Set.of()))) {
+        if (errand != null
+                && inbound.sequence() > link.taken()
+                && !errand.run(result -> follow(link, message.wave(), result, Set.of()))) {
             return DELIVERIES_PER_ERRAND;
         }
         link.inbox.remove();
@@ -290,7 +303,8 @@ public final class Completion {
     private List<Launcher.Letter> letters(Message.Wave wave, Map<String, List<Delivery>> outgoing) {
         List<Launcher.Letter> letters = new ArrayList<>();
         outgoing.forEach((neighbour, deliveries) -> {
-            for (List<Delivery> some : Lists.partition(link(neighbour).isMuted ? List.<Delivery>of() : deliveries, DELIVERIES_PER_MESSAGE)) {
+            for (List<Delivery> some : Lists.partition(
+                    link(neighbour).isMuted ? List.<Delivery>of() : deliveries, DELIVERIES_PER_MESSAGE)) {
                 Message message = new Message(wave, some);
                 letters.add(new Launcher.Letter(Ids.of(neighbour), message, message.toBytes()));
             }
@@ -364,15 +378,18 @@ public final class Completion {
         Frame frame = new Frame(clock, link.takenOnConnection);
         link.untoldDeliveries = 0;
         if (link.boardTold < board.last()) {
-            board.read(link.boardTold, claim -> {
-                frame.claims().add(claim);
-                if (frame.claims().size() == CLAIMS_PER_FRAME) {
-                    Frame part = new Frame(clock, frame.taken());
-                    part.claims().addAll(frame.claims());
-                    frame.claims().clear();
-                    wire.send(link.name, part.write(new Encoder()));
-                }
-            }, frame.closings()::add);
+            board.read(
+                    link.boardTold,
+                    claim -> {
+                        frame.claims().add(claim);
+                        if (frame.claims().size() == CLAIMS_PER_FRAME) {
+                            Frame part = new Frame(clock, frame.taken());
+                            part.claims().addAll(frame.claims());
+                            frame.claims().clear();
+                            wire.send(link.name, part.write(new Encoder()));
+                        }
+                    },
+                    frame.closings()::add);
             link.boardTold = board.last();
         }
         if (hasSeals(link)) {
@@ -397,7 +414,8 @@ public final class Completion {
 
     /** No claims are published for a leaf. Instead it hears of no seal until it has all that was queued for it. */
     private boolean hasSeals(Link link) {
-        return link.sealsTold < gossip.last() && !(link.isLeaf && (isRecovering || link.isOwed || link.outbox.isBehind()));
+        return link.sealsTold < gossip.last()
+                && !(link.isLeaf && (isRecovering || link.isOwed || link.outbox.isBehind()));
     }
 
     private long gossipAtMs(Link link) {

@@ -21,6 +21,7 @@ final class Customs {
     private final Catalogue catalogue;
     /** For each neighbour, one of its mappings to this peer. */
     private final Map<String, Integer> mappings = new HashMap<>();
+
     private final Map<String, Set<Relation>> writable = new HashMap<>();
 
     Customs(Catalogue catalogue, String self) {
@@ -29,7 +30,9 @@ final class Customs {
             if (mapping.target().equals(self)) {
                 mappings.put(mapping.source(), Ids.of(mapping.name()));
                 Set<Relation> tables = writable.computeIfAbsent(mapping.source(), _ -> new HashSet<>());
-                mapping.head().forEach(atom -> addWithParents(catalogue.relation(self, atom.table().name()), tables));
+                mapping.head()
+                        .forEach(atom -> addWithParents(
+                                catalogue.relation(self, atom.table().name()), tables));
             }
         }
     }
@@ -52,15 +55,21 @@ final class Customs {
             RowId row = delivery.row();
             int columns = 1;
             if (row.kind() == RowId.Kind.ALIAS) {
-                require(!tables.isEmpty() && row.owner() == 0 && row.key().size() == 1 && Names.isBindable(row.key().getFirst()));
+                require(!tables.isEmpty()
+                        && row.owner() == 0
+                        && row.key().size() == 1
+                        && Names.isBindable(row.key().getFirst()));
                 Retraction.noteSender(delivery, requireNonNull(mappings.get(from.name)));
             } else {
                 Relation table = catalogue.relation(row.owner());
-                require(row.kind() != RowId.Kind.EXPORT && tables.contains(table) && row.key().size() == table.table().key().size());
+                require(row.kind() != RowId.Kind.EXPORT
+                        && tables.contains(table)
+                        && row.key().size() == table.table().key().size());
                 columns = table.table().columns().size();
             }
             for (Advert advert : delivery.adverts()) {
-                require(advert.entry().column() >= Relation.EXISTS && advert.entry().column() < columns);
+                require(advert.entry().column() >= Relation.EXISTS
+                        && advert.entry().column() < columns);
                 catalogue.peer(advert.entry().source().origin());
                 advert.route().forEach(catalogue::mapping);
             }
@@ -77,7 +86,9 @@ final class Customs {
     /** A mapping also makes the placeholder parents of its rows. */
     private void addWithParents(Relation table, Set<Relation> tables) {
         if (tables.add(table)) {
-            table.table().foreignKeys().forEach(key -> addWithParents(catalogue.relation(table.peer(), key.parent()), tables));
+            table.table()
+                    .foreignKeys()
+                    .forEach(key -> addWithParents(catalogue.relation(table.peer(), key.parent()), tables));
         }
     }
 

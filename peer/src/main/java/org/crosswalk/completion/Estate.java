@@ -23,7 +23,9 @@ final class Estate {
 
     void add(Claim will) {
         if (!seals.has(will.carrier())) {
-            wills.computeIfAbsent(will.sender(), _ -> new TreeMap<>()).computeIfAbsent(will.carrier(), _ -> new ArrayList<>()).add(will);
+            wills.computeIfAbsent(will.sender(), _ -> new TreeMap<>())
+                    .computeIfAbsent(will.carrier(), _ -> new ArrayList<>())
+                    .add(will);
         }
     }
 

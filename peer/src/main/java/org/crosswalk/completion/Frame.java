@@ -28,7 +28,15 @@ record Frame(
 
     /** A frame to be filled. */
     Frame(long clock, long taken) {
-        this(clock, taken, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        this(
+                clock,
+                taken,
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>());
     }
 
     static Frame read(Decoder in) {

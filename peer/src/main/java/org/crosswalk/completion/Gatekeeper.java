@@ -98,7 +98,8 @@ public final class Gatekeeper {
 
     /** Whether a seal is awaited that is not yet overdue. */
     boolean isExpecting() {
-        return pending.values().stream().anyMatch(ofOrigin -> !ofOrigin.lastEntry().getValue().isListed);
+        return pending.values().stream()
+                .anyMatch(ofOrigin -> !ofOrigin.lastEntry().getValue().isListed);
     }
 
     void arrive(Stamp carrier, Set<Exchange.Arrival> arrivals, Collection<Long> edits, @Nullable Link link) {
@@ -126,7 +127,9 @@ public final class Gatekeeper {
     /** A transaction that has been shown stays shown, whatever is claimed afterwards. */
     void claimed(Claim claim) {
         Stamp carrier = claim.carrier();
-        boolean matters = !parts.policy().isOwn(carrier) && !isShown(carrier, Gate.OPEN) && !parts.policy().distrusts(self, carrier);
+        boolean matters = !parts.policy().isOwn(carrier)
+                && !isShown(carrier, Gate.OPEN)
+                && !parts.policy().distrusts(self, carrier);
         if (matters && obstacles.add(claim)) {
             pend(carrier);
         }
@@ -160,12 +163,18 @@ public final class Gatekeeper {
     }
 
     private void listOverdue(Stamp transaction, Pending entry) {
-        if (!entry.isListed && !transaction.isRepair() && !parts.policy().isOwn(transaction) && !parts.seals().has(transaction)) {
+        if (!entry.isListed
+                && !transaction.isRepair()
+                && !parts.policy().isOwn(transaction)
+                && !parts.seals().has(transaction)) {
             Link link = entry.cameBy;
-            String peer = link != null && !link.isConnected ? link.name : parts.catalogue().peer(transaction.origin());
+            String peer = link != null && !link.isConnected
+                    ? link.name
+                    : parts.catalogue().peer(transaction.origin());
             parcels.open(transaction, entry.parcels).rows().stream()
                     .findFirst()
-                    .ifPresent(row -> waiting.list(transaction, "waiting for word from " + peer + " that all of it has arrived", row));
+                    .ifPresent(row -> waiting.list(
+                            transaction, "waiting for word from " + peer + " that all of it has arrived", row));
         }
         entry.isListed = true;
     }
@@ -184,11 +193,14 @@ public final class Gatekeeper {
         List<Claim> claims = obstacles.of(transaction);
         Obstacles.Block block = obstacles.block(claims, contents.edits());
         Stamp ahead = parts.policy().isStrict(transaction) ? waiting.first(transaction.origin()) : null;
-        RowId row = contents.rows().stream().findFirst().orElse(block == null ? null : RowId.of(block.table(), List.of()));
+        RowId row =
+                contents.rows().stream().findFirst().orElse(block == null ? null : RowId.of(block.table(), List.of()));
         Catalogue catalogue = parts.catalogue();
         if (row != null && (block != null || (ahead != null && ahead.isBefore(transaction)))) {
             String message = block != null
-                    ? "a part of it is waiting to get from " + catalogue.peer(block.claim().sender()) + " to " + catalogue.peer(block.claim().addressee())
+                    ? "a part of it is waiting to get from "
+                            + catalogue.peer(block.claim().sender()) + " to "
+                            + catalogue.peer(block.claim().addressee())
                     : "strict_order names its origin, and an earlier transaction of that waits for a peer";
             waiting.add(transaction, message, row);
             return null;
@@ -220,11 +232,14 @@ public final class Gatekeeper {
             return true;
         }
         NavigableMap<Stamp, Pending> ofOrigin = pending.get(transaction.origin());
-        return parts.seals().has(transaction) && (ofOrigin == null || !ofOrigin.containsKey(transaction)) && !waiting.has(transaction);
+        return parts.seals().has(transaction)
+                && (ofOrigin == null || !ofOrigin.containsKey(transaction))
+                && !waiting.has(transaction);
     }
 
     private Pending pend(Stamp transaction) {
-        Pending entry = pending.computeIfAbsent(transaction.origin(), _ -> new TreeMap<>()).computeIfAbsent(transaction, _ -> new Pending());
+        Pending entry = pending.computeIfAbsent(transaction.origin(), _ -> new TreeMap<>())
+                .computeIfAbsent(transaction, _ -> new Pending());
         entry.lastNewsMs = nowMs;
         sealed(transaction.origin());
         return entry;

@@ -47,7 +47,9 @@ final class Launcher {
 
     /** After a restart, takes note of a message of an own transaction that is still unsettled. */
     void resume(Claim message) {
-        flights.computeIfAbsent(message.carrier().clock(), _ -> new Flight(new ArrayList<>(), 0)).wills().add(message);
+        flights.computeIfAbsent(message.carrier().clock(), _ -> new Flight(new ArrayList<>(), 0))
+                .wills()
+                .add(message);
     }
 
     long queued() {
@@ -60,7 +62,9 @@ final class Launcher {
             launch(transaction.clock(), letters, post);
         } else if (!letters.isEmpty()) {
             Encoder out = new Encoder();
-            batch.put(Space.LAUNCH.key().fixed64(transaction.clock()), out.list(letters, letter -> out.fixed32(letter.neighbour()).bytes(letter.bytes())));
+            batch.put(
+                    Space.LAUNCH.key().fixed64(transaction.clock()),
+                    out.list(letters, letter -> out.fixed32(letter.neighbour()).bytes(letter.bytes())));
             batch.count(QUEUED, 1);
         }
     }
@@ -85,7 +89,8 @@ final class Launcher {
         while (!flights.isEmpty() && !debts.isOpen(new Message.Wave(new Stamp(flights.firstKey(), self), 1))) {
             deliveries -= requireNonNull(flights.pollFirstEntry()).getValue().deliveries();
         }
-        return new Stamp(flights.isEmpty() ? batch.counter(queued() > 0 ? LAUNCHED : COMMITTED) : flights.firstKey() - 1, self);
+        return new Stamp(
+                flights.isEmpty() ? batch.counter(queued() > 0 ? LAUNCHED : COMMITTED) : flights.firstKey() - 1, self);
     }
 
     /** Gives a neighbour the claims that would let it seal every transaction up to its own latest, if this peer vanished. */
@@ -102,7 +107,8 @@ final class Launcher {
             for (Claim will : flight.wills()) {
                 Link link = requireNonNull(links.get(will.addressee()));
                 if ((!link.isLeaf || link.id == heir.id) && link.outbox.unsettled.containsKey(will.sequence())) {
-                    boolean isPrecise = link.id != heir.id && (will.parts().size() <= MAX_PARTS_OF_OTHERS || isFor(heir, flight));
+                    boolean isPrecise =
+                            link.id != heir.id && (will.parts().size() <= MAX_PARTS_OF_OTHERS || isFor(heir, flight));
                     frame.add(isPrecise ? will : will.coarse());
                 }
             }
@@ -115,7 +121,9 @@ final class Launcher {
     }
 
     private void launch(long clock, List<Letter> letters, Post post) {
-        int size = letters.stream().mapToInt(letter -> letter.message().deliveries().size()).sum();
+        int size = letters.stream()
+                .mapToInt(letter -> letter.message().deliveries().size())
+                .sum();
         flights.put(clock, new Flight(letters.stream().map(post::send).toList(), size));
         deliveries += size;
         batch.setCounter(LAUNCHED, clock);

@@ -43,6 +43,11 @@ record Message(Wave wave, List<Delivery> deliveries, byte[] errand) {
 
     byte[] toBytes() {
         Encoder out = new Encoder();
-        return wave.carrier().write(out).number(wave.depth()).list(deliveries, new Writer(out)::delivery).bytes(errand).toBytes();
+        return wave.carrier()
+                .write(out)
+                .number(wave.depth())
+                .list(deliveries, new Writer(out)::delivery)
+                .bytes(errand)
+                .toBytes();
     }
 }

@@ -31,7 +31,8 @@ final class Obstacles {
 
     /** Keeps a claim, and returns true, if anything behind it can come here. */
     boolean add(Claim claim) {
-        boolean concerns = claim.parts().stream().anyMatch(part -> !reach.from(part.table()).isEmpty());
+        boolean concerns = claim.parts().stream()
+                .anyMatch(part -> !reach.from(part.table()).isEmpty());
         if (concerns) {
             batch.put(key(claim), claim.write(new Encoder()));
             batch.count(COUNT, 1);
@@ -55,7 +56,9 @@ final class Obstacles {
     List<Claim> of(Stamp transaction) {
         List<Claim> claims = new ArrayList<>(0);
         if (batch.counter(COUNT) > 0) {
-            batch.forEach(transaction.writeByOrigin(Space.OBSTACLE.key()), (_, value) -> claims.add(Claim.read(new Decoder(value))));
+            batch.forEach(
+                    transaction.writeByOrigin(Space.OBSTACLE.key()),
+                    (_, value) -> claims.add(Claim.read(new Decoder(value))));
         }
         return claims;
     }
@@ -72,7 +75,8 @@ final class Obstacles {
             for (Claim.Part part : claim.parts()) {
                 int edited = Gate.tableOf(part.edit());
                 for (Relation table : reach.from(part.table())) {
-                    if (!arrived.contains(part.edit()) || (edited != 0 && !reach.around(edited, cuts).contains(table))) {
+                    if (!arrived.contains(part.edit())
+                            || (edited != 0 && !reach.around(edited, cuts).contains(table))) {
                         return new Block(claim, table);
                     }
                 }

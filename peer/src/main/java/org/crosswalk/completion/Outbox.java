@@ -96,7 +96,9 @@ final class Outbox {
                 .toList();
         for (Unsettled message : claimed) {
             unsettled.remove(message.claim().sequence());
-            batch.setCounter(claimedCounter, Math.max(batch.counter(claimedCounter), message.claim().sequence()));
+            batch.setCounter(
+                    claimedCounter,
+                    Math.max(batch.counter(claimedCounter), message.claim().sequence()));
         }
         return claimed;
     }

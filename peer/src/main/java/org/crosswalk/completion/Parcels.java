@@ -31,7 +31,8 @@ final class Parcels {
     long add(Stamp transaction, Collection<RowId> rows, Collection<Long> edits) {
         long serial = batch.count("parcels", 1);
         Encoder out = new Encoder();
-        batch.put(key(transaction, serial), out.list(rows, row -> row.write(out)).list(edits, out::fixed64));
+        batch.put(
+                key(transaction, serial), out.list(rows, row -> row.write(out)).list(edits, out::fixed64));
         return serial;
     }
 
@@ -44,7 +45,9 @@ final class Parcels {
 
     List<Long> serials(Stamp transaction) {
         List<Long> serials = new ArrayList<>();
-        batch.forEach(transaction.writeByOrigin(Space.PENDING.key()), (key, _) -> serials.add(new Decoder(key, key.length - Long.BYTES).fixed64()));
+        batch.forEach(
+                transaction.writeByOrigin(Space.PENDING.key()),
+                (key, _) -> serials.add(new Decoder(key, key.length - Long.BYTES).fixed64()));
         return serials;
     }
 

@@ -34,7 +34,9 @@ public final class Port {
 
     /** Whether the neighbour has acknowledged all messages up to this one, or is a leaf that is no longer waited for. */
     public boolean isPast(long sequence) {
-        return (link.isLeaf && !link.isConnected) ? link.outbox.unsettled.floorKey(sequence) == null : link.outbox.first() > sequence;
+        return (link.isLeaf && !link.isConnected)
+                ? link.outbox.unsettled.floorKey(sequence) == null
+                : link.outbox.first() > sequence;
     }
 
     /** Numbers further messages far beyond one that this peer had sent before it started over. */

@@ -47,7 +47,8 @@ final class Reach {
                 mapping.head().forEach(atom -> written.add(atom.table().name()));
             }
         }
-        return network.neighbours(peer).size() == 1 && (network.peer(peer).link() == null || read.isEmpty() || read.containsAll(written));
+        return network.neighbours(peer).size() == 1
+                && (network.peer(peer).link() == null || read.isEmpty() || read.containsAll(written));
     }
 
     List<Relation> from(int table) {
@@ -62,8 +63,12 @@ final class Reach {
         return answers.computeIfAbsent(new Question(table, cuts), _ -> {
             Set<Integer> absent = new HashSet<>();
             cuts.forEach(cut -> absent.add(cut.addressee()));
-            return search(catalogue.relation(table), (from, to) -> from.peer().equals(to.peer())
-                    || (to.peer().equals(self) ? !cuts.contains(new Cut(Ids.of(from.peer()), Ids.of(self))) : !absent.contains(Ids.of(to.peer()))));
+            return search(
+                    catalogue.relation(table),
+                    (from, to) -> from.peer().equals(to.peer())
+                            || (to.peer().equals(self)
+                                    ? !cuts.contains(new Cut(Ids.of(from.peer()), Ids.of(self)))
+                                    : !absent.contains(Ids.of(to.peer()))));
         });
     }
 
@@ -73,7 +78,9 @@ final class Reach {
             catalogue.relations().forEach(this::addRekeying);
         }
         List<Relation> found = new ArrayList<>();
-        Traverser.<Relation>forGraph(from -> feeds.getOrDefault(from, List.of()).stream().filter(to -> isUsable.test(from, to)).toList())
+        Traverser.<Relation>forGraph(from -> feeds.getOrDefault(from, List.of()).stream()
+                        .filter(to -> isUsable.test(from, to))
+                        .toList())
                 .breadthFirst(start)
                 .forEach(found::add);
         return found.stream().filter(relation -> relation.peer().equals(self)).toList();
@@ -81,7 +88,10 @@ final class Reach {
 
     private void add(Mapping mapping) {
         for (Mapping.Atom body : mapping.body()) {
-            mapping.head().forEach(head -> feed(catalogue.relation(mapping.source(), body.table().name()), catalogue.relation(mapping.target(), head.table().name())));
+            mapping.head()
+                    .forEach(head -> feed(
+                            catalogue.relation(mapping.source(), body.table().name()),
+                            catalogue.relation(mapping.target(), head.table().name())));
         }
     }
 

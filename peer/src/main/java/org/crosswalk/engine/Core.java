@@ -81,7 +81,8 @@ final class Core {
     private void nameWhatWasRepaired(Admission.Result result, Gatekeeper.Opening opening) {
         if (result.transactions().removeIf(Stamp::isRepair)) {
             Set<List<Object>> changed = new HashSet<>();
-            result.changes().forEach(change -> changed.add(List.of(change.table().name(), change.key())));
+            result.changes()
+                    .forEach(change -> changed.add(List.of(change.table().name(), change.key())));
             opening.rows().forEach((row, opened) -> {
                 if (changed.contains(List.of(tables.relation(row).table().name(), row.key()))) {
                     opened.named().stream().filter(stamp -> !stamp.isRepair()).forEach(result.transactions()::add);

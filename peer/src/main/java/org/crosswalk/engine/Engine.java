@@ -13,7 +13,6 @@ import org.crosswalk.log.Transaction;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Names;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
@@ -127,10 +126,14 @@ public final class Engine {
         core.show(core.gatekeeper.next(), shown);
         core.show(core.recovery.sweep(), shown);
         List<Ready.Frame> frames = new ArrayList<>();
-        mustSync = core.recovery.flush(mustSync || !shown.isEmpty(), (neighbour, connection, frame) -> frames.add(new Ready.Frame(neighbour, connection, frame)));
+        mustSync = core.recovery.flush(
+                mustSync || !shown.isEmpty(),
+                (neighbour, connection, frame) -> frames.add(new Ready.Frame(neighbour, connection, frame)));
         core.rows.save();
         core.batch.commit();
-        long sleepMs = submissions.isEmpty() && !core.recovery.isDue() ? Math.clamp(core.completion.wakeAtMs() - (nowMs - startMs), 0, LONGEST_SLEEP_MS) : 0;
+        long sleepMs = submissions.isEmpty() && !core.recovery.isDue()
+                ? Math.clamp(core.completion.wakeAtMs() - (nowMs - startMs), 0, LONGEST_SLEEP_MS)
+                : 0;
         return new Ready(mustSync, shown, answers, frames, nowMs + sleepMs);
     }
 
@@ -156,7 +159,9 @@ public final class Engine {
     }
 
     public Explanation why(Table table, List<Value> key) {
-        return core.admission.inspect(RowId.of(catalogue.relation(self, table.name()), key)).explain();
+        return core.admission
+                .inspect(RowId.of(catalogue.relation(self, table.name()), key))
+                .explain();
     }
 
     /** This peer's own transactions after the given clock, in order. */
@@ -186,12 +191,13 @@ public final class Engine {
     /** A page of a table's visible rows, in the store's order, for rebuilding a copy of it. */
     public List<Step.Change> rows(Table table, @Nullable List<Value> afterKey, int limit) {
         List<Step.Change> page = new ArrayList<>();
-        core.rows.scan(catalogue.relation(self, table.name()), List.of(), afterKey == null ? List.of() : afterKey, row -> {
-            if (row.shown() != null && !row.id().key().equals(afterKey)) {
-                page.add(new Step.Change(table, row.id().key(), row.shown()));
-            }
-            return page.size() < limit;
-        });
+        core.rows.scan(
+                catalogue.relation(self, table.name()), List.of(), afterKey == null ? List.of() : afterKey, row -> {
+                    if (row.shown() != null && !row.id().key().equals(afterKey)) {
+                        page.add(new Step.Change(table, row.id().key(), row.shown()));
+                    }
+                    return page.size() < limit;
+                });
         return page;
     }
 

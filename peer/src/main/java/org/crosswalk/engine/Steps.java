@@ -41,12 +41,16 @@ final class Steps {
     }
 
     Step add(Admission.Result result) {
-        List<String> transactions = result.transactions().stream().map(stamp -> stamp.name(catalogue)).toList();
+        List<String> transactions = result.transactions().stream()
+                .map(stamp -> stamp.name(catalogue))
+                .toList();
         Step step = new Step(batch.count(LAST, 1), transactions, result.changes());
         Encoder out = new Encoder();
         out.list(transactions, out::text).list(step.changes(), change -> {
             List<Value> row = change.row();
-            out.fixed32(catalogue.relation(self, change.table().name()).id()).flag(row != null).values(row != null ? row : change.key());
+            out.fixed32(catalogue.relation(self, change.table().name()).id())
+                    .flag(row != null)
+                    .values(row != null ? row : change.key());
         });
         batch.put(key(step.number()), out);
         return step;

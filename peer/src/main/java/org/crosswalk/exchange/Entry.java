@@ -72,7 +72,17 @@ public record Entry(
     // The generated methods go through method handles, which only the optimising compiler sees through.
     @Override
     public boolean equals(Object other) {
-        return this == other || (other instanceof Entry entry && column == entry.column && conversions == entry.conversions && source.equals(entry.source) && kind == entry.kind && value.equals(entry.value) && target.equals(entry.target) && depth == entry.depth && patch == entry.patch && sharing == entry.sharing);
+        return this == other
+                || (other instanceof Entry entry
+                        && column == entry.column
+                        && conversions == entry.conversions
+                        && source.equals(entry.source)
+                        && kind == entry.kind
+                        && value.equals(entry.value)
+                        && target.equals(entry.target)
+                        && depth == entry.depth
+                        && patch == entry.patch
+                        && sharing == entry.sharing);
     }
 
     @Override

@@ -76,7 +76,9 @@ final class Exports {
     private boolean isUpset(Row row, Delivery offer) {
         for (Advert kept : row.adverts) {
             if (offer.news().stream().anyMatch(news -> kept.restsOn(news.token()))
-                    || offer.adverts().stream().anyMatch(advert -> contradicts(advert.entry, kept.entry) && !hasEnded(row, kept, advert.born))) {
+                    || offer.adverts().stream()
+                            .anyMatch(advert ->
+                                    contradicts(advert.entry, kept.entry) && !hasEnded(row, kept, advert.born))) {
                 return true;
             }
         }
@@ -84,7 +86,10 @@ final class Exports {
     }
 
     private boolean hasEnded(Row row, Advert kept, Time by) {
-        return row.news.stream().anyMatch(news -> kept.restsOn(news.token()) && news.at().isBefore(by) && news.gate().isSealed(seals));
+        return row.news.stream()
+                .anyMatch(news -> kept.restsOn(news.token())
+                        && news.at().isBefore(by)
+                        && news.gate().isSealed(seals));
     }
 
     private static boolean contradicts(Entry a, Entry b) {

@@ -100,7 +100,13 @@ public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean r
     // The generated methods go through method handles, which only the optimising compiler sees through.
     @Override
     public boolean equals(Object other) {
-        return this == other || (other instanceof Gate gate && carrier.equals(gate.carrier) && returned == gate.returned && visible == gate.visible && edits.equals(gate.edits) && needs.equals(gate.needs));
+        return this == other
+                || (other instanceof Gate gate
+                        && carrier.equals(gate.carrier)
+                        && returned == gate.returned
+                        && visible == gate.visible
+                        && edits.equals(gate.edits)
+                        && needs.equals(gate.needs));
     }
 
     @Override

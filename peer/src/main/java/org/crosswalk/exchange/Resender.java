@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** Derives again all that the rules have ever given some neighbours, with its history. What they have already is no news. */
 public final class Resender {
     /** {@code last} is the row to go on after, or null if there are no more. */
-    public record Chunk(Map<String, List<Delivery>> outgoing, @Nullable RowId last) {}
+    public record Chunk(
+            Map<String, List<Delivery>> outgoing, @Nullable RowId last) {}
 
     private record Route(Rule rule, String neighbour, Matcher matcher, Join join) {}
 
@@ -39,7 +40,8 @@ public final class Resender {
             Relation read = rule.body().atoms().getFirst().relation();
             Relation target = rule.target();
             if (target != null && !target.peer().equals(read.peer())) {
-                Route route = new Route(rule, target.peer(), new Matcher(rule, parts.rows(), indexes), Join.from(rule, 0));
+                Route route =
+                        new Route(rule, target.peer(), new Matcher(rule, parts.rows(), indexes), Join.from(rule, 0));
                 if (rule.group() == null) {
                     direct.computeIfAbsent(read.id(), _ -> new ArrayList<>()).add(route);
                 } else {
@@ -73,9 +75,10 @@ public final class Resender {
 
     private void derive(RowId id, Set<String> neighbours, Derivation round, Mail mail) {
         switch (id.kind()) {
-            case TABLE -> direct.getOrDefault(id.owner(), List.of()).stream()
-                    .filter(route -> neighbours.contains(route.neighbour()))
-                    .forEach(route -> fire(route, parts.rows().get(id), round, mail));
+            case TABLE ->
+                direct.getOrDefault(id.owner(), List.of()).stream()
+                        .filter(route -> neighbours.contains(route.neighbour()))
+                        .forEach(route -> fire(route, parts.rows().get(id), round, mail));
             case EXPORT -> {
                 Route route = exported.get(id.owner());
                 if (route != null && neighbours.contains(route.neighbour())) {

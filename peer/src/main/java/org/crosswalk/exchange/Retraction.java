@@ -37,7 +37,9 @@ public final class Retraction {
     /** An alias travels by no mapping. So that its sender can be told later, its route gets one of that sender's. */
     public static void noteSender(Delivery delivery, int mapping) {
         if (delivery.row().kind() == RowId.Kind.ALIAS) {
-            delivery.adverts().replaceAll(advert -> new Advert(advert.entry, advert.born, advert.witness, List.of(mapping), advert.gate));
+            delivery.adverts()
+                    .replaceAll(advert ->
+                            new Advert(advert.entry, advert.born, advert.witness, List.of(mapping), advert.gate));
         }
     }
 
@@ -60,14 +62,17 @@ public final class Retraction {
 
     private Delivery retract(Row row) {
         Gate gate = Gate.of(repair, List.of());
-        // The stale adverts may share every token that this peer can name with sound ones, so they get one of their own.
+        // The stale adverts may share every token that this peer can name with sound ones, so they get one of their
+        // own.
         long mark = picker.draw();
         Delivery delivery = new Delivery(row.id);
         delivery.news().add(new News(mark, Time.FIRST, gate));
         row.passes.stream()
                 .filter(pass -> isStale(pass.advert))
                 .forEach(pass -> delivery.news().add(new News(pass.token, Time.FIRST, gate)));
-        row.adverts.stream().filter(this::isStale).forEach(advert -> advert.witness = Tokens.union(advert.witness, new long[] {mark}));
+        row.adverts.stream()
+                .filter(this::isStale)
+                .forEach(advert -> advert.witness = Tokens.union(advert.witness, new long[] {mark}));
         row.renumberNews();
         return delivery;
     }

@@ -19,7 +19,8 @@ final class RowWalk {
         // A hidden row can be found in the store only once it is saved.
         rows.save();
         List<RowId> ids = new ArrayList<>();
-        Encoder first = last == null ? Space.ROW.key() : last.write(Space.ROW.key()).octet(0);
+        Encoder first =
+                last == null ? Space.ROW.key() : last.write(Space.ROW.key()).octet(0);
         batch.scan(Space.ROW.key(), first, (key, _) -> {
             ids.add(RowId.read(Decoder.ofKey(key)));
             return ids.size() < ROWS_AT_A_TIME;

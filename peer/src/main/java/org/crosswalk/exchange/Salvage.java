@@ -51,7 +51,9 @@ public final class Salvage {
             ids = RowWalk.after(ids.isEmpty() ? null : ids.getLast(), rows, scratch);
             for (RowId id : ids) {
                 rows.thaw(id);
-                Delivery received = received(rows.get(id), gate -> id.kind() == RowId.Kind.TABLE ? gate.visible() : !unshown.contains(gate.carrier()));
+                Delivery received = received(
+                        rows.get(id),
+                        gate -> id.kind() == RowId.Kind.TABLE ? gate.visible() : !unshown.contains(gate.carrier()));
                 if (!received.adverts().isEmpty()) {
                     Encoder out = new Encoder();
                     new Writer(out).delivery(received);
@@ -65,8 +67,11 @@ public final class Salvage {
     /** What the new definition still lets in of one saved row. */
     public Delivery read(byte[] saved) {
         Delivery delivery = new Reader(new Decoder(saved)).delivery();
-        delivery.adverts().removeIf(advert -> !isAllowed(advert, tables.get(delivery.row().owner())));
-        delivery.news().removeIf(news -> !isKnown(news.at().stamp()) || delivery.adverts().isEmpty());
+        delivery.adverts()
+                .removeIf(advert -> !isAllowed(advert, tables.get(delivery.row().owner())));
+        delivery.news()
+                .removeIf(news ->
+                        !isKnown(news.at().stamp()) || delivery.adverts().isEmpty());
         return delivery;
     }
 
@@ -74,14 +79,18 @@ public final class Salvage {
         Delivery received = new Delivery(row.id);
         for (Advert advert : row.adverts) {
             // The NULLs were added here. An echo rests on a token that nobody will be able to close.
-            boolean isOwnWork = (advert.entry.kind() == Entry.Kind.DEFAULT && advert.entry.value() instanceof Value.Null)
-                    || row.passes.stream().anyMatch(pass -> pass.entry().source().equals(advert.entry.source()) && advert.restsOn(pass.token));
+            boolean isOwnWork =
+                    (advert.entry.kind() == Entry.Kind.DEFAULT && advert.entry.value() instanceof Value.Null)
+                            || row.passes.stream()
+                                    .anyMatch(pass -> pass.entry().source().equals(advert.entry.source())
+                                            && advert.restsOn(pass.token));
             if (advert.way == Advert.Way.RECEIVED && isShown.test(advert.gate) && !isOwnWork) {
                 received.adverts().add(new Advert(advert.entry, advert.born, advert.witness, advert.route, Gate.OPEN));
             }
         }
         row.news.stream()
-                .filter(news -> isShown.test(news.gate()) && received.adverts().stream().anyMatch(advert -> advert.restsOn(news.token())))
+                .filter(news -> isShown.test(news.gate())
+                        && received.adverts().stream().anyMatch(advert -> advert.restsOn(news.token())))
                 .forEach(news -> received.news().add(news.behind(Gate.OPEN)));
         return received;
     }
@@ -89,12 +98,19 @@ public final class Salvage {
     /** The table is null for an alias. */
     private boolean isAllowed(Advert advert, @Nullable Relation table) {
         Stamp source = advert.entry.source();
-        if (!isKnown(source) || !isKnown(advert.born.stamp()) || advert.route.isEmpty() || !mappings.keySet().containsAll(advert.route)) {
+        if (!isKnown(source)
+                || !isKnown(advert.born.stamp())
+                || advert.route.isEmpty()
+                || !mappings.keySet().containsAll(advert.route)) {
             return false;
         }
         Mapping last = requireNonNull(mappings.get(advert.route.getLast()));
-        boolean comesHere = Ids.of(last.target()) == parts.policy().self() && !last.source().equals(last.target());
-        return comesHere && !(table == null ? parts.policy().distrusts(last.target(), source) : parts.policy().distrusts(table, source));
+        boolean comesHere =
+                Ids.of(last.target()) == parts.policy().self() && !last.source().equals(last.target());
+        return comesHere
+                && !(table == null
+                        ? parts.policy().distrusts(last.target(), source)
+                        : parts.policy().distrusts(table, source));
     }
 
     private boolean isKnown(Stamp stamp) {

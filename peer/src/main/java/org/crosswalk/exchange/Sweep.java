@@ -35,13 +35,17 @@ public final class Sweep {
         List<Row> found = new ArrayList<>();
         while (!tables.isEmpty() && found.size() < ROWS_AT_A_TIME) {
             rows.scan(tables.element(), List.of(), first, row -> found.add(row) && found.size() < ROWS_AT_A_TIME);
-            first = found.size() < ROWS_AT_A_TIME ? List.of() : found.getLast().id.key();
+            first = found.size() < ROWS_AT_A_TIME
+                    ? List.of()
+                    : found.getLast().id.key();
             if (found.size() < ROWS_AT_A_TIME) {
                 tables.remove();
             }
         }
         for (Row row : found) {
-            Stream.concat(row.adverts.stream().map(Advert::gate), row.news.stream().map(News::gate))
+            Stream.concat(
+                            row.adverts.stream().map(Advert::gate),
+                            row.news.stream().map(News::gate))
                     .filter(gate -> !gate.visible())
                     .forEach(gate -> arrivals.add(new Exchange.Arrival(row.id, gate)));
         }
@@ -50,7 +54,9 @@ public final class Sweep {
 
     private void add(Relation table, Catalogue catalogue, Set<Relation> seen) {
         if (seen.add(table)) {
-            table.table().foreignKeys().forEach(key -> add(catalogue.relation(table.peer(), key.parent()), catalogue, seen));
+            table.table()
+                    .foreignKeys()
+                    .forEach(key -> add(catalogue.relation(table.peer(), key.parent()), catalogue, seen));
             tables.add(table);
         }
     }

@@ -136,13 +136,18 @@ public final class Log {
     }
 
     public Page page(long clock) {
-        return clock > recentAfter ? requireNonNull(recent.get(clock)) : new Page(clock, requireNonNull(batch.get(key(clock))));
+        return clock > recentAfter
+                ? requireNonNull(recent.get(clock))
+                : new Page(clock, requireNonNull(batch.get(key(clock))));
     }
 
     /** Visits the pages after a clock while the visitor returns true. */
     public void scan(long afterClock, Predicate<Page> visitor) {
         if (afterClock < recentAfter) {
-            batch.scan(Space.LOG.key(), key(afterClock + 1), (key, bytes) -> visitor.test(new Page(Decoder.ofKey(key).fixed64(), bytes)));
+            batch.scan(
+                    Space.LOG.key(),
+                    key(afterClock + 1),
+                    (key, bytes) -> visitor.test(new Page(Decoder.ofKey(key).fixed64(), bytes)));
             return;
         }
         for (Page page : recent.tailMap(afterClock, false).values()) {
@@ -161,7 +166,8 @@ public final class Log {
     private Stamp draw(long wallMs) {
         long aheadUs = clock() - wallMs * 1000;
         if (!hasLeapt && aheadUs > 0) {
-            // This disk may be an old copy. Where the time of day does not keep it from counting the same stamps again, chance must.
+            // This disk may be an old copy. Where the time of day does not keep it from counting the same stamps again,
+            // chance must.
             observe(clock() + Math.floorMod(nonce, Math.clamp(aheadUs / 16, 1, MAX_LEAP_US)));
         }
         hasLeapt = true;

@@ -21,8 +21,13 @@ final class Widths {
 
     static Encoder write(Transaction transaction, Catalogue catalogue, Encoder out) {
         Set<Integer> tables = new LinkedHashSet<>();
-        transaction.writes().stream().filter(write -> write.row().kind() == RowId.Kind.TABLE).forEach(write -> tables.add(write.row().owner()));
-        return out.list(tables, table -> out.fixed32(table).number(catalogue.relation(table).table().columns().size()));
+        transaction.writes().stream()
+                .filter(write -> write.row().kind() == RowId.Kind.TABLE)
+                .forEach(write -> tables.add(write.row().owner()));
+        return out.list(
+                tables,
+                table -> out.fixed32(table)
+                        .number(catalogue.relation(table).table().columns().size()));
     }
 
     /** Adds to a transaction that has just been read what it would have logged for the columns that it lacked. */
@@ -46,8 +51,10 @@ final class Widths {
         for (Entry entry : List.copyOf(entries)) {
             if (entry.column() == Relation.EXISTS && !entry.isMarker()) {
                 entries.add(Entry.own(column, Entry.Kind.DEFAULT, value, entry.source(), false));
-            } else if (entry.column() == Relation.EXISTS && entry.target().origin() == entry.source().origin()) {
-                entries.add(Entry.own(column, Entry.Kind.DEFAULT, value, entry.target(), false).endedBy(entry.source(), false));
+            } else if (entry.column() == Relation.EXISTS
+                    && entry.target().origin() == entry.source().origin()) {
+                entries.add(Entry.own(column, Entry.Kind.DEFAULT, value, entry.target(), false)
+                        .endedBy(entry.source(), false));
             }
         }
     }

@@ -31,6 +31,7 @@ final class Flows {
     private final Map<Column, Node> nodes = new LinkedHashMap<>();
     /** The cycles that can make rows, and whether they can from real values, and not only as placeholder parents. */
     private final Map<Integer, Boolean> cyclesWithKeys = new HashMap<>();
+
     private final Map<Integer, Set<Object>> makersOnCycle = new HashMap<>();
 
     Flows(Map<Body, List<Head>> mappings) {
@@ -146,7 +147,6 @@ final class Flows {
         for (Node root : finished.reversed()) {
             for (Node member : root.cycle < 0 ? backwards.breadthFirst(root) : List.<Node>of()) {
                 member.cycle = cycle;
-                
             }
             cycle++;
         }
@@ -156,7 +156,10 @@ final class Flows {
     private void noteKeyedCycles(Body body, Head head) {
         for (int column : head.terms().keySet()) {
             if (Term.slotsOf(head.key()).stream().anyMatch(slot -> returns(body, slot, head.relation(), column))) {
-                cyclesWithKeys.merge(node(head.relation(), column).cycle, head.ifPlaceholder().isEmpty(), Boolean::logicalOr);
+                cyclesWithKeys.merge(
+                        node(head.relation(), column).cycle,
+                        head.ifPlaceholder().isEmpty(),
+                        Boolean::logicalOr);
             }
         }
     }

@@ -29,7 +29,12 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
     /** {@code columns} has the name and type of each. */
     record Shape(String table, String key, List<String> columns) {
         static Shape of(Table table) {
-            return new Shape(table.name(), table.key().toString(), table.columns().stream().map(column -> column.name() + " " + column.type()).toList());
+            return new Shape(
+                    table.name(),
+                    table.key().toString(),
+                    table.columns().stream()
+                            .map(column -> column.name() + " " + column.type())
+                            .toList());
         }
     }
 
@@ -38,18 +43,33 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
     static Definition of(Network network, String self) {
         List<Object> all = new ArrayList<>();
         for (Peer peer : network.peers().values()) {
-            all.add(List.of(peer.name(), peer.link() == null, rules(peer.trust().general()), new TreeSet<>(peer.trust().strictOrder())));
+            all.add(List.of(
+                    peer.name(),
+                    peer.link() == null,
+                    rules(peer.trust().general()),
+                    new TreeSet<>(peer.trust().strictOrder())));
             new TreeMap<>(peer.trust().tables()).forEach((table, rules) -> all.add(List.of(table, rules(rules))));
             for (Table table : new TreeMap<>(peer.tables()).values()) {
-                List<Expression> checks = table.checks().stream().map(Table.Check::condition).toList();
-                all.add(List.of(table.name(), table.columns(), table.key(), table.uniques(), table.foreignKeys(), checks));
+                List<Expression> checks =
+                        table.checks().stream().map(Table.Check::condition).toList();
+                all.add(List.of(
+                        table.name(), table.columns(), table.key(), table.uniques(), table.foreignKeys(), checks));
             }
         }
         for (Mapping mapping : network.mappings()) {
-            all.add(List.of(mapping.name(), mapping.source(), mapping.target(), mapping.variables(), atoms(mapping.body()), mapping.conditions(), atoms(mapping.head())));
+            all.add(List.of(
+                    mapping.name(),
+                    mapping.source(),
+                    mapping.target(),
+                    mapping.variables(),
+                    atoms(mapping.body()),
+                    mapping.conditions(),
+                    atoms(mapping.head())));
         }
         return new Definition(
-                Hashing.sha256().hashString(all.toString(), StandardCharsets.UTF_8).asLong(),
+                Hashing.sha256()
+                        .hashString(all.toString(), StandardCharsets.UTF_8)
+                        .asLong(),
                 List.copyOf(network.neighbours(self)),
                 network.peer(self).tables().values().stream().map(Shape::of).toList());
     }
@@ -60,7 +80,8 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
             return null;
         }
         Decoder in = new Decoder(bytes, 1);
-        return new Definition(in.fixed64(), in.list(in::text), in.list(() -> new Shape(in.text(), in.text(), in.list(in::text))));
+        return new Definition(
+                in.fixed64(), in.list(in::text), in.list(() -> new Shape(in.text(), in.text(), in.list(in::text))));
     }
 
     /** Whether this store has ever had the definition with this fingerprint. */
@@ -70,7 +91,8 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
 
     void store(Batch batch) {
         Encoder out = new Encoder().octet(FORMAT).fixed64(fingerprint);
-        out.list(neighbours, out::text).list(shapes, shape -> out.text(shape.table()).text(shape.key()).list(shape.columns(), out::text));
+        out.list(neighbours, out::text)
+                .list(shapes, shape -> out.text(shape.table()).text(shape.key()).list(shape.columns(), out::text));
         batch.put(Space.DEFINITION.key(), out);
         batch.setCounter(had(fingerprint), 1);
     }
@@ -80,8 +102,9 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
         for (Shape old : shapes) {
             String problem = problem(old, peer.tables().get(old.table()));
             if (problem != null) {
-                throw new IllegalArgumentException("%s cannot start on its data with this definition: in table %s, %s. Nothing was changed. Undo that, or add a new table instead"
-                        .formatted(peer.name(), old.table(), problem));
+                throw new IllegalArgumentException(
+                        "%s cannot start on its data with this definition: in table %s, %s. Nothing was changed. Undo that, or add a new table instead"
+                                .formatted(peer.name(), old.table(), problem));
             }
         }
     }
@@ -92,20 +115,25 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
         }
         Shape shape = Shape.of(table);
         for (int i = 0; i < old.columns().size(); i++) {
-            if (i == shape.columns().size() || !shape.columns().get(i).equals(old.columns().get(i))) {
-                return "column " + (i + 1) + " is no longer " + old.columns().get(i) + ", and columns can only be added at the end";
+            if (i == shape.columns().size()
+                    || !shape.columns().get(i).equals(old.columns().get(i))) {
+                return "column " + (i + 1) + " is no longer " + old.columns().get(i)
+                        + ", and columns can only be added at the end";
             }
         }
-        for (Table.Column added : table.columns().subList(old.columns().size(), table.columns().size())) {
+        for (Table.Column added :
+                table.columns().subList(old.columns().size(), table.columns().size())) {
             if (added.notNull() && added.defaultValue() instanceof Value.Null) {
-                return "the new column " + added.name() + " is NOT NULL, so the rows that are there need a DEFAULT for it";
+                return "the new column " + added.name()
+                        + " is NOT NULL, so the rows that are there need a DEFAULT for it";
             }
         }
         return shape.key().equals(old.key()) ? null : "the primary key has changed";
     }
 
     private static List<Object> rules(Trust.Rules rules) {
-        return List.of(new TreeMap<>(rules.rank()), new TreeSet<>(rules.distrust()), new TreeSet<>(rules.acceptDeletes()));
+        return List.of(
+                new TreeMap<>(rules.rank()), new TreeSet<>(rules.distrust()), new TreeSet<>(rules.acceptDeletes()));
     }
 
     private static List<String> atoms(List<Mapping.Atom> atoms) {

@@ -54,7 +54,8 @@ final class Depositor {
 
     /** Sends a neighbour what no other is known to have, as far as the window allows. Returns whether that is all sent. */
     boolean offer(Neighbour neighbour, Session session) {
-        long after = Math.max(session.sent, neighbour.is(Fact.REFILL_LEFT) ? neighbour.get(Fact.REFILLED) : batch.counter(SAFE));
+        long after = Math.max(
+                session.sent, neighbour.is(Fact.REFILL_LEFT) ? neighbour.get(Fact.REFILLED) : batch.counter(SAFE));
         if (after < log.last() && session.unconfirmedBytes < WINDOW_BYTES) {
             session.sentAfter = after > session.sent ? after : session.sentAfter;
             log.scan(after, page -> {
@@ -137,11 +138,14 @@ final class Depositor {
     List<Deposit> keptFor(Neighbour owner, long afterClock) {
         List<Deposit> found = new ArrayList<>();
         long[] bytes = {0};
-        batch.scan(Space.DEPOSIT.key().fixed32(owner.id), Space.DEPOSIT.key().fixed32(owner.id).fixed64(afterClock + 1), (key, value) -> {
-            found.add(new Deposit(new Decoder(key, key.length - Long.BYTES).fixed64(), value));
-            bytes[0] += value.length;
-            return bytes[0] < WINDOW_BYTES / 8;
-        });
+        batch.scan(
+                Space.DEPOSIT.key().fixed32(owner.id),
+                Space.DEPOSIT.key().fixed32(owner.id).fixed64(afterClock + 1),
+                (key, value) -> {
+                    found.add(new Deposit(new Decoder(key, key.length - Long.BYTES).fixed64(), value));
+                    bytes[0] += value.length;
+                    return bytes[0] < WINDOW_BYTES / 8;
+                });
         return found;
     }
 

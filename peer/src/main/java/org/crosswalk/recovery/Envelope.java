@@ -20,7 +20,12 @@ record Envelope(long session, long turn, boolean isRecovering, long confirmed, L
     }
 
     byte[] wrap(byte[] frame) {
-        Encoder out = new Encoder().octet(KIND).number(session).number(turn).flag(isRecovering).number(confirmed);
+        Encoder out = new Encoder()
+                .octet(KIND)
+                .number(session)
+                .number(turn)
+                .flag(isRecovering)
+                .number(confirmed);
         return out.list(deposits, deposit -> deposit.write(out)).raw(frame).toBytes();
     }
 }

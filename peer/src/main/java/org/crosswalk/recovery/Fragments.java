@@ -24,7 +24,10 @@ final class Fragments {
         }
         for (int start = 0; start < frame.length; start += BYTES) {
             int end = Math.min(frame.length, start + BYTES);
-            send.accept(new Encoder().octet(end < frame.length ? MORE : LAST).raw(Arrays.copyOfRange(frame, start, end)).toBytes());
+            send.accept(new Encoder()
+                    .octet(end < frame.length ? MORE : LAST)
+                    .raw(Arrays.copyOfRange(frame, start, end))
+                    .toBytes());
         }
     }
 

@@ -43,7 +43,9 @@ final class Gathering {
         if (!neighbours.stream().allMatch(Gathering::hasSupplied)) {
             return false;
         }
-        List<Neighbour> fellows = neighbours.stream().filter(neighbour -> neighbour.is(Fact.IS_FELLOW)).toList();
+        List<Neighbour> fellows = neighbours.stream()
+                .filter(neighbour -> neighbour.is(Fact.IS_FELLOW))
+                .toList();
         fellows.forEach(fellow -> fed.putIfAbsent(fellow, fellow.port.last()));
         if (fellows.stream().noneMatch(this::isAwaited)) {
             calm = 1 + fellows.stream().mapToInt(this::calmOf).min().orElse(peers);
@@ -53,7 +55,8 @@ final class Gathering {
 
     /** A fellow that is being supplied has not been sent everything yet. */
     private boolean hasTakenAll(Neighbour fellow) {
-        return fellow.is(Fact.SUPPLIED_UP_TO) && fellow.port.isPast(Math.max(fellow.get(Fact.SUPPLIED_UP_TO), fed.getOrDefault(fellow, 0L)));
+        return fellow.is(Fact.SUPPLIED_UP_TO)
+                && fellow.port.isPast(Math.max(fellow.get(Fact.SUPPLIED_UP_TO), fed.getOrDefault(fellow, 0L)));
     }
 
     private int calmOf(Neighbour fellow) {

@@ -37,11 +37,17 @@ record Hello(long session, long definition, long run, Version seen, long taken, 
                 in.fixed64(),
                 Version.read(in),
                 in.number(),
-                new Progress(in.fixed64(), in.fixed64(), Stage.of(in.octet()), in.integer(), in.fixed64(), in.number()));
+                new Progress(
+                        in.fixed64(), in.fixed64(), Stage.of(in.octet()), in.integer(), in.fixed64(), in.number()));
     }
 
     byte[] toBytes() {
-        return seen.write(new Encoder().octet(KIND).octet(FORMAT).number(session).fixed64(definition).fixed64(run))
+        return seen.write(new Encoder()
+                        .octet(KIND)
+                        .octet(FORMAT)
+                        .number(session)
+                        .fixed64(definition)
+                        .fixed64(run))
                 .number(taken)
                 .fixed64(progress.life())
                 .fixed64(progress.revision())

@@ -34,7 +34,13 @@ final class Rebuild {
     private final Salvaged salvaged;
     private final Revision revision;
 
-    Rebuild(String name, Recovery.Parts parts, Collection<Neighbour> neighbours, Replay replay, Resending resending, Revision revision) {
+    Rebuild(
+            String name,
+            Recovery.Parts parts,
+            Collection<Neighbour> neighbours,
+            Replay replay,
+            Resending resending,
+            Revision revision) {
         this.revision = revision;
         this.neighbours = neighbours;
         this.replay = replay;
@@ -44,7 +50,8 @@ final class Rebuild {
         log = parts.log();
         completion = parts.completion();
         gatekeeper = parts.gatekeeper();
-        gathering = new Gathering(neighbours, parts.shared().catalogue().network().peers().size());
+        gathering = new Gathering(
+                neighbours, parts.shared().catalogue().network().peers().size());
         sweep = new Sweep(name, parts.shared());
         salvaged = new Salvaged(name, parts);
         if (stage() != Stage.READY || neighbours.stream().anyMatch(neighbour -> neighbour.is(Fact.MUST_RETRACT))) {
@@ -84,7 +91,12 @@ final class Rebuild {
     }
 
     List<String> waitingFor() {
-        return stage() == Stage.READY ? List.of() : neighbours.stream().filter(this::isAwaited).map(neighbour -> neighbour.name).toList();
+        return stage() == Stage.READY
+                ? List.of()
+                : neighbours.stream()
+                        .filter(this::isAwaited)
+                        .map(neighbour -> neighbour.name)
+                        .toList();
     }
 
     /** Whether there is work that waits for no neighbour. */
@@ -120,7 +132,9 @@ final class Rebuild {
 
     /** Opens the next rows of all that was gathered, once the transactions that are due have been judged. */
     Gatekeeper.@Nullable Opening sweep() {
-        boolean isAllIn = stage() == Stage.REVISING ? replay.isDone() && salvaged.isReplayed() : stage() == Stage.RESENDING || stage() == Stage.RETRACTING;
+        boolean isAllIn = stage() == Stage.REVISING
+                ? replay.isDone() && salvaged.isReplayed()
+                : stage() == Stage.RESENDING || stage() == Stage.RETRACTING;
         boolean isDue = isAllIn && !sweep.isDone() && !gatekeeper.hasDue();
         return isDue ? gatekeeper.commit(Stamp.sealedRepair(self), sweep.next()) : null;
     }
@@ -136,7 +150,12 @@ final class Rebuild {
     }
 
     private void resend() {
-        if (!resending.next(self, neighbours.stream().filter(neighbour -> !neighbour.is(Fact.IS_FELLOW)).toList(), repair())) {
+        if (!resending.next(
+                self,
+                neighbours.stream()
+                        .filter(neighbour -> !neighbour.is(Fact.IS_FELLOW))
+                        .toList(),
+                repair())) {
             neighbours.forEach(neighbour -> resending.finish(neighbour, repair(), true));
             enter(Stage.RETRACTING);
         }
@@ -176,7 +195,8 @@ final class Rebuild {
     private void enter(Stage stage) {
         batch.setCounter(STAGE, stage.code());
         completion.setRecovering(stage != Stage.READY, stage == Stage.GATHERING);
-        neighbours.forEach(neighbour -> neighbour.port.setMuted(stage == Stage.GATHERING && !neighbour.is(Fact.IS_FELLOW)));
+        neighbours.forEach(
+                neighbour -> neighbour.port.setMuted(stage == Stage.GATHERING && !neighbour.is(Fact.IS_FELLOW)));
     }
 
     private Stamp repair() {

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Stands between the links and completion: it greets neighbours, wraps every frame, and runs recoveries, its own and theirs. */
 public final class Recovery {
     /** The parts of a peer that recovery works with. */
-    public record Parts(Exchange.Parts shared, Exchange exchange, Completion completion, Gatekeeper gatekeeper, Log log) {}
+    public record Parts(
+            Exchange.Parts shared, Exchange exchange, Completion completion, Gatekeeper gatekeeper, Log log) {}
 
     /**
      * One opening of a peer's store.
@@ -152,7 +153,10 @@ public final class Recovery {
     }
 
     public boolean isIdle() {
-        return !isDue() && neighbours.values().stream().map(Neighbour::open).allMatch(session -> session == null || session.unconfirmed.isEmpty());
+        return !isDue()
+                && neighbours.values().stream()
+                        .map(Neighbour::open)
+                        .allMatch(session -> session == null || session.unconfirmed.isEmpty());
     }
 
     public void work(long wallMs) {
@@ -177,7 +181,10 @@ public final class Recovery {
 
     /** Sends what is due, and returns whether the turn's writes must be durable before that leaves. */
     public boolean flush(boolean isSynced, Wire wire) {
-        mustSync |= completion.flush(log.clock(), escort, (name, frame) -> requireNonNull(neighbour(name).open()).frames.add(frame.toBytes()));
+        mustSync |= completion.flush(
+                log.clock(),
+                escort,
+                (name, frame) -> requireNonNull(neighbour(name).open()).frames.add(frame.toBytes()));
         if (rebuild.stage() != Stage.GATHERING) {
             depositor.offerTheRest();
         }
@@ -219,7 +226,10 @@ public final class Recovery {
     /** Peers with different definitions would misread each other, so to each the other is absent. */
     private void follow(Neighbour neighbour, Session session) {
         Hello hello = session.heard;
-        if (hello == null || hello.definition() != definition || hello.progress().stage() == Stage.REVISING || rebuild.stage() == Stage.REVISING) {
+        if (hello == null
+                || hello.definition() != definition
+                || hello.progress().stage() == Stage.REVISING
+                || rebuild.stage() == Stage.REVISING) {
             return;
         }
         if (!session.isOpen) {
@@ -257,21 +267,36 @@ public final class Recovery {
 
     private void greet(Neighbour neighbour, Session session, Consumer<byte[]> send) {
         Hello.Progress progress = new Hello.Progress(
-                rebuild.life(), revision.latest(), rebuild.stage(), rebuild.calm(), neighbour.get(Fact.LIFE), neighbour.get(Fact.SUPPLIED_UP_TO));
+                rebuild.life(),
+                revision.latest(),
+                rebuild.stage(),
+                rebuild.calm(),
+                neighbour.get(Fact.LIFE),
+                neighbour.get(Fact.SUPPLIED_UP_TO));
         if (!progress.equals(session.told)) {
             session.told = progress;
-            send.accept(new Hello(start.session(), definition, start.nonce(), neighbour.seen(), neighbour.port.taken(), progress).toBytes());
+            send.accept(new Hello(
+                            start.session(),
+                            definition,
+                            start.nonce(),
+                            neighbour.seen(),
+                            neighbour.port.taken(),
+                            progress)
+                    .toBytes());
         }
     }
 
     private void wrap(Session session, boolean isRecovering, Consumer<byte[]> send) {
-        boolean hasNews = !session.deposits.isEmpty() || session.kept != session.keptTold || session.toldRecovering != isRecovering;
+        boolean hasNews = !session.deposits.isEmpty()
+                || session.kept != session.keptTold
+                || session.toldRecovering != isRecovering;
         if (session.isOpen && session.frames.isEmpty() && hasNews) {
             session.frames.add(Batch.NOTHING);
         }
         for (byte[] frame : session.frames) {
             long theirs = requireNonNull(session.heard).session();
-            send.accept(new Envelope(theirs, lineage.current().turn(), isRecovering, session.kept, session.deposits).wrap(frame));
+            send.accept(new Envelope(theirs, lineage.current().turn(), isRecovering, session.kept, session.deposits)
+                    .wrap(frame));
             session.deposits.clear();
             session.keptTold = session.kept;
             session.toldRecovering = isRecovering;
@@ -281,11 +306,16 @@ public final class Recovery {
 
     private boolean runsOther(Neighbour neighbour, boolean isFormer) {
         Hello hello = neighbour.session == null ? null : neighbour.session.heard;
-        return hello != null && hello.definition() != definition && Definition.wasStored(batch, hello.definition()) == isFormer;
+        return hello != null
+                && hello.definition() != definition
+                && Definition.wasStored(batch, hello.definition()) == isFormer;
     }
 
     private List<String> names(Predicate<Neighbour> test) {
-        return neighbours.values().stream().filter(test).map(neighbour -> neighbour.name).toList();
+        return neighbours.values().stream()
+                .filter(test)
+                .map(neighbour -> neighbour.name)
+                .toList();
     }
 
     private void changed() {
@@ -301,7 +331,9 @@ public final class Recovery {
         /** A log that is still being gathered has gaps, so nothing of it is offered. */
         @Override
         public boolean clear(String name) {
-            return rebuild.stage() == Stage.GATHERING || depositor.offer(neighbour(name), requireNonNull(neighbour(name).open()));
+            return rebuild.stage() == Stage.GATHERING
+                    || depositor.offer(
+                            neighbour(name), requireNonNull(neighbour(name).open()));
         }
 
         @Override

@@ -54,8 +54,12 @@ final class Resending {
     /** Sends the last message of a repair, which may tell the neighbour to take back all from before this peer started over. */
     void finish(Neighbour neighbour, Stamp repair, boolean retracts) {
         List<Long> series = new ArrayList<>();
-        batch.forEach(Space.SERIES.key(), (key, _) -> series.add(Decoder.ofKey(key).fixed64()));
-        completion.post(neighbour.name, repair, retracts ? Errands.retract(Longs.toArray(series)) : Errands.giveBack(List.of()));
+        batch.forEach(
+                Space.SERIES.key(), (key, _) -> series.add(Decoder.ofKey(key).fixed64()));
+        completion.post(
+                neighbour.name,
+                repair,
+                retracts ? Errands.retract(Longs.toArray(series)) : Errands.giveBack(List.of()));
         neighbour.set(Neighbour.Fact.RETRACTION, neighbour.port.last());
     }
 

@@ -25,7 +25,8 @@ public final class Reset {
     /** The stage that follows the reset which is under way. */
     private static final String NEXT_STAGE = KEPT + "resetting";
 
-    private static final Set<Space> KEPT_SPACES = Set.of(Space.LOG, Space.REQUEST, Space.DEPOSIT, Space.DEFINITION, Space.SALVAGE);
+    private static final Set<Space> KEPT_SPACES =
+            Set.of(Space.LOG, Space.REQUEST, Space.DEPOSIT, Space.DEFINITION, Space.SALVAGE);
     private static final int KEYS_PER_WRITE = 20_000;
 
     private Reset() {}
@@ -69,7 +70,9 @@ public final class Reset {
         }
         old.neighbours().forEach(neighbour -> Revision.noteSent(batch, Port.last(batch, Ids.of(neighbour))));
         // A recovery that the change has interrupted starts again.
-        batch.setCounter(NEXT_STAGE, (stage == Stage.READY || stage == Stage.REVISING ? Stage.REVISING : Stage.GATHERING).code());
+        batch.setCounter(
+                NEXT_STAGE,
+                (stage == Stage.READY || stage == Stage.REVISING ? Stage.REVISING : Stage.GATHERING).code());
     }
 
     private static void run(Store store, long nonce) {
@@ -92,7 +95,8 @@ public final class Reset {
             keys.clear();
             batch.scan(space.key(), first, (key, _) -> keys.add(key) && keys.size() < KEYS_PER_WRITE);
             keys.stream()
-                    .filter(key -> space != Space.COUNTER || !Decoder.ofKey(key).text().startsWith(KEPT))
+                    .filter(key ->
+                            space != Space.COUNTER || !Decoder.ofKey(key).text().startsWith(KEPT))
                     .forEach(batch::delete);
             batch.commit();
         } while (keys.size() == KEYS_PER_WRITE);

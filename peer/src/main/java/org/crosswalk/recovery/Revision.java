@@ -77,7 +77,8 @@ final class Revision {
     boolean isDue() {
         return repair == null
                 ? neighbours.stream().anyMatch(Revision::isWaiting)
-                : !isSent || served.stream().allMatch(neighbour -> neighbour.port.isPast(neighbour.get(Fact.RETRACTION)));
+                : !isSent
+                        || served.stream().allMatch(neighbour -> neighbour.port.isPast(neighbour.get(Fact.RETRACTION)));
     }
 
     void next(long wallMs) {

@@ -43,7 +43,9 @@ final class Supply {
     void next(Neighbour neighbour) {
         if (batch.counter(returned(neighbour)) != ALL) {
             List<Deposit> deposits = depositor.keptFor(neighbour, batch.counter(returned(neighbour)));
-            batch.setCounter(returned(neighbour), deposits.isEmpty() ? ALL : deposits.getLast().clock());
+            batch.setCounter(
+                    returned(neighbour),
+                    deposits.isEmpty() ? ALL : deposits.getLast().clock());
             completion.post(neighbour.name, carrier, Errands.giveBack(deposits));
         } else if (!resending.next(neighbour.id, List.of(neighbour), carrier)) {
             // The neighbour knows that it has everything when it has taken this one in.

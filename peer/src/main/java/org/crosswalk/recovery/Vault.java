@@ -32,8 +32,17 @@ final class Vault {
 
     Deposit seal(Log.Page page) {
         count++;
-        byte[] head = new Encoder().octet(FORMAT).fixed64(run + (count >>> 32)).fixed32((int) count).toBytes();
-        return new Deposit(page.clock(), new Encoder().raw(head).raw(crypt(Cipher.ENCRYPT_MODE, head, page.bytes(), 0)).toBytes());
+        byte[] head = new Encoder()
+                .octet(FORMAT)
+                .fixed64(run + (count >>> 32))
+                .fixed32((int) count)
+                .toBytes();
+        return new Deposit(
+                page.clock(),
+                new Encoder()
+                        .raw(head)
+                        .raw(crypt(Cipher.ENCRYPT_MODE, head, page.bytes(), 0))
+                        .toBytes());
     }
 
     /** @throws IllegalArgumentException if it is damaged, or was sealed under another key */

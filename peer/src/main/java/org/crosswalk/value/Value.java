@@ -25,7 +25,8 @@ public sealed interface Value {
     record Decimal(BigDecimal value) implements Value {}
 
     record Text(String value) implements Value {
-        // Keys are compared all the time, and the generated methods are slow until the optimising compiler has had them.
+        // Keys are compared all the time, and the generated methods are slow until the optimising compiler has had
+        // them.
         @Override
         public boolean equals(Object other) {
             return other instanceof Text text && value.equals(text.value);

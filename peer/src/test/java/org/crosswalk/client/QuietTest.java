@@ -80,7 +80,20 @@ class QuietTest {
     }
 
     private static Status status(String peer, boolean offline, boolean idle, long activity, Status.Link link) {
-        return new Status(peer, "ready", List.of(), List.of(), List.of(), offline, 0, 0, List.of(), 0, idle, activity, List.of(link));
+        return new Status(
+                peer,
+                "ready",
+                List.of(),
+                List.of(),
+                List.of(),
+                offline,
+                0,
+                0,
+                List.of(),
+                0,
+                idle,
+                activity,
+                List.of(link));
     }
 
     private static Sweep sweep(Status... statuses) {

@@ -107,6 +107,9 @@ final class Link {
     }
 
     private boolean canTalk() {
-        return !cutOff[0] && !cutOff[1] && hosts.get(0).answersCallsOf(hosts.get(1)) && hosts.get(1).answersCallsOf(hosts.get(0));
+        return !cutOff[0]
+                && !cutOff[1]
+                && hosts.get(0).answersCallsOf(hosts.get(1))
+                && hosts.get(1).answersCallsOf(hosts.get(0));
     }
 }

@@ -28,7 +28,8 @@ class ChangeOfDefinitionTest {
     private static final String TO_SOUTH = "mapping b: north.exam(id: i, grade: g) -> south.exam(id: i, grade: g).\n";
     private static final List<String> ALL = List.of("east", "north", "south");
 
-    private final Cluster cluster = new Cluster(network(ALL, "", FROM_EAST + TO_SOUTH), 1, Timing.USUAL, new Observer() {});
+    private final Cluster cluster =
+            new Cluster(network(ALL, "", FROM_EAST + TO_SOUTH), 1, Timing.USUAL, new Observer() {});
 
     @Test
     void anOfflinePeerHoldsNobodyUpAndItsEditsAreTranslated() {
@@ -109,7 +110,8 @@ class ChangeOfDefinitionTest {
     }
 
     private void insert(String peer, int id, int grade) {
-        Table exam = Objects.requireNonNull(cluster.host(peer).tables().peer().tables().get("exam"));
+        Table exam = Objects.requireNonNull(
+                cluster.host(peer).tables().peer().tables().get("exam"));
         Edit edit = new Edit.Insert(exam, Map.of(0, new Value.Int(id), 1, new Value.Int(grade)));
         assertThat(cluster.commit(peer, null, List.of(edit))).isInstanceOf(Outcome.Committed.class);
     }

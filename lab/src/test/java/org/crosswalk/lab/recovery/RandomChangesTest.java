@@ -35,9 +35,23 @@ import org.junit.jupiter.api.Test;
 class RandomChangesTest {
     private static final int SEEDS = Integer.getInteger("crosswalk.seeds", 20);
     private static final Set<Feature> FEATURES = EnumSet.of(
-            Feature.CYCLES, Feature.JOINS, Feature.FILTERS, Feature.CONSTANTS, Feature.LOOK_UPS, Feature.MANY_TO_ONE,
-            Feature.SEVERAL_HEADS, Feature.DEFAULTS, Feature.NULLS, Feature.NOT_NULLS, Feature.CHECKS, Feature.UNIQUES,
-            Feature.FOREIGN_KEYS, Feature.RANKS, Feature.DISTRUST, Feature.ACCEPT_DELETES, Feature.LAPTOPS);
+            Feature.CYCLES,
+            Feature.JOINS,
+            Feature.FILTERS,
+            Feature.CONSTANTS,
+            Feature.LOOK_UPS,
+            Feature.MANY_TO_ONE,
+            Feature.SEVERAL_HEADS,
+            Feature.DEFAULTS,
+            Feature.NULLS,
+            Feature.NOT_NULLS,
+            Feature.CHECKS,
+            Feature.UNIQUES,
+            Feature.FOREIGN_KEYS,
+            Feature.RANKS,
+            Feature.DISTRUST,
+            Feature.ACCEPT_DELETES,
+            Feature.LAPTOPS);
 
     @Test
     void peersChangeTheirDefinitionOneByOne() {
@@ -94,7 +108,8 @@ class RandomChangesTest {
                 edit(6);
                 settle(whole);
                 // Every transaction must survive somewhere, so those that are struck have made none since their backup.
-                List<Host> struck = hosts.stream().filter(_ -> random.nextInt(3) > 0).toList();
+                List<Host> struck =
+                        hosts.stream().filter(_ -> random.nextInt(3) > 0).toList();
                 struck.forEach(host -> backups.put(host.name(), host.disk().copy()));
                 List<Host> others = new ArrayList<>(hosts);
                 others.removeAll(struck);
@@ -119,8 +134,15 @@ class RandomChangesTest {
         private Network variant() {
             Trust none = new Trust(Trust.Rules.NONE, Map.of(), Set.of());
             TreeMap<String, Peer> peers = new TreeMap<>();
-            whole.peers().forEach((name, peer) -> peers.put(name, random.nextBoolean() ? peer : new Peer(name, peer.api(), peer.link(), peer.tables(), none)));
-            return new Network(peers, whole.mappings().stream().filter(_ -> random.nextInt(4) > 0).toList());
+            whole.peers()
+                    .forEach((name, peer) -> peers.put(
+                            name,
+                            random.nextBoolean()
+                                    ? peer
+                                    : new Peer(name, peer.api(), peer.link(), peer.tables(), none)));
+            return new Network(
+                    peers,
+                    whole.mappings().stream().filter(_ -> random.nextInt(4) > 0).toList());
         }
 
         private void edit(int times) {
@@ -145,7 +167,9 @@ class RandomChangesTest {
 
         private void settle(Network network) {
             cluster.runUntilQuiet();
-            List<Transaction> logs = hosts.stream().flatMap(host -> host.engine().log(0, 1_000).stream()).toList();
+            List<Transaction> logs = hosts.stream()
+                    .flatMap(host -> host.engine().log(0, 1_000).stream())
+                    .toList();
             Map<String, Meaning> meanings = new Reference(network, cluster.networkKey(), 3_000_000).of(logs);
             for (Host host : hosts) {
                 Meaning meaning = Objects.requireNonNull(meanings.get(host.name()));
@@ -154,9 +178,15 @@ class RandomChangesTest {
                 assertThat(status.state()).as(where).isEqualTo("ready");
                 assertThat(status.behind()).as(where).isEmpty();
                 for (String table : network.peer(host.name()).tables().keySet()) {
-                    assertThat(host.tables().rows(table)).as(where + "." + table).isEqualTo(meaning.tables().getOrDefault(table, Map.of()));
+                    assertThat(host.tables().rows(table))
+                            .as(where + "." + table)
+                            .isEqualTo(meaning.tables().getOrDefault(table, Map.of()));
                 }
-                assertThat(host.engine().held(null, 1_000).stream().map(Hold::transaction).distinct()).as(where).containsExactlyInAnyOrderElementsOf(meaning.held());
+                assertThat(host.engine().held(null, 1_000).stream()
+                                .map(Hold::transaction)
+                                .distinct())
+                        .as(where)
+                        .containsExactlyInAnyOrderElementsOf(meaning.held());
             }
         }
     }
