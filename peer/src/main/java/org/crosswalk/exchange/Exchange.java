@@ -107,6 +107,10 @@ public final class Exchange {
                 .toList();
     }
 
+    public boolean hasGivenUp() {
+        return stops.hasGivenUp();
+    }
+
     private Result run(Gate carrier, Mail mail) {
         Set<Arrival> arrivals = new LinkedHashSet<>();
         for (List<Delivery> next = mail.take(self); !next.isEmpty(); next = mail.take(self)) {

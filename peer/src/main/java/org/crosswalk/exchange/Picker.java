@@ -107,7 +107,7 @@ final class Picker {
     private void open(Row row, Gate world, Offer offer, Lifetime times, int roles, Cover cover) {
         for (int spell = 0; spell < times.spells(); spell++) {
             if (isThrashing(row, times.start(spell).stamp())) {
-                offer.advert().route.forEach(stops::add);
+                stops.giveUp(offer.advert().route);
                 continue;
             }
             Pass pass = new Pass(offer.advert(), ++lastToken, times.start(spell), roles, world);

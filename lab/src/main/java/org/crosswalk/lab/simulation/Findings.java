@@ -3,7 +3,9 @@ package org.crosswalk.lab.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.crosswalk.lab.simulation.script.Case;
 
 /** Sums up the verdicts of many seeds. */
@@ -13,6 +15,7 @@ final class Findings {
     private final int examplesOfEachKind;
     private final Map<String, Long> tally = new TreeMap<>();
     private final Map<String, List<Long>> failedSeeds = new TreeMap<>();
+    private final Map<String, List<Long>> undecidedSeeds = new TreeMap<>();
     private final List<Verdict> examples = new ArrayList<>();
     private long passed;
 
@@ -31,8 +34,8 @@ final class Findings {
 
     void add(Verdict verdict) {
         verdict.tally().forEach((what, count) -> tally.merge(what, count, Long::sum));
-        if (verdict.failure() == null) {
-            passed++;
+        if (verdict.kind().isEmpty()) {
+            verdict.undecided().ifPresentOrElse(why -> undecidedSeeds.computeIfAbsent(why, _ -> new ArrayList<>()).add(verdict.played().seed()), () -> passed++);
             return;
         }
         List<Long> seeds = failedSeeds.computeIfAbsent(verdict.kind(), _ -> new ArrayList<>());
@@ -50,19 +53,34 @@ final class Findings {
         return failedSeeds.isEmpty();
     }
 
+    Set<Long> failed() {
+        return seedsOf(failedSeeds);
+    }
+
+    Set<Long> undecided() {
+        return seedsOf(undecidedSeeds);
+    }
+
     String score() {
-        return "%d passed, %d failed"
-                .formatted(
-                        passed,
-                        failedSeeds.values().stream().mapToInt(List::size).sum());
+        return "%d passed, %d undecided, %d failed".formatted(passed, undecided().size(), failed().size());
     }
 
     @Override
     public String toString() {
         StringBuilder text = new StringBuilder();
         tally.forEach((what, count) -> text.append("%9d %s%n".formatted(count, what)));
-        failedSeeds.forEach((kind, seeds) -> text.append("%9d seeds fail %s, first %s%n"
-                .formatted(seeds.size(), kind, seeds.stream().limit(SEEDS_NAMED).toList())));
+        undecidedSeeds.forEach((why, seeds) -> text.append(line(why, seeds)));
+        failedSeeds.forEach((kind, seeds) -> text.append(line("fail " + kind, seeds)));
         return text.append(score()).toString();
+    }
+
+    private static String line(String what, List<Long> seeds) {
+        return "%9d seeds %s, first %s%n".formatted(seeds.size(), what, seeds.stream().limit(SEEDS_NAMED).toList());
+    }
+
+    private static Set<Long> seedsOf(Map<String, List<Long>> groups) {
+        Set<Long> all = new TreeSet<>();
+        groups.values().forEach(all::addAll);
+        return all;
     }
 }

@@ -7,7 +7,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
-import org.crosswalk.lab.reference.TooLargeException;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.lab.simulation.check.Checker;
@@ -55,7 +54,7 @@ final class Trial {
         try {
             return Watchdog.run(trial::play, mostEngineMs);
         } catch (TimeoutException e) {
-            return new Verdict(plan.with(List.copyOf(trial.played)), List.of(), e, Map.of());
+            return new Verdict(plan.with(List.copyOf(trial.played)), List.of(), e, false, Map.of());
         }
     }
 
@@ -68,8 +67,6 @@ final class Trial {
             if (played.isEmpty() || !(played.getLast() instanceof Action.Settle)) {
                 settle();
             }
-        } catch (TooLargeException _) {
-            count("cases too large for the reference", 1);
         } catch (AssertionError | RuntimeException | StackOverflowError e) {
             failure = e;
         }
@@ -78,7 +75,8 @@ final class Trial {
                 .count();
         count("transactions committed", committed);
         count("transactions refused", scene.attempts().size() - committed);
-        return new Verdict(plan.with(played), scene.attempts(), failure, tally);
+        boolean hasGivenUp = cluster.hosts().stream().anyMatch(host -> host.isUp() && host.engine().hasGivenUp());
+        return new Verdict(plan.with(played), scene.attempts(), failure, hasGivenUp, tally);
     }
 
     private void act(Action action) {

@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
+import org.crosswalk.lab.reference.TooLargeException;
 import org.crosswalk.lab.simulation.check.Attempt;
 import org.crosswalk.lab.simulation.check.Violation;
 import org.crosswalk.lab.simulation.script.Case;
@@ -16,16 +18,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param played the case as far as it was played, with the edits that were drawn; it replays exactly
  * @param failure what was wrong, if anything
+ * @param hasGivenUp whether some engine cut a dispute short
  * @param tally what the run got to test, for telling a strong run from an idle one
  */
 record Verdict(
-        Case played, List<Attempt> attempts, @Nullable Throwable failure, Map<String, Long> tally) {
-    /** The checker that objected, or where the engine threw. Shrinking keeps to one kind. Empty if all is well. */
+        Case played, List<Attempt> attempts, @Nullable Throwable failure, boolean hasGivenUp, Map<String, Long> tally) {
+    /** Why the case is neither a pass nor a failure; empty if it is one of them. */
+    Optional<String> undecided() {
+        return failure instanceof TooLargeException
+                ? Optional.of("are too large for the reference")
+                : Optional.of("trip the breaker, and break no checker").filter(_ -> failure == null && hasGivenUp);
+    }
+
+    /** The checker that objected, or where the engine threw. Shrinking keeps to one kind. Empty if nothing failed. */
     String kind() {
-        if (failure == null) {
+        if (failure == null || failure instanceof TooLargeException) {
             return "";
         } else if (failure instanceof Violation violation) {
-            return violation.checker();
+            return violation.checker() + (hasGivenUp ? " after the breaker" : "");
         } else if (failure instanceof TimeoutException) {
             return "TooSlow";
         }
@@ -40,7 +50,7 @@ record Verdict(
                 .append(attempts.stream()
                         .map(attempt -> attempt.transaction().orElse(attempt.isAnswered() ? "refused" : "none"))
                         .toList());
-        if (failure != null) {
+        if (failure != null && !kind().isEmpty()) {
             text.append('\n').append(kind()).append(": ").append(Objects.toString(failure.getMessage(), ""));
             if (!(failure instanceof Violation)) {
                 frames(Objects.requireNonNullElse(failure.getCause(), failure))
