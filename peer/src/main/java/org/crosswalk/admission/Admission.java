@@ -1,5 +1,6 @@
 package org.crosswalk.admission;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -86,14 +87,13 @@ public final class Admission {
     }
 
     private View view(RowId row) {
-        return new View(
-                History.of(court.tables().relation(row), parts.rows().get(row), parts.policy()), holds::has, false);
+        return new View(new Moves(court.tables(), parts.rows(), parts.policy()).history(row), holds::has, false);
     }
 
     /** Where there is a fault, the past decides who is held and what shows instead. Returns whether any had to be fetched. */
     private boolean thaw(Trial trial) {
         return !trial.accused().isEmpty()
-                && trial.scene.actors().keySet().stream()
+                && Sets.union(trial.scene.actors().keySet(), trial.scene.moves.followed()).stream()
                                 .filter(parts.rows()::thaw)
                                 .count()
                         > 0;

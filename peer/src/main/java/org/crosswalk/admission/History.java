@@ -2,6 +2,7 @@ package org.crosswalk.admission;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.crosswalk.exchange.Advert;
 import org.crosswalk.exchange.Candidate;
 import org.crosswalk.exchange.Candidates;
@@ -18,9 +19,10 @@ import org.crosswalk.plan.Relation;
  *
  * @param spells by column, and within it the better entry first
  * @param arrivingInsert the earliest transaction whose insert of the row has come but is not complete, or the last stamp
+ * @param sequel the spells of the rows that bindings have moved it to
  */
-record History(Relation relation, RowId id, List<Spell> spells, Stamp arrivingInsert) {
-    static History of(Relation relation, Row row, Policy policy) {
+record History(Relation relation, RowId id, List<Spell> spells, Stamp arrivingInsert, Supplier<List<Spell>> sequel) {
+    static History of(Relation relation, Row row, Policy policy, Supplier<List<Spell>> sequel) {
         List<Spell> spells = new ArrayList<>();
         for (Candidate candidate : Candidates.of(row, policy, Gate::visible)) {
             Stamp source = candidate.entry().source();
@@ -45,7 +47,7 @@ record History(Relation relation, RowId id, List<Spell> spells, Stamp arrivingIn
                     ? advert.bornIn()
                     : arriving;
         }
-        return new History(relation, row.id(), spells, arriving);
+        return new History(relation, row.id(), spells, arriving, sequel);
     }
 
     boolean isChangedBy(Stamp transaction) {

@@ -35,6 +35,10 @@ public final class Inspection {
                 .toList();
     }
 
+    public boolean awaitsOwnDelete() {
+        return view.awaitsOwnDelete();
+    }
+
     public Explanation explain() {
         Relation relation = view.history.relation();
         List<Explanation.Cell> cells = new ArrayList<>();

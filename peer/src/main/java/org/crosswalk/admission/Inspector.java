@@ -126,7 +126,7 @@ final class Inspector {
         RowId removed = row;
         for (RowId parent : scene.tables.findFormer(slot)) {
             involved.add(parent);
-            Unit end = scene.actor(parent).view.remover(spell -> spell.column() == EXISTS || has(slot, spell));
+            Unit end = remover(scene.actor(parent).view, slot);
             if (end != null && View.later(remover, end).equals(end)) {
                 remover = end;
                 removed = parent;
@@ -138,6 +138,16 @@ final class Inspector {
                 remover != null && blame.compare(remover, writer) > 0
                         ? new Fault(violation, remover, removed, involved)
                         : new Fault(violation, writer, row, involved));
+    }
+
+    /** The latest transaction that has taken a row out of a slot, by ending what it had or by covering that. */
+    private static @Nullable Unit remover(View parent, Slot slot) {
+        Unit latest = parent.remover(spell -> spell.column() == EXISTS || has(slot, spell));
+        for (int i = 0; i < slot.columns().size(); i++) {
+            Unit coverer = parent.coverer(slot.columns().get(i), slot.values().get(i));
+            latest = coverer == null ? latest : View.later(latest, coverer);
+        }
+        return latest;
     }
 
     private static boolean has(Slot slot, Spell spell) {

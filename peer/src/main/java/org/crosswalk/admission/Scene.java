@@ -29,16 +29,14 @@ final class Scene {
 
     final Tables tables;
     final Overlay overlay;
-    private final Rows rows;
-    private final Policy policy;
+    final Moves moves;
     private final Predicate<Unit> isHeld;
     private final Map<RowId, Actor> actors = new LinkedHashMap<>();
 
     @SuppressWarnings("NullAway") // The overlay calls back only once the scene is complete.
     Scene(Tables tables, Rows rows, Policy policy, Predicate<Unit> isHeld) {
         this.tables = tables;
-        this.rows = rows;
-        this.policy = policy;
+        moves = new Moves(tables, rows, policy);
         this.isHeld = isHeld;
         overlay = new Overlay(tables, this::values);
     }
@@ -47,7 +45,7 @@ final class Scene {
     Actor actor(RowId row) {
         Actor actor = actors.get(row);
         if (actor == null) {
-            History history = History.of(tables.relation(row), rows.get(row), policy);
+            History history = moves.history(row);
             actor = new Actor(history, tables.get(row), new View(history, isHeld, false));
             actors.put(row, actor);
             note(actor, actor.view);
@@ -55,9 +53,10 @@ final class Scene {
         return actor;
     }
 
-    /** Looks at these rows again, after the holds on them have changed. */
-    void refresh(Collection<RowId> changed) {
-        for (RowId row : changed) {
+    /** Looks at these rows again, after the holds on them have changed. Returns all that this bears on. */
+    Collection<RowId> refresh(Collection<RowId> changed) {
+        Collection<RowId> rows = moves.withEarlier(changed);
+        for (RowId row : rows) {
             Actor actor = actors.get(row);
             if (actor == null) {
                 actor(row);
@@ -66,6 +65,7 @@ final class Scene {
                 note(actor, actor.view);
             }
         }
+        return rows;
     }
 
     /** The row as it would be if it were lent to a child. */

@@ -133,10 +133,9 @@ final class Trial {
 
     /** A loan depends on much, so every row that has ever needed one is inspected each time. */
     private List<Fault> inspect(Collection<RowId> changed) {
-        scene.refresh(changed);
-        Collection<RowId> rows = changed;
+        Collection<RowId> rows = scene.refresh(changed);
         if (!borrowers.isEmpty()) {
-            rows = new LinkedHashSet<>(changed);
+            rows = new LinkedHashSet<>(rows);
             rows.addAll(borrowers);
         }
         Inspector inspector = new Inspector(scene, court.policy(), rows);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Relation;
@@ -116,6 +117,27 @@ final class View {
         return latest;
     }
 
+    /** The transaction whose value shows in this cell in place of another, which would show without it. */
+    @Nullable
+    Unit coverer(int column, Value covered) {
+        Spell best = shown(column);
+        boolean covers = best != null
+                && !best.entry().value().equals(covered)
+                && history.spells().stream()
+                        .anyMatch(spell -> spell.column() == column
+                                && spell.entry().value().equals(covered)
+                                && isOn(spell));
+        return best != null && covers ? best.start() : null;
+    }
+
+    /** Whether the row shows only because this peer's own deletes of it are held. */
+    boolean awaitsOwnDelete() {
+        return values != null
+                && history.spells().stream()
+                        .filter(spell -> spell.column() == EXISTS && isOn(spell))
+                        .allMatch(spell -> spell.end() != null && spell.end().isDirect());
+    }
+
     /** For a row that does not show: the transactions that are shown although they edit it after a hidden insert. */
     List<Unit> editsOfHiddenInsert() {
         Unit hidden = null;
@@ -156,10 +178,13 @@ final class View {
                 return false;
             }
         }
-        return history.spells().stream()
+        Stamp source = spell.entry().source();
+        Stream<Spell> here =
+                history.spells().stream().filter(next -> next.entry().source().origin() == source.origin());
+        Stream<Spell> moved = history.sequel().get().stream()
+                .filter(next -> next.entry().source().equals(source));
+        return Stream.concat(here, moved)
                 .noneMatch(next -> next.column() == spell.column()
-                        && next.entry().source().origin()
-                                == spell.entry().source().origin()
                         && !next.start().stamp().isBefore(end.stamp())
                         && next.end() != null
                         && !isHeld.test(next.end()));

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.crosswalk.admission.Inspection;
 import org.crosswalk.exchange.Candidate;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Policy;
@@ -32,12 +33,17 @@ final class Draft {
         after = before;
     }
 
-    /** The entries that the transaction logs for this row, given the entries that its author could see there. */
-    List<Entry> entries(Stamp stamp, List<Candidate> seen, Policy policy) {
+    /** The entries that the transaction logs for this row, given what its author could see there. */
+    List<Entry> entries(Stamp stamp, Inspection visible, Policy policy) {
+        if (after != null && !isInserted && visible.awaitsOwnDelete()) {
+            // Or else the earlier delete would take the edited row with it when its hold lifts.
+            isInserted = true;
+            written.set(0, after.size());
+        }
         Set<Entry> entries = new LinkedHashSet<>();
         List<Value> row = after;
         boolean isOwnRow = isInserted;
-        for (Candidate candidate : before == null && row == null ? List.<Candidate>of() : seen) {
+        for (Candidate candidate : before == null && row == null ? List.<Candidate>of() : visible.seen()) {
             Entry entry = candidate.entry();
             boolean isExistence = entry.column() == Relation.EXISTS;
             boolean isOwn = candidate.isEnteredHere();

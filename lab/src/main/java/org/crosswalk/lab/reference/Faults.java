@@ -116,6 +116,7 @@ final class Faults {
                 row.ends(Relation.EXISTS, _ -> true).forEach(removers::add);
                 for (int i = 0; i < referred.size(); i++) {
                     row.ends(referred.get(i), valued(wanted.get(i))).forEach(removers::add);
+                    row.coverer(referred.get(i), wanted.get(i)).ifPresent(removers::add);
                 }
             }
         }

@@ -3,10 +3,12 @@ package org.crosswalk.lab.reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Relation;
 import org.jspecify.annotations.Nullable;
 
 /** The spells in which entries stood in one row of a table, as they were at the ends of transactions. */
@@ -28,6 +30,17 @@ final class History {
 
     List<Spell> spells() {
         return spells;
+    }
+
+    /** The spells of the other rows whose keys the placeholders in this one's have ever been bound to. */
+    Stream<Spell> sequel(Relation relation) {
+        return site.rows(RowId.Kind.TABLE, relation).stream()
+                .filter(other -> !other.id().equals(row))
+                .filter(other -> IntStream.range(0, row.key().size())
+                        .allMatch(i -> site.everBoundTo(row.key().get(i)).stream()
+                                .map(relation.type(relation.table().key().get(i))::fitOrKeep)
+                                .anyMatch(other.id().key().get(i)::equals)))
+                .flatMap(other -> other.history().spells().stream());
     }
 
     /** The direct units of the own markers that cut this entry. */

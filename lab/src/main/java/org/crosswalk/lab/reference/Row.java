@@ -37,6 +37,7 @@ final class Row {
     private Map<Entry, Integer> spellBefore = Map.of();
 
     private final Map<Entry, Integer> spellsBegun = new HashMap<>();
+    private final Set<Value> everArrived = new LinkedHashSet<>();
 
     Row(Site site, RowId id) {
         this.site = site;
@@ -74,6 +75,10 @@ final class Row {
         return carriers.stream()
                 .filter(entry -> entry.kind() != Entry.Kind.DEFAULT)
                 .toList();
+    }
+
+    Set<Value> everArrived() {
+        return everArrived;
     }
 
     int arrivals() {
@@ -120,6 +125,7 @@ final class Row {
             return;
         }
         live.add(entry);
+        everArrived.add(entry.value());
         if (isFree(entry)) {
             free.add(entry);
         }

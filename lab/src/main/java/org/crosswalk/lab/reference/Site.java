@@ -1,5 +1,7 @@
 package org.crosswalk.lab.reference;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -11,6 +13,7 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Trust;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
@@ -76,6 +79,16 @@ final class Site {
 
     Row alias(Value placeholder) {
         return row(RowId.alias(placeholder));
+    }
+
+    /** A value, and every value that has ever arrived in the alias of one of these. */
+    Set<Value> everBoundTo(Value value) {
+        return ImmutableSet.copyOf(Traverser.forGraph(this::offers).breadthFirst(value));
+    }
+
+    private Set<Value> offers(Value value) {
+        Row alias = Names.isBindable(value) ? rows.get(RowId.alias(value)) : null;
+        return alias == null ? Set.of() : alias.everArrived();
     }
 
     /** The row that takes an entry which is meant for the row {@code id}. */

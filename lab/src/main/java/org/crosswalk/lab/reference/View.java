@@ -78,6 +78,14 @@ record View(Relation relation, Row row, Set<Unit> held, boolean lending) {
                 .filter(end -> !held.contains(end));
     }
 
+    /** The start of what shows in a cell, if that hides this value. */
+    Optional<Unit> coverer(int column, Value covered) {
+        return shown(column)
+                .filter(best -> !best.entry().value().equals(covered))
+                .filter(_ -> on(column).anyMatch(spell -> spell.entry().value().equals(covered)))
+                .map(History.Spell::start);
+    }
+
     boolean hasHad(int column, Value value) {
         return isKey(column)
                 ? key().get(relation.keyPosition(column)).equals(value)
@@ -125,12 +133,22 @@ record View(Relation relation, Row row, Set<Unit> held, boolean lending) {
     private boolean lingers(Entry entry, Unit end) {
         return held.contains(end)
                 && row.history().ownCutters(entry).allMatch(held::contains)
-                && spells(entry.column())
-                        .noneMatch(later -> later.entry().source().origin()
-                                        == entry.source().origin()
-                                && !later.start().stamp().isBefore(end.stamp())
+                && successors(entry)
+                        .noneMatch(later -> !later.start().stamp().isBefore(end.stamp())
                                 && later.end() != null
                                 && !held.contains(later.end()));
+    }
+
+    /** The spells of an entry's column that have its origin in this row, or its source in a row that this has moved to. */
+    private Stream<History.Spell> successors(Entry entry) {
+        Stream<History.Spell> here = spells(entry.column())
+                .filter(spell ->
+                        spell.entry().source().origin() == entry.source().origin());
+        Stream<History.Spell> moved = row.history()
+                .sequel(relation)
+                .filter(spell -> spell.entry().column() == entry.column()
+                        && spell.entry().source().equals(entry.source()));
+        return Stream.concat(here, moved);
     }
 
     private Stream<History.Spell> spells(int column) {

@@ -35,7 +35,12 @@ final class Findings {
     void add(Verdict verdict) {
         verdict.tally().forEach((what, count) -> tally.merge(what, count, Long::sum));
         if (verdict.kind().isEmpty()) {
-            verdict.undecided().ifPresentOrElse(why -> undecidedSeeds.computeIfAbsent(why, _ -> new ArrayList<>()).add(verdict.played().seed()), () -> passed++);
+            verdict.undecided()
+                    .ifPresentOrElse(
+                            why -> undecidedSeeds
+                                    .computeIfAbsent(why, _ -> new ArrayList<>())
+                                    .add(verdict.played().seed()),
+                            () -> passed++);
             return;
         }
         List<Long> seeds = failedSeeds.computeIfAbsent(verdict.kind(), _ -> new ArrayList<>());
@@ -62,7 +67,8 @@ final class Findings {
     }
 
     String score() {
-        return "%d passed, %d undecided, %d failed".formatted(passed, undecided().size(), failed().size());
+        return "%d passed, %d undecided, %d failed"
+                .formatted(passed, undecided().size(), failed().size());
     }
 
     @Override
@@ -75,7 +81,8 @@ final class Findings {
     }
 
     private static String line(String what, List<Long> seeds) {
-        return "%9d seeds %s, first %s%n".formatted(seeds.size(), what, seeds.stream().limit(SEEDS_NAMED).toList());
+        return "%9d seeds %s, first %s%n"
+                .formatted(seeds.size(), what, seeds.stream().limit(SEEDS_NAMED).toList());
     }
 
     private static Set<Long> seedsOf(Map<String, List<Long>> groups) {

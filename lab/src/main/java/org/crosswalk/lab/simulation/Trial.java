@@ -75,7 +75,8 @@ final class Trial {
                 .count();
         count("transactions committed", committed);
         count("transactions refused", scene.attempts().size() - committed);
-        boolean hasGivenUp = cluster.hosts().stream().anyMatch(host -> host.isUp() && host.engine().hasGivenUp());
+        boolean hasGivenUp = cluster.hosts().stream()
+                .anyMatch(host -> host.isUp() && host.engine().hasGivenUp());
         return new Verdict(plan.with(played), scene.attempts(), failure, hasGivenUp, tally);
     }
 

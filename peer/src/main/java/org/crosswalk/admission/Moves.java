@@ -1,0 +1,80 @@
+package org.crosswalk.admission;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.exchange.Policy;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Rows;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+
+/** Follows a row with a placeholder in its key to the rows that bindings have moved it to, where its history goes on. */
+final class Moves {
+    private final Tables tables;
+    private final Rows rows;
+    private final Policy policy;
+    private final Map<RowId, List<Spell>> sequels = new HashMap<>();
+    private final SetMultimap<RowId, RowId> cameFrom = LinkedHashMultimap.create();
+
+    Moves(Tables tables, Rows rows, Policy policy) {
+        this.tables = tables;
+        this.rows = rows;
+        this.policy = policy;
+    }
+
+    History history(RowId row) {
+        return History.of(
+                tables.relation(row), rows.get(row), policy, () -> sequels.computeIfAbsent(row, this::follow));
+    }
+
+    /** The rows that some row has been followed to. */
+    Set<RowId> followed() {
+        return cameFrom.keySet();
+    }
+
+    /** These rows, and those that have been followed to them. */
+    Collection<RowId> withEarlier(Collection<RowId> changed) {
+        if (cameFrom.isEmpty()) {
+            return changed;
+        }
+        Set<RowId> all = new LinkedHashSet<>(changed);
+        changed.forEach(row -> all.addAll(cameFrom.get(row)));
+        return all;
+    }
+
+    private List<Spell> follow(RowId row) {
+        Relation relation = tables.relation(row);
+        List<List<Value>> choices = new ArrayList<>();
+        for (int column : relation.table().key()) {
+            Set<Value> values = new LinkedHashSet<>();
+            addWithAliases(row.key().get(choices.size()), values);
+            choices.add(values.stream().map(relation.type(column)::fitOrKeep).toList());
+        }
+        List<Spell> spells = new ArrayList<>();
+        for (List<Value> key : Lists.cartesianProduct(choices)) {
+            if (!key.equals(row.key())) {
+                RowId next = RowId.of(relation, List.copyOf(key));
+                cameFrom.put(next, row);
+                spells.addAll(history(next).spells());
+            }
+        }
+        return spells;
+    }
+
+    private void addWithAliases(Value value, Set<Value> values) {
+        if (values.add(value) && Names.isBindable(value)) {
+            rows.get(RowId.alias(value))
+                    .adverts()
+                    .forEach(advert -> addWithAliases(advert.entry().value(), values));
+        }
+    }
+}
