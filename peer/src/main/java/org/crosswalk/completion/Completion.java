@@ -3,12 +3,14 @@ package org.crosswalk.completion;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.crosswalk.exchange.Delivery;
@@ -31,7 +33,7 @@ public final class Completion {
     /** What one part of an errand counts as. */
     private static final int DELIVERIES_PER_ERRAND = 500;
 
-    private static final int DELIVERIES_PER_TURN = 2_000;
+    private static final int DELIVERIES_PER_TURN = 600;
     private static final int CLAIMS_PER_FRAME = 2_000;
     private static final long TICK_MS = 250;
     private static final long START_GRACE_MS = 3_000;
@@ -41,6 +43,7 @@ public final class Completion {
     private final Exchange exchange;
     private final Gatekeeper gatekeeper;
     private final Map<Integer, Link> links = new LinkedHashMap<>();
+    private final Queue<Link> rota = new ArrayDeque<>();
     private final Debts debts = new Debts();
     private final Customs customs;
     private final Board board;
@@ -70,6 +73,7 @@ public final class Completion {
             Link link = new Link(neighbour, Reach.isLeaf(network, neighbour), self, parts.batch());
             link.stalledSinceMs = START_GRACE_MS;
             links.put(link.id, link);
+            rota.add(link);
             for (Outbox.Unsettled message : link.outbox.unsettled.values()) {
                 debts.sent(message.wave());
                 if (message.wave().isLaunched()) {
@@ -83,6 +87,7 @@ public final class Completion {
     /** Sets the time, which counts from this peer's start. */
     public void setTime(long now) {
         nowMs = now;
+        launcher.setTime(now);
     }
 
     public void connected(String neighbour) {
@@ -182,11 +187,11 @@ public final class Completion {
 
     /** Takes in a bounded amount from the neighbours in turn, and then settles, claims, seals and closes what it can. */
     public void work() {
-        for (int budget = DELIVERIES_PER_TURN, before = 0; budget > 0 && budget != before; ) {
-            before = budget;
-            for (Link link : links.values()) {
-                budget -= link.inbox.isEmpty() ? 0 : take(link, link.inbox.element());
-            }
+        for (int budget = DELIVERIES_PER_TURN, empty = 0; budget > 0 && empty < rota.size(); ) {
+            Link link = rota.remove();
+            rota.add(link);
+            empty = link.inbox.isEmpty() ? empty + 1 : 0;
+            budget -= link.inbox.isEmpty() ? 0 : take(link, link.inbox.element());
         }
         if (connections > 0) {
             launcher.launchQueued(this::send);
@@ -377,6 +382,7 @@ public final class Completion {
     private void flush(Link link, long clock, List<Frame.Numbered> messages, Wire wire) {
         Frame frame = new Frame(clock, link.takenOnConnection);
         link.untoldDeliveries = 0;
+        link.toldAtMs = nowMs;
         if (link.boardTold < board.last()) {
             board.read(
                     link.boardTold,

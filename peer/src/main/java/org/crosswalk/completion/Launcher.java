@@ -25,9 +25,13 @@ final class Launcher {
         Claim send(Letter letter);
     }
 
-    private record Flight(List<Claim> wills, int deliveries) {}
+    private record Flight(List<Claim> wills, int deliveries, long launchedAtMs) {}
 
-    private static final int WINDOW_DELIVERIES = 4_000;
+    private static final int WINDOW_DELIVERIES = 2_000;
+    /** Once a seal has taken this long, more in flight would only lengthen every queue. */
+    private static final long CONGESTED_MS = 2_000;
+
+    private static final int CONGESTED_WINDOW_DELIVERIES = 400;
     private static final int MAX_PARTS_OF_OTHERS = 8;
     private static final String COMMITTED = "committed";
     private static final String LAUNCHED = "launched";
@@ -38,6 +42,7 @@ final class Launcher {
     private final Debts debts;
     private final NavigableMap<Long, Flight> flights = new TreeMap<>();
     private int deliveries;
+    private long nowMs;
 
     Launcher(Batch batch, int self, Debts debts) {
         this.batch = batch;
@@ -47,9 +52,11 @@ final class Launcher {
 
     /** After a restart, takes note of a message of an own transaction that is still unsettled. */
     void resume(Claim message) {
-        flights.computeIfAbsent(message.carrier().clock(), _ -> new Flight(new ArrayList<>(), 0))
-                .wills()
-                .add(message);
+        flights.computeIfAbsent(message.carrier().clock(), _ -> new Flight(new ArrayList<>(), 0, 0)).wills().add(message);
+    }
+
+    void setTime(long now) {
+        nowMs = now;
     }
 
     long queued() {
@@ -81,7 +88,8 @@ final class Launcher {
     }
 
     boolean hasRoom() {
-        return deliveries < WINDOW_DELIVERIES;
+        boolean isCongested = !flights.isEmpty() && nowMs - flights.firstEntry().getValue().launchedAtMs() > CONGESTED_MS;
+        return deliveries < (isCongested ? CONGESTED_WINDOW_DELIVERIES : WINDOW_DELIVERIES);
     }
 
     /** The stamp up to which all own transactions are now sealed. */
@@ -121,10 +129,8 @@ final class Launcher {
     }
 
     private void launch(long clock, List<Letter> letters, Post post) {
-        int size = letters.stream()
-                .mapToInt(letter -> letter.message().deliveries().size())
-                .sum();
-        flights.put(clock, new Flight(letters.stream().map(post::send).toList(), size));
+        int size = letters.stream().mapToInt(letter -> letter.message().deliveries().size()).sum();
+        flights.put(clock, new Flight(letters.stream().map(post::send).toList(), size, nowMs));
         deliveries += size;
         batch.setCounter(LAUNCHED, clock);
     }

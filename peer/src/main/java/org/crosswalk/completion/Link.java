@@ -14,10 +14,10 @@ final class Link {
 
     /** How long a lost connection has to come back before it counts as an absence. */
     static final long GRACE_MS = 1_000;
-    /** How long a connected neighbour may take in nothing. */
-    private static final long PATIENCE_MS = 4_000;
-    /** How long it may leave what it has taken in unacknowledged, without a word. */
-    private static final long SILENCE_MS = 20_000;
+    /** How long a connected neighbour may have messages to take in, and say nothing. */
+    private static final long SILENCE_MS = 6_000;
+    /** How long it may say that it is busy, or leave what it has taken in unacknowledged. */
+    private static final long PATIENCE_MS = 60_000;
 
     private static final int RECEIPT_DELIVERIES = 100;
 
@@ -48,6 +48,7 @@ final class Link {
     long willsTold;
     int untoldDeliveries;
     long untoldSinceMs;
+    long toldAtMs;
     long takenOnConnection;
     long sealsToldAtMs;
     boolean awaitsSeal;
@@ -92,8 +93,8 @@ final class Link {
 
     /** A receipt normally goes with the acknowledgement. It gets a frame of its own before the neighbour must stop or worry. */
     boolean owesReceipt(long nowMs) {
-        return untoldDeliveries >= RECEIPT_DELIVERIES
-                || (untoldDeliveries > 0 && nowMs - untoldSinceMs >= GRACE_MS / 2);
+        return untoldDeliveries >= RECEIPT_DELIVERIES || (untoldDeliveries > 0 && nowMs - untoldSinceMs >= GRACE_MS / 2)
+ || (!inbox.isEmpty() && nowMs - toldAtMs >= GRACE_MS);
     }
 
     boolean isAbsent(long nowMs) {
@@ -105,10 +106,13 @@ final class Link {
         if (!isConnected) {
             return isAbsent(nowMs);
         }
-        if (outbox.isBehind()) {
+        if (outbox.isCatchingUp()) {
             // New messages queue behind its backlog, however briskly it works through that.
             return nowMs - claimedAtMs >= GRACE_MS;
         }
-        return outbox.isAllTaken() ? nowMs - heardAtMs >= SILENCE_MS : nowMs - stalledSinceMs >= PATIENCE_MS;
+        // A claim is work for every peer, so claiming against a neighbour that is merely busy would feed the overload.
+        return outbox.isAllTaken()
+                ? nowMs - heardAtMs >= PATIENCE_MS
+                : nowMs - Math.max(heardAtMs, stalledSinceMs) >= SILENCE_MS || nowMs - stalledSinceMs >= PATIENCE_MS;
     }
 }

@@ -34,6 +34,7 @@ final class Outbox {
     private long first;
     private long sent;
     private long taken;
+    private long backlogEnd;
 
     Outbox(Batch batch, int self, int neighbour) {
         this.batch = batch;
@@ -109,6 +110,7 @@ final class Outbox {
         inFlightBytes = 0;
         sent = first() - 1;
         taken = sent;
+        backlogEnd = batch.counter(claimedCounter);
     }
 
     /** Returns whether the neighbour has got further. */
@@ -128,6 +130,11 @@ final class Outbox {
     /** Whether the neighbour has yet to take in messages that were claimed. */
     boolean isBehind() {
         return taken < batch.counter(claimedCounter);
+    }
+
+    /** Whether it has yet to take in what was claimed while it was away. */
+    boolean isCatchingUp() {
+        return taken < backlogEnd;
     }
 
     boolean canSend() {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Engine {
     private record Submission(long request, @Nullable String id, List<Edit> edits) {}
 
-    private static final int EDITS_PER_TURN = 2_000;
+    private static final int EDITS_PER_TURN = 500;
     private static final long LONGEST_SLEEP_MS = 60_000;
     private static final String OFFLINE = Reset.KEPT + "offline";
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a peer: in the store, behind a cache of bounded size. A row that is changed stays in memory until it is saved. */
 public final class Rows {
-    private static final int CACHED_ROWS = 6_000;
+    private static final int CACHED_ROWS = 4_000;
 
     private final Batch batch;
     private final Seals seals;

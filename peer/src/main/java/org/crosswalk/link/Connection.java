@@ -31,7 +31,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int HEADER_BYTES = Integer.BYTES + 1;
 
     private static final int PING_AFTER_TICKS = 2;
-    private static final int SILENT_AFTER_TICKS = 7;
+    private static final int SILENT_AFTER_TICKS = 10;
 
     /** A handshake between two cold JVMs on a busy machine takes seconds. */
     private static final int HANDSHAKE_TICKS = 30;

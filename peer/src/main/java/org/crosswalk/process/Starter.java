@@ -10,7 +10,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -54,18 +57,19 @@ public final class Starter {
 
     public SortedMap<String, Result> start(Collection<String> peers) throws IOException, InterruptedException {
         new Issuer(networkFolder, network).ensure(peers);
-        List<String> jvmOptions = new ArrayList<>();
-        // Each peer would optimise the same code for itself, which on a crowded machine costs more than it saves.
-        if (peers.size() > CORES) {
-            jvmOptions.add("-XX:TieredStopAtLevel=1");
-        }
-        jvmOptions.addAll(ClassCache.addTo(Installation.peerOptions(), peers.size()));
+        List<String> shared = ClassCache.addTo(Installation.peerOptions(), peers.size());
+        List<String> plain = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1"));
+        plain.addAll(shared);
+        // Each peer would optimise the same code for itself, which on a crowded machine pays only for the busiest.
+        Map<String, Integer> neighbours = new HashMap<>();
+        peers.forEach(peer -> neighbours.put(peer, network.neighbours(peer).size()));
+        List<String> optimising = peers.stream().sorted(Comparator.comparingInt(peer -> -neighbours.getOrDefault(peer, 0))).limit(CORES).toList();
         try (FileChannel lock = FileChannel.open(folder.resolve(".up-lock"), CREATE, WRITE)) {
             lock.lock();
             return Sweep.each(peers, name -> {
                 slots.acquire();
                 try {
-                    return start(new Background(folder, name), jvmOptions);
+                    return start(new Background(folder, name), optimising.contains(name) ? shared : plain);
                 } catch (IOException e) {
                     return new Result.Failed(String.valueOf(e.getMessage()));
                 } finally {
