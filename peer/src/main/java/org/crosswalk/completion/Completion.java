@@ -336,7 +336,8 @@ public final class Completion {
         link.claimedAtMs = nowMs;
         for (Outbox.Unsettled message : link.outbox.claimAll(!link.isConnected)) {
             if (!link.isLeaf && !message.wave().carrier().isRepair()) {
-                publish(message.claim());
+                publish(message.claim()
+                        .precise(link.outbox.message(message.claim().sequence()), exchange.sightings()));
             }
             debts.settled(message.wave());
             changed();

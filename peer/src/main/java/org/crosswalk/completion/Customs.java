@@ -15,6 +15,7 @@ import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
 
 /** Lets in from a neighbour only what its mappings to this peer can produce. */
 final class Customs {
@@ -54,7 +55,9 @@ final class Customs {
         for (Delivery delivery : message.deliveries()) {
             RowId row = delivery.row();
             int columns = 1;
-            if (row.kind() == RowId.Kind.ALIAS) {
+            if (row.kind() == RowId.Kind.SCOUT) {
+                require(row.key().size() == 1 && row.key().getFirst() instanceof Value.Int);
+            } else if (row.kind() == RowId.Kind.ALIAS) {
                 require(!tables.isEmpty()
                         && row.owner() == 0
                         && row.key().size() == 1

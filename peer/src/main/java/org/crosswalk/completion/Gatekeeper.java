@@ -15,6 +15,7 @@ import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
+import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.store.Decoder;
@@ -53,12 +54,13 @@ public final class Gatekeeper {
 
     private long nowMs;
 
-    public Gatekeeper(String self, Exchange.Parts parts, Waiting waiting) {
+    public Gatekeeper(String self, Exchange.Parts parts, Sightings sightings, Waiting waiting) {
         this.self = self;
         this.parts = parts;
         this.waiting = waiting;
         parcels = new Parcels(parts.batch());
-        obstacles = new Obstacles(parts.batch(), new Reach(parts.catalogue(), self));
+        obstacles = new Obstacles(
+                parts.batch(), new Reach(parts.catalogue(), self), new Prospects(parts.catalogue(), self, sightings));
         parts.batch().forEach(Space.SEAL.key(), (_, value) -> parts.seals().advance(Stamp.read(new Decoder(value))));
         parcels.forEach((transaction, serial) -> pend(transaction).parcels.add(serial));
         obstacles.forEachTransaction(this::pend);

@@ -23,16 +23,17 @@ final class Obstacles {
 
     private final Batch batch;
     private final Reach reach;
+    private final Prospects prospects;
 
-    Obstacles(Batch batch, Reach reach) {
+    Obstacles(Batch batch, Reach reach, Prospects prospects) {
         this.batch = batch;
         this.reach = reach;
+        this.prospects = prospects;
     }
 
-    /** Keeps a claim, and returns true, if anything behind it can come here. */
+    /** Keeps a claim, and returns true, if a way leads here from behind it. The scouts that open the way may yet come. */
     boolean add(Claim claim) {
-        boolean concerns = claim.parts().stream()
-                .anyMatch(part -> !reach.from(part.table()).isEmpty());
+        boolean concerns = claim.parts().stream().anyMatch(part -> prospects.hasWay(claim, part));
         if (concerns) {
             batch.put(key(claim), claim.write(new Encoder()));
             batch.count(COUNT, 1);
@@ -74,7 +75,7 @@ final class Obstacles {
         for (Claim claim : claims) {
             for (Claim.Part part : claim.parts()) {
                 int edited = Gate.tableOf(part.edit());
-                for (Relation table : reach.from(part.table())) {
+                for (Relation table : prospects.of(claim, part)) {
                     if (!arrived.contains(part.edit())
                             || (edited != 0 && !reach.around(edited, cuts).contains(table))) {
                         return new Block(claim, table);

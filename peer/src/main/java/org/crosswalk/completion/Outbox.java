@@ -1,5 +1,7 @@
 package org.crosswalk.completion;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
@@ -78,6 +80,10 @@ final class Outbox {
             batch.count(sizeCounter, -1);
         }
         return message;
+    }
+
+    Message message(long sequence) {
+        return Message.read(requireNonNull(batch.get(key(sequence))));
     }
 
     /** The first message that is not acknowledged, or the one after the last. */

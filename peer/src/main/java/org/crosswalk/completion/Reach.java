@@ -51,10 +51,6 @@ final class Reach {
                 && (network.peer(peer).link() == null || read.isEmpty() || read.containsAll(written));
     }
 
-    List<Relation> from(int table) {
-        return around(table, Set.of());
-    }
-
     /** By routes that use none of these links, and pass through no other peer that one of them leads to. */
     List<Relation> around(int table, Set<Cut> cuts) {
         if (answers.size() > MAX_ANSWERS) {

@@ -49,7 +49,7 @@ final class Core {
         exchange = new Exchange(self, parts, Plan.of(catalogue, self), new Names(networkKey), start.nonce());
         holds = new Holds(catalogue, batch);
         Waiting waiting = new Waiting(batch, holds);
-        gatekeeper = new Gatekeeper(self, parts, waiting);
+        gatekeeper = new Gatekeeper(self, parts, exchange.sightings(), waiting);
         completion = new Completion(self, parts, exchange, gatekeeper);
         tables = new Tables(catalogue, self, batch, rows);
         admission = new Admission(parts, tables, holds, waiting::has);

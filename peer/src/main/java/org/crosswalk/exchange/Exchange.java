@@ -10,6 +10,7 @@ import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Spill;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ public final class Exchange {
     private final Unifier.Context unifying;
     private final Resender resender;
     private final long tokenSeries;
+    private final Sightings sightings;
+    private final Scouts scouts;
+    private final Restatements restatements;
 
     public Exchange(String self, Parts parts, Plan plan, Names names, long nonce) {
         this.self = self;
@@ -53,7 +57,10 @@ public final class Exchange {
         chase = new Chase(self, plan.rules(), parts.rows(), indexes, conclusions, exports);
         aliases = new Aliases(parts.catalogue(), parts.rows(), parts.policy());
         unifying = new Unifier.Context(self, parts.batch(), parts.rows(), names, plan.identifiers());
-        resender = new Resender(parts, plan.rules(), indexes, conclusions, aliases);
+        sightings = new Sightings(parts.batch(), names, Spill.parentPositions(parts.catalogue(), self));
+        scouts = new Scouts(self, parts, plan.identifiers(), sightings);
+        restatements = new Restatements(self, parts.catalogue(), parts.batch());
+        resender = new Resender(parts, plan.rules(), indexes, conclusions, aliases, scouts);
         tokenSeries = picker.draw();
     }
 
@@ -71,12 +78,17 @@ public final class Exchange {
         return tokenSeries;
     }
 
+    public Sightings sightings() {
+        return sightings;
+    }
+
     /** Takes in the entries of an own transaction, by row. */
     public Result commit(Stamp stamp, Map<RowId, List<Entry>> writes) {
         Mail mail = new Mail();
         int index = 0;
         for (Map.Entry<RowId, List<Entry>> write : writes.entrySet()) {
-            Gate gate = Gate.of(stamp, List.of(Gate.edit(write.getKey().owner(), index++)));
+            Scope scope = restatements.note(write.getKey(), write.getValue());
+            Gate gate = Gate.of(stamp, List.of(Gate.edit(write.getKey().owner(), index++, scope)));
             for (Entry entry : write.getValue()) {
                 Advert advert = new Advert(entry, new Time(stamp, 0), Advert.NO_TOKENS, List.of(), gate);
                 mail.to(self, Mail.address(write.getKey(), entry)).adverts().add(advert.by(Advert.Way.LOGGED));
@@ -90,6 +102,11 @@ public final class Exchange {
         Mail mail = new Mail();
         int peer = parts.policy().self();
         for (Delivery delivery : deliveries) {
+            if (delivery.row().kind() == RowId.Kind.SCOUT) {
+                scouts.hear(delivery.row(), mail);
+                continue;
+            }
+            sightings.noteParents(delivery);
             Delivery own = mail.to(self, delivery.row());
             delivery.adverts().forEach(advert -> advert.by(Advert.Way.RECEIVED).gate = advert.gate.receivedBy(peer));
             own.adverts().addAll(delivery.adverts());
@@ -117,7 +134,7 @@ public final class Exchange {
             List<Row> changed = new ArrayList<>(next.size());
             Time since = Time.NEVER;
             for (Delivery delivery : next) {
-                Row row = take(delivery, carrier, arrivals);
+                Row row = take(delivery, carrier, arrivals, mail);
                 if (row != null) {
                     changed.add(row);
                     since = since.min(row.stir());
@@ -133,7 +150,7 @@ public final class Exchange {
     }
 
     /** Adds a delivery to its row and picks anew. Returns null if it held nothing new. */
-    private @Nullable Row take(Delivery delivery, Gate carrier, Set<Arrival> arrivals) {
+    private @Nullable Row take(Delivery delivery, Gate carrier, Set<Arrival> arrivals, Mail mail) {
         Row row = parts.rows().get(delivery.row());
         if (row.parts > 0) {
             delivery.adverts().forEach(advert -> parts.rows().thaw(row, advert.born.stamp(), advert.entry.source()));
@@ -154,6 +171,7 @@ public final class Exchange {
         picker.pick(row, carrier);
         if (row.id.kind() == RowId.Kind.TABLE) {
             keepEchoesUntilSealed(row);
+            scouts.follow(relation(row), row, known, mail);
             row.adverts
                     .subList(known, row.adverts.size())
                     .forEach(advert -> arrivals.add(new Arrival(row.id, advert.gate)));

@@ -1,6 +1,7 @@
 package org.crosswalk.exchange;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 
@@ -17,6 +18,7 @@ import java.util.TreeSet;
 public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean returned, boolean visible) {
     public static final Gate OPEN = new Gate(Stamp.FIRST, List.of(), List.of(), false, true);
     private static final int MAX_EDITS = 8;
+    private static final int INDEX_BITS = 30;
 
     /** The gate of what depends on nothing but this transaction. */
     public static Gate of(Stamp carrier, List<Long> edits) {
@@ -24,8 +26,12 @@ public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean r
     }
 
     /** Names the edit of one row by its table and its place in the transaction. */
-    public static long edit(int table, int index) {
-        return (long) table << 32 | index;
+    public static long edit(int table, int index, Scope scope) {
+        return (long) table << 32 | (long) scope.ordinal() << INDEX_BITS | index;
+    }
+
+    public static Scope scopeOf(long edit) {
+        return Scope.of((int) edit >>> INDEX_BITS);
     }
 
     public static int tableOf(long edit) {
@@ -59,7 +65,10 @@ public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean r
         if (!all.containsAll(edits)) {
             TreeSet<Long> union = new TreeSet<>(edits);
             union.addAll(other.edits);
-            all = union.stream().limit(MAX_EDITS).toList();
+            all = union.stream()
+                    .sorted(Comparator.comparing(Gate::scopeOf))
+                    .limit(MAX_EDITS)
+                    .toList();
         }
         return new Gate(carrier, needs, all, returned || other.returned, false);
     }

@@ -27,15 +27,23 @@ public final class Resender {
     private final Exchange.Parts parts;
     private final Conclusions conclusions;
     private final Aliases aliases;
+    private final Scouts scouts;
     /** By the table of the rule's first atom. */
     private final Map<Integer, List<Route>> direct = new HashMap<>();
     /** By the rule's id. */
     private final Map<Integer, Route> exported = new HashMap<>();
 
-    Resender(Exchange.Parts parts, List<Rule> rules, Indexes indexes, Conclusions conclusions, Aliases aliases) {
+    Resender(
+            Exchange.Parts parts,
+            List<Rule> rules,
+            Indexes indexes,
+            Conclusions conclusions,
+            Aliases aliases,
+            Scouts scouts) {
         this.parts = parts;
         this.conclusions = conclusions;
         this.aliases = aliases;
+        this.scouts = scouts;
         for (Rule rule : rules) {
             Relation read = rule.body().atoms().getFirst().relation();
             Relation target = rule.target();
@@ -55,11 +63,15 @@ public final class Resender {
     public Chunk after(@Nullable RowId last, Set<String> neighbours, Stamp repair) {
         Derivation round = new Derivation(parts.seals(), Gate.of(repair, List.of()), Time.FIRST);
         Map<String, List<Delivery>> outgoing = new LinkedHashMap<>();
+        if (last == null) {
+            neighbours.forEach(neighbour -> outgoing.put(neighbour, scouts.renamed()));
+        }
         RowId reached = null;
         int deliveries = 0;
         for (RowId id : RowWalk.after(last, parts.rows(), parts.batch())) {
             Mail mail = new Mail();
             derive(id, neighbours, round, mail);
+            scouts.resend(id, neighbours, mail);
             for (String neighbour : mail.peers()) {
                 List<Delivery> more = aliases.dispatch(neighbour, round, mail);
                 outgoing.computeIfAbsent(neighbour, _ -> new ArrayList<>()).addAll(more);
@@ -92,7 +104,7 @@ public final class Resender {
                         .filter(neighbours::contains)
                         .forEach(neighbour -> aliases.tell(alias, neighbour, true, round, mail));
             }
-            case STAGED -> {}
+            case STAGED, SCOUT -> {}
         }
     }
 

@@ -20,7 +20,9 @@ public record RowId(Kind kind, int owner, List<Value> key) {
         /** Its key is a placeholder, and its one cell says what that stands for. */
         ALIAS,
         /** Stands between a rule and a head row that many matches give, so that the row is sent only once. */
-        EXPORT
+        EXPORT,
+        /** Is only ever sent. Its key is the tag of a subject, whose rows may come to the receiver. */
+        SCOUT
     }
 
     private static final Kind[] KINDS = Kind.values();

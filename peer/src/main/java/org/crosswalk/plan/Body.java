@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.value.Expression;
@@ -106,6 +108,26 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
                                 .filter(used -> used == slot)
                                 .count()
                         > 1;
+    }
+
+    /** The constants in an atom's key, by column. */
+    Map<Integer, Value> keyConstants(Atom atom) {
+        Map<Integer, Value> found = new HashMap<>();
+        for (int slot : atom.key()) {
+            Value constant = constants.get(slot);
+            if (constant != null) {
+                found.put(atom.columnOf(slot), constant);
+            }
+        }
+        return found;
+    }
+
+    /** Whether a value of this slot has the same hash in all of its columns. */
+    boolean isSpeltAlike(int slot) {
+        List<Type> types = Flows.sources(this, slot).stream()
+                .map(source -> source.relation().type(source.column()))
+                .toList();
+        return types.stream().allMatch(type -> Subject.areSpeltAlike(type, types.getFirst()));
     }
 
     boolean mayBeNull(int slot) {

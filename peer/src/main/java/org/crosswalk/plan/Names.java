@@ -24,6 +24,10 @@ public final class Names {
         }
     }
 
+    public static final int NO_TAG = 0;
+
+    private static final long TAGGED = 4;
+
     private final Mac mac;
 
     public Names(byte[] networkKey) {
@@ -41,9 +45,41 @@ public final class Names {
     }
 
     public Value.Placeholder name(Sort sort, long role, List<Value> arguments) {
-        Decoder hash = new Decoder(
+        // An id that is named by one real value keeps that value's tag, whatever its role.
+        boolean isTagged = sort == Sort.NAMED
+                && arguments.size() == 1
+                && arguments.getFirst().isReal();
+        Decoder hash = hash(isTagged ? 0 : role, arguments);
+        return isTagged
+                ? sorted(sort, hash.fixed64() ^ role, hash.fixed64() | TAGGED)
+                : sorted(sort, hash.fixed64(), hash.fixed64() & ~TAGGED);
+    }
+
+    /**
+     * A short keyed hash by which peers speak of a value in a key without giving it away. Its two lowest bits tell a real
+     * value from an id that is named by that value. Any other placeholder has {@link #NO_TAG}.
+     */
+    public int tag(Value value) {
+        if (value instanceof Value.Placeholder id) {
+            return Sort.of(id) == Sort.NAMED && (id.low() & TAGGED) != 0 ? (int) (id.low() >>> 32) | 3 : NO_TAG;
+        }
+        Decoder hash = hash(0, List.of(value));
+        hash.fixed64();
+        return ((int) (hash.fixed64() >>> 32) & ~3) | 1;
+    }
+
+    public static boolean tagsId(int tag) {
+        return (tag & 2) != 0;
+    }
+
+    /** The tag of the real value that a tag is about. */
+    public static int subjectOf(int tag) {
+        return tag & ~2;
+    }
+
+    private Decoder hash(long role, List<Value> arguments) {
+        return new Decoder(
                 mac.doFinal(new Encoder().fixed64(role).tuple(arguments).toBytes()));
-        return sorted(sort, hash.fixed64(), hash.fixed64());
     }
 
     /** The high half names the real value at the root of a chain of inventions, and so stays the same round a cycle. */

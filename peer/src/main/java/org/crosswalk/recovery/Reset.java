@@ -26,7 +26,7 @@ public final class Reset {
     private static final String NEXT_STAGE = KEPT + "resetting";
 
     private static final Set<Space> KEPT_SPACES =
-            Set.of(Space.LOG, Space.REQUEST, Space.DEPOSIT, Space.DEFINITION, Space.SALVAGE);
+            Set.of(Space.LOG, Space.REQUEST, Space.DEPOSIT, Space.DEFINITION, Space.SALVAGE, Space.SIGHTING);
     private static final int KEYS_PER_WRITE = 20_000;
 
     private Reset() {}

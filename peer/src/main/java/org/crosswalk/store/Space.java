@@ -18,6 +18,10 @@ public enum Space {
     READER('d'),
     /** mapping: the chase was stopped there. */
     STOPPED('x'),
+    /** kind, tag: a subject that a scout has come for, or the origin of the rows that name a shared parent. */
+    SIGHTING('G'),
+    /** table, key without its subject: what own rows have said about that shared parent. */
+    STATEMENT('T'),
     /** clock: the messages of an own transaction that has not been launched. */
     LAUNCH('a'),
     /** neighbour, sequence number: a message that is not yet acknowledged. */

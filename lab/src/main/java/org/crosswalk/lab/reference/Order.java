@@ -25,7 +25,7 @@ final class Order {
             case TABLE, STAGED ->
                 inTable(site, site.catalogue().relation(row.owner()).table());
             case ALIAS -> inAlias(site);
-            case EXPORT -> (_, _) -> 0;
+            case EXPORT, SCOUT -> (_, _) -> 0;
         };
         return (a, b) -> {
             int order = a.isMarker() ? 0 : values.compare(a, b);

@@ -156,7 +156,7 @@ final class Row {
 
     private boolean passes(Entry entry, boolean asCarrier) {
         return switch (id.kind()) {
-            case STAGED -> true;
+            case STAGED, SCOUT -> true;
             case EXPORT -> liveBefore.contains(entry) && liveBefore.stream().noneMatch(other -> shadowed(entry, other));
             case TABLE, ALIAS ->
                 entry.kind() != Entry.Kind.REJECT

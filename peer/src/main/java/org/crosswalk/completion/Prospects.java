@@ -1,0 +1,102 @@
+package org.crosswalk.completion;
+
+import com.google.common.base.Suppliers;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.crosswalk.exchange.Gate;
+import org.crosswalk.exchange.Scope;
+import org.crosswalk.exchange.Sightings;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Spill;
+import org.crosswalk.plan.Subject;
+import org.crosswalk.plan.Way;
+import org.crosswalk.plan.Ways;
+import org.crosswalk.value.Value;
+
+/** Which of this peer's tables a stuck row may still affect. Whatever a claim leaves unsaid counts against it. */
+final class Prospects {
+    private record Start(int sender, int table) {}
+
+    private final Catalogue catalogue;
+    private final Sightings sightings;
+    /** A network without an outage never needs them. */
+    private final Supplier<Ways> ways;
+
+    private final Map<Start, List<Way>> starts = new HashMap<>();
+    private final Map<String, Map<Integer, List<Integer>>> parentPositions = new HashMap<>();
+    private final Map<Value, Integer> tagsOfConstants = new HashMap<>();
+
+    Prospects(Catalogue catalogue, String self, Sightings sightings) {
+        this.catalogue = catalogue;
+        this.sightings = sightings;
+        ways = Suppliers.memoize(() -> new Ways(catalogue, self));
+    }
+
+    boolean hasWay(Claim claim, Claim.Part part) {
+        return !waysOf(claim, part).isEmpty();
+    }
+
+    Set<Relation> of(Claim claim, Claim.Part part) {
+        Relation table = catalogue.relation(part.table());
+        boolean namesRow = part.key().size() == table.table().key().size();
+        boolean isNarrow = namesRow && isNarrow(claim, part, table);
+        Map<Subject, Boolean> scouted = new HashMap<>();
+        Set<Relation> targets = new LinkedHashSet<>();
+        for (Way way : waysOf(claim, part)) {
+            Subject subject = way.subject();
+            boolean isOpen = way.isIndirect()
+                    ? !isNarrow
+                    : !namesRow
+                            || (subject == null
+                                    ? mayHave(table, part, way.constants())
+                                    : scouted.computeIfAbsent(subject, _ -> isScouted(table, part, subject)));
+            if (isOpen) {
+                targets.add(way.target());
+            }
+        }
+        return targets;
+    }
+
+    /** Whether it leaves alone all that this peer has about other subjects. Origins that share a parent may upset each other. */
+    private boolean isNarrow(Claim claim, Claim.Part part, Relation table) {
+        Scope scope = Gate.scopeOf(part.edit());
+        List<Integer> parents = parentPositions
+                .computeIfAbsent(table.peer(), peer -> Spill.parentPositions(catalogue, peer))
+                .getOrDefault(table.id(), List.of());
+        if (scope == Scope.WIDE || (parents.isEmpty() && part.ends() && sightings.isMixed(Names.NO_TAG))) {
+            return false;
+        }
+        return parents.stream()
+                .map(part.key()::get)
+                .noneMatch(tag -> scope == Scope.CELLS
+                        ? sightings.isMixed(tag)
+                        : sightings.isForeignTo(claim.carrier().origin(), tag));
+    }
+
+    private boolean isScouted(Relation table, Claim.Part part, Subject subject) {
+        int tag = part.key().get(table.keyPosition(subject.column()));
+        return tag == Names.NO_TAG || Names.tagsId(tag) != (subject.role() != 0) || sightings.hasScout(tag);
+    }
+
+    /** A placeholder may turn out to be anything. */
+    private boolean mayHave(Relation table, Claim.Part part, Map<Integer, Value> constants) {
+        return constants.entrySet().stream().allMatch(constant -> {
+            int tag = part.key().get(table.keyPosition(constant.getKey()));
+            return tag == Names.NO_TAG
+                    || Names.tagsId(tag)
+                    || tag == tagsOfConstants.computeIfAbsent(constant.getValue(), sightings::tag);
+        });
+    }
+
+    private List<Way> waysOf(Claim claim, Claim.Part part) {
+        return starts.computeIfAbsent(
+                new Start(claim.sender(), part.table()),
+                _ -> ways.get().from(catalogue.peer(claim.sender()), catalogue.relation(part.table())));
+    }
+}

@@ -1,0 +1,151 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Guard;
+import org.crosswalk.plan.Identifier;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+
+/**
+ * Tells each neighbour the tags of the subjects for which a guard lets rows through to it. A scout is a delivery with no
+ * content, so it has arrived once the transaction that opened the guard is sealed. It is never taken back.
+ */
+final class Scouts {
+    /** The owner of a scout's row: whether it stops at the neighbour, or goes to every peer. */
+    private static final int NEAR = 0;
+
+    private static final int EVERYWHERE = 1;
+
+    private final Catalogue catalogue;
+    private final Rows rows;
+    private final Sightings sightings;
+    private final List<String> neighbours;
+    /** By the guard's table, and by its register's. */
+    private final Map<Relation, Set<Watch>> watches = new HashMap<>();
+    /** The column in which this peer's own routing rows, or their register, name a subject. */
+    private final Map<Relation, Integer> routed = new HashMap<>();
+
+    private final List<Identifier> identifiers;
+
+    Scouts(String self, Exchange.Parts parts, List<Identifier> identifiers, Sightings sightings) {
+        this.sightings = sightings;
+        this.identifiers = identifiers.stream()
+                .filter(identifier -> identifier.columns().size() == 1)
+                .toList();
+        rows = parts.rows();
+        catalogue = parts.catalogue();
+        neighbours = List.copyOf(catalogue.network().neighbours(self));
+        for (Mapping mapping : catalogue.network().mappings()) {
+            Guard guard = mapping.source().equals(self) && !mapping.target().equals(self)
+                    ? Guard.of(mapping, catalogue)
+                    : null;
+            if (guard != null) {
+                Watch watch = Watch.of(mapping.target(), guard);
+                watches.computeIfAbsent(watch.table(), _ -> new LinkedHashSet<>())
+                        .add(watch);
+                watches.computeIfAbsent(watch.naming(), _ -> new LinkedHashSet<>())
+                        .add(watch);
+                if (watch.deciding() == Relation.EXISTS) {
+                    routed.put(watch.naming(), watch.column());
+                }
+            }
+        }
+    }
+
+    /** Sends the scouts that are due because a table's row has gained the adverts from position {@code known} on. */
+    void follow(Relation table, Row row, int known, Mail mail) {
+        for (Watch watch : watches.getOrDefault(table, Set.of())) {
+            if (table == watch.table() && hasGained(table, row, known, watch.deciding())) {
+                send(watch, row, mail);
+            } else if (table != watch.table() && hasGained(table, row, known, watch.column())) {
+                send(watch, rows.get(watch.rowFor(row.id.key().getFirst())), mail);
+            }
+        }
+        // A routing row that is here may yet get to a neighbour, and open the way back.
+        Integer naming = routed.get(table);
+        if (naming != null && hasGained(table, row, known, naming)) {
+            values(table, row, naming).forEach(sightings::noteSubject);
+        }
+        for (Identifier identifier : identifiers) {
+            int column = identifier.columns().getFirst();
+            if (identifier.relation() == table && hasGained(table, row, known, column)) {
+                followRenaming(table, row, column, mail);
+            }
+        }
+    }
+
+    /** Sends some neighbours the scouts of a row again. */
+    void resend(RowId id, Set<String> to, Mail mail) {
+        if (id.kind() == RowId.Kind.TABLE) {
+            watches.getOrDefault(catalogue.relation(id.owner()), Set.of()).stream()
+                    .filter(watch -> watch.table().id() == id.owner() && to.contains(watch.neighbour()))
+                    .forEach(watch -> send(watch, rows.get(id), mail));
+        }
+    }
+
+    /** The scouts that have gone to every peer. */
+    List<Delivery> renamed() {
+        List<Delivery> all = new ArrayList<>();
+        sightings.forEachRenamed(tag -> all.add(new Delivery(scout(EVERYWHERE, tag))));
+        return all;
+    }
+
+    void hear(RowId scout, Mail mail) {
+        int tag = (int) ((Value.Int) scout.key().getFirst()).value();
+        sightings.noteScout(tag);
+        if (scout.owner() == EVERYWHERE && sightings.noteRenamed(tag)) {
+            neighbours.forEach(neighbour -> mail.to(neighbour, scout));
+        }
+    }
+
+    private void send(Watch watch, Row row, Mail mail) {
+        if (watch.isOpenedBy(row)) {
+            Row naming = watch.naming() == watch.table()
+                    ? row
+                    : rows.get(RowId.of(watch.naming(), List.of(row.id.key().get(watch.position()))));
+            values(watch.naming(), naming, watch.column())
+                    .forEach(subject -> mail.to(watch.neighbour(), scout(NEAR, sightings.tag(subject))));
+        }
+    }
+
+    /** What comes here for a subject under one name may leave under the other, which no peer could work out. */
+    private void followRenaming(Relation table, Row row, int column, Mail mail) {
+        List<Value> spellings = values(table, row, column);
+        if (spellings.size() > 1 && row.adverts.stream().anyMatch(advert -> !advert.route.isEmpty())) {
+            spellings.forEach(value -> hear(scout(EVERYWHERE, sightings.tag(value)), mail));
+        }
+    }
+
+    private static RowId scout(int range, int tag) {
+        return new RowId(RowId.Kind.SCOUT, range, List.of(new Value.Int(tag)));
+    }
+
+    /** A key column comes with the row's existence. */
+    private static boolean hasGained(Relation table, Row row, int known, int column) {
+        int cell = table.keyPosition(column) < 0 ? column : Relation.EXISTS;
+        for (int i = known; i < row.adverts.size(); i++) {
+            if (row.adverts.get(i).entry.column() == cell) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The real ones, winners and losers alike, since a loser may win later. */
+    private static List<Value> values(Relation table, Row row, int column) {
+        Stream<Value> all = table.keyPosition(column) >= 0
+                ? Stream.of(row.id.key().get(table.keyPosition(column)))
+                : row.adverts.stream()
+                        .filter(advert -> advert.entry.column() == column)
+                        .map(advert -> advert.entry.value());
+        return all.filter(Value::isReal).distinct().toList();
+    }
+}

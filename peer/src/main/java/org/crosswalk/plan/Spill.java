@@ -1,0 +1,97 @@
+package org.crosswalk.plan;
+
+import com.google.common.graph.Traverser;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.plan.Flows.Column;
+
+/**
+ * What the rows of a table that is routed by subject can say about others.
+ *
+ * @param subject the position of the subject in the key
+ * @param columns the cells that some mapping carries into a shared parent, as an exam's credits may become its course's
+ */
+public record Spill(int subject, List<Integer> columns) {
+    /** For those tables of a peer that its guards route. */
+    public static Map<Relation, Spill> of(Catalogue catalogue, String peer) {
+        Map<Column, List<Column>> sources = new HashMap<>();
+        List<Column> ofParents = new ArrayList<>();
+        Map<Relation, Subject> subjects = new HashMap<>();
+        for (Mapping mapping : catalogue.network().mappings()) {
+            Body body = Body.of(mapping, catalogue);
+            addSources(catalogue, mapping, body, sources);
+            Guard guard = Guard.of(mapping, body);
+            for (int i = 0; guard != null && i < body.atoms().size(); i++) {
+                Body.Atom atom = body.atoms().get(i);
+                Subject subject = Subject.in(body, atom, guard.subject());
+                if (guard.isShared(atom)) {
+                    atom.slots().forEach(slot -> ofParents.add(new Column(atom.relation(), atom.columnOf(slot))));
+                } else if (subject != null && mapping.source().equals(peer)) {
+                    subjects.putIfAbsent(atom.relation(), subject);
+                }
+            }
+        }
+        Set<Column> shared = new HashSet<>();
+        Traverser.<Column>forGraph(column -> sources.getOrDefault(column, List.of()))
+                .breadthFirst(ofParents)
+                .forEach(shared::add);
+        Map<Relation, Spill> spills = new HashMap<>();
+        subjects.forEach((table, subject) -> {
+            if (!shared.contains(new Column(table, subject.column()))) {
+                List<Integer> cells = IntStream.range(0, table.table().columns().size())
+                        .filter(column -> table.keyPosition(column) < 0 && shared.contains(new Column(table, column)))
+                        .boxed()
+                        .toList();
+                spills.put(table, new Spill(table.keyPosition(subject.column()), cells));
+            }
+        });
+        return spills;
+    }
+
+    /** For each table of a peer, by its id, the positions in its key at which neighbours' mappings name a shared parent. */
+    public static Map<Integer, List<Integer>> parentPositions(Catalogue catalogue, String peer) {
+        Map<Integer, List<Integer>> found = new HashMap<>();
+        for (Mapping mapping : catalogue.network().mappings()) {
+            Guard guard = mapping.target().equals(peer) ? Guard.of(mapping, catalogue) : null;
+            List<Integer> ofParents = guard == null
+                    ? List.of()
+                    : guard.body().atoms().stream()
+                            .filter(guard::isShared)
+                            .flatMap(Body.Atom::slots)
+                            .toList();
+            if (guard == null || ofParents.isEmpty()) {
+                continue;
+            }
+            for (Head head : Heads.of(mapping, guard.body(), catalogue, Inventor.Key::term)) {
+                List<Integer> known = found.getOrDefault(head.relation().id(), List.of());
+                found.put(
+                        head.relation().id(),
+                        IntStream.range(0, head.key().size())
+                                .filter(i -> known.contains(i)
+                                        || (head.ifPlaceholder().isEmpty()
+                                                && head.key().get(i).slots().stream()
+                                                        .anyMatch(ofParents::contains)))
+                                .boxed()
+                                .toList());
+            }
+        }
+        return found;
+    }
+
+    private static void addSources(Catalogue catalogue, Mapping mapping, Body body, Map<Column, List<Column>> sources) {
+        for (Mapping.Atom head : mapping.head()) {
+            Relation relation =
+                    catalogue.relation(mapping.target(), head.table().name());
+            for (Mapping.Term term : head.terms()) {
+                List<Column> of = sources.computeIfAbsent(new Column(relation, term.column()), _ -> new ArrayList<>());
+                term.value().slots().forEach(slot -> of.addAll(Flows.sources(body, slot)));
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package org.crosswalk.plan;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Way}s from every table of the network to those of one peer, found by following the mappings backwards. A term
+ * that cannot be traced through a mapping is dropped, so what is left at worst is that one table feeds another.
+ */
+public final class Ways {
+    private record Step(
+            Mapping mapping, Body body, @Nullable Guard guard, Head head) {}
+
+    private record Found(Relation from, Way way) {}
+
+    /** Beyond this many from one table, a further way loses its terms. */
+    private static final int MAX_WAYS = 64;
+
+    private final Catalogue catalogue;
+    private final String self;
+    private final Map<Relation, List<Way>> ways = new HashMap<>();
+    private final Queue<Found> untraced = new ArrayDeque<>();
+
+    public Ways(Catalogue catalogue, String self) {
+        this.catalogue = catalogue;
+        this.self = self;
+        Map<Relation, List<Step>> writers = new HashMap<>();
+        for (Mapping mapping : catalogue.network().mappings()) {
+            steps(mapping)
+                    .forEach(step -> writers.computeIfAbsent(step.head().relation(), _ -> new ArrayList<>())
+                            .add(step));
+        }
+        catalogue.relationsOf(self).forEach(own -> add(own, new Way(own, Map.of(), null, false)));
+        for (Found found = untraced.poll(); found != null; found = untraced.poll()) {
+            for (Step step : writers.getOrDefault(found.from(), List.of())) {
+                trace(step, found.way());
+            }
+            traceRekeying(found.from(), found.way());
+        }
+    }
+
+    /** The ways of a row that this peer's mappings send to that table. Their terms are on the key alone. */
+    public List<Way> from(String sender, Relation table) {
+        return catalogue.network().mappings().stream()
+                .filter(mapping ->
+                        mapping.source().equals(sender) && mapping.target().equals(table.peer()))
+                .flatMap(mapping -> steps(mapping).stream())
+                .filter(step -> step.head().relation() == table)
+                .flatMap(step -> ways.getOrDefault(table, List.of()).stream()
+                        .filter(way -> mayGive(step.head(), way))
+                        .map(way -> byKey(step, way)))
+                .distinct()
+                .toList();
+    }
+
+    private static Way byKey(Step step, Way way) {
+        Subject subject = way.subject();
+        if (subject != null) {
+            return subject.role() == 0 || subject.slotIn(step.body(), step.head()) >= 0 ? way : way.open();
+        }
+        Map<Integer, Value> constants = new HashMap<>(way.constants());
+        constants.keySet().retainAll(step.head().relation().table().key());
+        return way.having(constants);
+    }
+
+    private List<Step> steps(Mapping mapping) {
+        Body body = Body.of(mapping, catalogue);
+        Guard guard = Guard.of(mapping, body);
+        return Heads.of(mapping, body, catalogue, Inventor.Key::term).stream()
+                .map(head -> new Step(mapping, body, guard, head))
+                .toList();
+    }
+
+    private void trace(Step step, Way way) {
+        if (!mayGive(step.head(), way)) {
+            return;
+        }
+        Guard guard = step.guard();
+        Subject subject = way.subject();
+        boolean isScouted =
+                step.mapping().target().equals(self) && !step.mapping().source().equals(self);
+        if (guard != null && isScouted) {
+            // Either a row that the scouts know of lets the change through, or the change is that row.
+            step.body().atoms().forEach(atom -> add(atom.relation(), withSubject(step, atom, way, guard.subject())));
+            add(guard.atom().relation(), way.having(guard.constants()));
+            return;
+        }
+        for (Body.Atom atom : step.body().atoms()) {
+            Way earlier = subject == null
+                    ? withConstants(step, atom, way)
+                    : withSubject(step, atom, way, subject.slotIn(step.body(), step.head()));
+            if (earlier != null) {
+                add(atom.relation(), earlier);
+            }
+        }
+    }
+
+    /** False if the head leaves out a column for which the way has a constant, or puts another constant there. */
+    private static boolean mayGive(Head head, Way way) {
+        return way.constants().entrySet().stream().allMatch(wanted -> switch (head.terms()
+                .get(wanted.getKey())) {
+            case null -> false;
+            case Term.Computed(Expression.Literal(Value given), var type, long _) ->
+                !given.isReal() || type.fitOrKeep(given).equals(wanted.getValue());
+            default -> true;
+        });
+    }
+
+    private static Way withSubject(Step step, Body.Atom atom, Way way, int slot) {
+        Subject subject = Subject.in(step.body(), atom, slot);
+        Guard guard = step.guard();
+        return subject != null
+                ? way.about(subject)
+                : guard != null && guard.isShared(atom) ? way.indirect() : way.open();
+    }
+
+    /** Null if no row of the atom can give the way's constants. Only keys count, since any other cell may be overruled. */
+    private static @Nullable Way withConstants(Step step, Body.Atom atom, Way way) {
+        Map<Integer, Value> constants = step.body().keyConstants(atom);
+        Guard guard = step.guard();
+        for (Map.Entry<Integer, Value> wanted : way.constants().entrySet()) {
+            int slot = Subject.copiedBy(step.body(), step.head().terms().get(wanted.getKey()));
+            if (slot < 0 || step.head().relation().keyPosition(wanted.getKey()) < 0) {
+                continue;
+            }
+            if (atom.key().contains(slot)) {
+                Value other = constants.put(atom.columnOf(slot), wanted.getValue());
+                if (other != null && !other.equals(wanted.getValue())) {
+                    return null;
+                }
+            } else if (guard != null
+                    && step.body().atoms().stream()
+                            .anyMatch(row -> row.relation() == guard.atom().relation()
+                                    && row.key().contains(slot))) {
+                // All that it does is let through an enrolment of which this peer has not heard.
+                return way.indirect();
+            }
+        }
+        return way.having(constants);
+    }
+
+    /** A parent with a UNIQUE rule may replace a placeholder in its children. */
+    private void traceRekeying(Relation child, Way way) {
+        Subject subject = way.subject();
+        for (Table.ForeignKey key : child.table().foreignKeys()) {
+            Relation parent = catalogue.relation(child.peer(), key.parent());
+            if (parent.table().uniques().isEmpty()) {
+                continue;
+            }
+            if (subject != null
+                    && key.columns().equals(List.of(subject.column()))
+                    && key.parentColumns().equals(parent.table().key())) {
+                add(parent, way.about(new Subject(key.parentColumns().getFirst(), subject.role())));
+            } else {
+                add(parent, way.equals(way.open()) ? way : way.indirect());
+            }
+        }
+    }
+
+    private void add(Relation from, Way way) {
+        List<Way> known = ways.computeIfAbsent(from, _ -> new ArrayList<>());
+        Way kept = known.size() < MAX_WAYS ? way : way.open();
+        if (known.stream().noneMatch(other -> other.covers(way))) {
+            known.removeIf(kept::covers);
+            known.add(kept);
+            untraced.add(new Found(from, kept));
+        }
+    }
+}
