@@ -14,8 +14,8 @@ final class Link {
 
     /** How long a lost connection has to come back before it counts as an absence. */
     static final long GRACE_MS = 1_000;
-    /** How long a connected neighbour may have messages to take in, and say nothing. */
-    private static final long SILENCE_MS = 6_000;
+    /** How long a neighbour may have messages to take in, and say nothing. A frozen one loses its connection much sooner. */
+    private static final long SILENCE_MS = 20_000;
     /** How long it may say that it is busy, or leave what it has taken in unacknowledged. */
     private static final long PATIENCE_MS = 60_000;
 
