@@ -140,16 +140,18 @@ final class View {
 
     /** For a row that does not show: the transactions that are shown although they edit it after a hidden insert. */
     List<Unit> editsOfHiddenInsert() {
-        Unit hidden = null;
+        List<Unit> hidden = new ArrayList<>(0);
         for (Spell spell : history.spells()) {
             if (spell.column() == EXISTS && !hasStarted(spell) && (spell.end() == null || isHeld.test(spell.end()))) {
-                hidden = hidden == null || spell.start().compareTo(hidden) < 0 ? spell.start() : hidden;
+                hidden.add(spell.start());
             }
         }
         List<Unit> editors = new ArrayList<>(0);
         for (Spell spell : history.spells()) {
             Unit start = spell.start();
-            boolean follows = (hidden != null && hidden.compareTo(start) < 0)
+            // An own edit has been acknowledged, so it waits for nothing but an own insert.
+            boolean follows = hidden.stream()
+                            .anyMatch(insert -> insert.compareTo(start) < 0 && (insert.isDirect() || !start.isDirect()))
                     || (!spell.source().isDirect() && history.arrivingInsert().isBefore(start.stamp()));
             if (follows && start.stamp().equals(spell.entry().source()) && isOn(spell)) {
                 editors.add(start);

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -29,8 +30,10 @@ final class Archive {
 
     private final Batch batch;
     private final Seals seals;
+    private final int self;
 
-    Archive(Batch batch, Seals seals) {
+    Archive(Batch batch, Seals seals, int self) {
+        this.self = self;
         this.batch = batch;
         this.seals = seals;
     }
@@ -56,6 +59,7 @@ final class Archive {
             // Picking starts at the horizon, so it is the start of a real transaction, all of which stays in the row.
             Stamp horizon = earliestUnsettled(row, ends.get(ends.size() - KEPT));
             finished.values().removeIf(end -> !end.isBefore(horizon));
+            keepErasures(row, finished);
             keepTwins(row, finished);
             if (!finished.isEmpty()) {
                 split(row, finished.keySet(), horizon);
@@ -73,6 +77,19 @@ final class Archive {
                 .forEach(news -> times.add(news.at().stamp()));
         row.passes.stream().filter(pass -> !pass.gate.isSealed(seals)).forEach(pass -> times.add(pass.born.stamp()));
         return Collections.min(times);
+    }
+
+    /** An erasure of this peer's row cuts all its earlier cells for good, as long as the existence that it names is there. */
+    private void keepErasures(Row row, Map<Advert, Stamp> finished) {
+        Set<Stamp> erased = new HashSet<>();
+        for (Advert advert : row.adverts) {
+            if (advert.entry.erasesRowOf(self)) {
+                erased.add(advert.entry.target());
+                finished.remove(advert);
+            }
+        }
+        finished.keySet()
+                .removeIf(advert -> advert.entry.column() == Relation.EXISTS && erased.contains(advert.entry.source()));
     }
 
     /** Whether an entry is free depends on the twins that it has met since its spell began, so those stay with it. */
@@ -132,9 +149,13 @@ final class Archive {
                 .forEach(advert -> kept.add(cell(advert)));
         for (Advert marker : row.adverts) {
             Stamp target = marker.entry.target();
-            if (isOverride(marker)
-                    && marker.born.stamp().isBefore(horizon)
-                    && !kept.contains(new Cell(marker.entry.column(), target))) {
+            if (!marker.entry.isMarker()) {
+                continue;
+            } else if (kept.contains(new Cell(marker.entry.column(), target))) {
+                // It cuts for good, even if it has ended itself.
+                cold.remove(marker);
+            } else if (cold.contains(marker)
+                    || (isOverride(marker) && marker.bornIn().isBefore(horizon))) {
                 cold.add(marker);
                 row.lastMarked = row.lastMarked.isBefore(target) ? target : row.lastMarked;
             }

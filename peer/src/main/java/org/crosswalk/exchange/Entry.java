@@ -65,6 +65,16 @@ public record Entry(
         return kind == Kind.REJECT || kind == Kind.ERASE;
     }
 
+    /** Whether it asks this peer to drop a row that it entered. */
+    boolean erasesRowOf(int peer) {
+        return kind == Kind.ERASE && column == Relation.EXISTS && target.origin() == peer && source.origin() != peer;
+    }
+
+    /** From which transaction on a row's history bears on this entry, if it is born in the given one at this peer. */
+    Stamp needsHistoryFrom(Stamp born, int peer) {
+        return erasesRowOf(peer) ? target : born;
+    }
+
     boolean agreesWith(Entry other) {
         return value.equals(other.value) && (kind == Kind.FAILED) == (other.kind == Kind.FAILED);
     }

@@ -36,7 +36,7 @@ public final class Rows {
         this.batch = batch;
         this.seals = seals;
         this.self = self;
-        archive = new Archive(batch, seals);
+        archive = new Archive(batch, seals, self);
     }
 
     /** The row for reading, which is empty if nothing has ever arrived in it. */

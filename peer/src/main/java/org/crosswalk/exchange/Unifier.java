@@ -97,7 +97,8 @@ final class Unifier {
                 send(moved, pass.advert.route, row, isLogged ? Advert.Way.LOGGED : Advert.Way.DERIVED);
             }
         });
-        if (isLinked) {
+        // A binding would move a row that has the placeholder in its key, and so take away its own evidence.
+        if (isLinked && !staged.id.key().contains(entry.value())) {
             if (!context.rows().get(row).isRead) {
                 context.rows().change(row).isRead = true;
             }

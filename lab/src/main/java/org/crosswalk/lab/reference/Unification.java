@@ -32,7 +32,7 @@ record Unification(Site site, Names names, Runnable onTry) {
             for (Row staged : site.rows(RowId.Kind.STAGED, relation)) {
                 for (Entry entry : staged.carriers()) {
                     made.addAll(resolved(staged.id(), entry));
-                    if (isLinked(entry)) {
+                    if (isLinked(entry) && !staged.id().key().contains(entry.value())) {
                         tableRows(staged.id()).forEach(row -> made.addAll(bindingsByCell(site.row(row), entry)));
                     }
                 }

@@ -97,13 +97,12 @@ record View(Relation relation, Row row, Set<Unit> held, boolean lending) {
         return spells(Relation.EXISTS)
                 .filter(spell -> (spell.end() == null || held.contains(spell.end())) && !hasBegun(spell))
                 .map(History.Spell::start)
-                .min(Unit.BY_TIME)
-                .stream()
                 .flatMap(insert -> row.history().spells().stream()
                         .filter(spell -> isOn(spell)
                                 && spell.start().stamp().equals(spell.entry().source()))
                         .map(History.Spell::start)
-                        .filter(start -> Unit.BY_TIME.compare(start, insert) > 0));
+                        .filter(start -> Unit.BY_TIME.compare(start, insert) > 0)
+                        .filter(start -> start.part() != Unit.Part.DIRECT || insert.part() == Unit.Part.DIRECT));
     }
 
     private Optional<Unit> writer(int column) {

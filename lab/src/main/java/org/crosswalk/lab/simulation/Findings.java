@@ -3,9 +3,7 @@ package org.crosswalk.lab.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.crosswalk.lab.simulation.script.Case;
 
 /** Sums up the verdicts of many seeds. */
@@ -58,17 +56,8 @@ final class Findings {
         return failedSeeds.isEmpty();
     }
 
-    Set<Long> failed() {
-        return seedsOf(failedSeeds);
-    }
-
-    Set<Long> undecided() {
-        return seedsOf(undecidedSeeds);
-    }
-
     String score() {
-        return "%d passed, %d undecided, %d failed"
-                .formatted(passed, undecided().size(), failed().size());
+        return "%d passed, %d undecided, %d failed".formatted(passed, count(undecidedSeeds), count(failedSeeds));
     }
 
     @Override
@@ -85,9 +74,7 @@ final class Findings {
                 .formatted(seeds.size(), what, seeds.stream().limit(SEEDS_NAMED).toList());
     }
 
-    private static Set<Long> seedsOf(Map<String, List<Long>> groups) {
-        Set<Long> all = new TreeSet<>();
-        groups.values().forEach(all::addAll);
-        return all;
+    private static int count(Map<String, List<Long>> groups) {
+        return groups.values().stream().mapToInt(List::size).sum();
     }
 }

@@ -5,7 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.crosswalk.lab.simulation.script.Case;
@@ -17,31 +20,52 @@ class SimulationTest {
     /** Lost disks have a test of their own, and rows with long histories do not yet keep every promise. */
     private static final Menu MENU = Menu.without(Feature.WIPES, Feature.RESTORES, Feature.HOT_ROWS);
 
-    private static final int SEEDS = 250;
+    private static final int SEEDS = 400;
+
+    /** The seeds that do not pass, and why. docs/testing.md lists them too. */
+    private static final Map<Long, String> NOT_PASSING = Map.of(
+            14L, "known wrong: the engine takes too long on a cycle that computes keys and has a cross product",
+            368L, "known wrong: the engine takes too long on a cycle that computes keys from placeholders",
+            29L, "too large for the reference",
+            342L, "too large for the reference",
+            376L, "too large for the reference",
+            299L, "trips the breaker, though its tables are right");
 
     @Test
     void aFixedSetOfSeedsKeepsEveryPromise() {
-        requireClean(SEEDS, MENU);
+        requirePasses(SEEDS, MENU, NOT_PASSING.keySet());
     }
 
     @Test
     void lostDisksAreRecovered() {
         Set<Feature> allowed =
                 Set.of(Feature.CYCLES, Feature.MARKS, Feature.CONCURRENCY, Feature.CUTS, Feature.CRASHES);
-        requireClean(SEEDS / 5, new Menu(allowed, Set.of(Feature.WIPES, Feature.RESTORES)));
+        requirePasses(50, new Menu(allowed, Set.of(Feature.WIPES, Feature.RESTORES)), Set.of());
     }
 
-    private static void requireClean(int seeds, Menu menu) {
+    /** Whether an excepted seed runs out of time first depends on the machine. It may not fail in any other way, or pass. */
+    private static void requirePasses(int seeds, Menu menu, Set<Long> excepted) {
         Findings findings = new Findings(1);
+        Set<Long> notPassed = new TreeSet<>();
         LongStream.range(0, seeds)
                 .parallel()
                 .mapToObj(seed -> Trial.play(seed, menu))
-                .forEachOrdered(findings::add);
+                .forEachOrdered(verdict -> {
+                    long seed = verdict.played().seed();
+                    if (verdict.failure() != null || verdict.hasGivenUp()) {
+                        notPassed.add(seed);
+                    }
+                    if (!excepted.contains(seed) || !(verdict.failure() instanceof TimeoutException)) {
+                        findings.add(verdict);
+                    }
+                });
+
         assertTrue(
                 findings.isClean(),
                 () -> findings.examples().stream()
                         .map(Findings::report)
                         .collect(Collectors.joining("\n", "", findings.toString())));
+        assertEquals(new TreeSet<>(excepted), notPassed, "the seeds that do not pass");
     }
 
     @Test

@@ -70,7 +70,13 @@ final class OwnEditsShowAtOnce implements Checker {
                     .findFirst()
                     .orElseThrow();
             String row = Difference.text(last.rows(missing.table()).get(missing.key()));
-            throw new Violation(this, "%s was acknowledged, but after %s it shows %s".formatted(attempt, missing, row));
+            List<String> held = Scene.holds(scene.cluster().host(attempt.peer()).engine()).stream()
+                    .map(hold -> hold.transaction() + " as " + hold.reason())
+                    .toList();
+            throw new Violation(
+                    this,
+                    "%s was acknowledged, but after %s it shows %s, and holds %s"
+                            .formatted(attempt, missing, row, held));
         }
     }
 
