@@ -3,7 +3,9 @@ package org.crosswalk.lab.week;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
+import jdk.net.ExtendedSocketOptions;
 import org.crosswalk.client.Addresses;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Tls;
@@ -29,16 +32,22 @@ import org.jspecify.annotations.Nullable;
  */
 record Endpoint(
         Peer.Address address, String token, @Nullable SSLContext tls) {
+    private static final int PROBE_SECONDS = 5;
+
     static Endpoint of(Path network, Peer peer) throws IOException {
         Credentials credentials = Credentials.of(network, peer.name());
         return new Endpoint(
                 peer.api(), credentials.token(), Addresses.isLoopback(peer.api()) ? null : Tls.forClient(credentials));
     }
 
+    /** A machine that loses its power closes no connection, so only a probe tells that a quiet one is dead. */
     Bootstrap bootstrap(EventLoopGroup loops) {
         return new Bootstrap()
                 .group(loops)
                 .channel(NioSocketChannel.class)
+                .option(ChannelOption.SO_KEEPALIVE, true)
+                .option(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), PROBE_SECONDS)
+                .option(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), PROBE_SECONDS)
                 .remoteAddress(address.host(), address.port());
     }
 

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One run of the open-loop load on a loaded network. */
 final class LiveRun {
@@ -43,8 +44,9 @@ final class LiveRun {
 
     /** Returns how long the edits took to show. Every transaction has been answered by then. */
     Latencies run() throws IOException, InterruptedException {
-        try (Watcher watcher = new Watcher(peers, tracker)) {
-            watcher.start(registers.consortium);
+        try (Audit audit = options.audit ? new Audit(site, registers.consortium, peers) : null;
+                Watcher watcher = new Watcher(peers, tracker)) {
+            watcher.start(registers.consortium, audit);
             // After a run that is cut short nobody knows what the tables should be, so no stale model may stay behind.
             Files.delete(site.model());
             Sender sender = new Sender(registers, peers, tracker, report);
@@ -56,7 +58,7 @@ final class LiveRun {
             Usage before = Usage.of(site, registers.consortium);
             watcher.changedRows.reset();
             try (var _ = report.progress(this::state)) {
-                drive(sender, troubles);
+                drive(sender, troubles, audit);
                 drain(troubles);
             }
             Usage after = Usage.of(site, registers.consortium);
@@ -72,11 +74,17 @@ final class LiveRun {
                 trouble.finish(verdict, live);
             }
             sender.awaitAnswers();
+            if (audit != null) {
+                audit.judge(report);
+            }
         }
         return live.shown;
     }
 
-    private void drive(Sender sender, List<Trouble> troubles) throws IOException {
+    private void drive(Sender sender, List<Trouble> troubles, @Nullable Audit audit) throws IOException {
+        if (audit != null) {
+            audit.start();
+        }
         Schedule schedule = new Schedule(options.rate, random);
         long start = System.nanoTime();
         for (int second = 0; second < options.seconds; second++) {
@@ -91,6 +99,9 @@ final class LiveRun {
                 }
                 for (Transaction transaction : transactions) {
                     var _ = sender.send(transaction, due, live);
+                    if (audit != null) {
+                        audit.sent(transaction);
+                    }
                 }
             }
         }

@@ -1,6 +1,7 @@
 package org.crosswalk.lab.week;
 
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -45,6 +46,13 @@ final class Report {
         if (++faults <= EXAMPLES) {
             line("  WRONG " + example);
         }
+    }
+
+    /** Counts faults of one kind, and prints some of them however many others came before. */
+    synchronized void faults(String kind, List<String> examples) {
+        figure(kind, count(examples.size()));
+        examples.stream().limit(EXAMPLES).forEach(example -> line("  WRONG " + example));
+        faults += examples.size();
     }
 
     synchronized long faults() {

@@ -39,6 +39,11 @@ final class RunOptions {
     @Option(names = "--resolve", paramLabel = "N", description = "Placeholder cells to resolve under the load.")
     long resolvedCells;
 
+    @Option(
+            names = "--audit",
+            description = "Record every step and some reads, and check that none is split or breaks a constraint.")
+    boolean audit;
+
     List<Trouble> troubles(Trouble.Stage stage) {
         List<Trouble> troubles = new ArrayList<>();
         if (resolvedCells > 0) {

@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Follows every peer's stream of changes, polls for the holds that are expected, and tells the tracker. */
 final class Watcher implements AutoCloseable {
@@ -29,11 +30,16 @@ final class Watcher implements AutoCloseable {
     }
 
     /** Every stream is open when this returns. */
-    void start(Consortium consortium) throws IOException, InterruptedException {
+    void start(Consortium consortium, @Nullable Audit audit) throws IOException, InterruptedException {
         List<EventStream> streams = new ArrayList<>();
         for (Campus campus : consortium.campuses()) {
             String ownPrefix = campus.name() + ":";
-            streams.add(new EventStream(peers.endpoint(campus), loops, json -> step(campus, ownPrefix, json)));
+            streams.add(new EventStream(peers.endpoint(campus), loops, json -> {
+                if (audit != null) {
+                    audit.step(campus, json);
+                }
+                step(campus, ownPrefix, json);
+            }));
         }
         streams.forEach(EventStream::connect);
         for (EventStream stream : streams) {

@@ -149,6 +149,9 @@ public final class WeekCommand implements Callable<Integer> {
         require(
                 options.laptopTransaction > 0 && options.laptopTransaction <= 100_000,
                 "--laptop-transaction must be from 1 to 100000");
+        require(
+                !options.audit || (options.laptopEdits == 0 && options.resolvedCells == 0),
+                "--audit goes with neither --laptop-edits nor --resolve");
         require(options.offlinePercent >= 0 && options.offlinePercent <= 50, "--offline must be from 0 to 50");
     }
 
