@@ -35,6 +35,8 @@ public final class Admission {
     }
 
     /**
+     * Decides the holds around what has changed, and changes the tables.
+     *
      * @param opened the rows whose history has grown
      * @param released the transactions that have stopped waiting for a peer
      */

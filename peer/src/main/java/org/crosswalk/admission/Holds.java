@@ -62,7 +62,11 @@ public final class Holds {
         }
     }
 
-    /** @throws IllegalArgumentException if the cursor is not one that an earlier page gave */
+    /**
+     * The holds after a cursor, or the first ones.
+     *
+     * @throws IllegalArgumentException if the cursor is not one that an earlier page gave
+     */
     public List<Hold> page(@Nullable String afterCursor, int limit) {
         List<Hold> page = new ArrayList<>();
         Encoder first = afterCursor == null

@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -147,11 +148,9 @@ final class Archive {
         row.adverts.stream()
                 .filter(advert -> !cold.contains(advert) && !advert.entry.isMarker())
                 .forEach(advert -> kept.add(cell(advert)));
-        for (Advert marker : row.adverts) {
+        for (Advert marker : Iterables.filter(row.adverts, advert -> advert.entry.isMarker())) {
             Stamp target = marker.entry.target();
-            if (!marker.entry.isMarker()) {
-                continue;
-            } else if (kept.contains(new Cell(marker.entry.column(), target))) {
+            if (kept.contains(new Cell(marker.entry.column(), target))) {
                 // It cuts for good, even if it has ended itself.
                 cold.remove(marker);
             } else if (cold.contains(marker)
