@@ -21,6 +21,11 @@ negation in recursion: it can have two stable answers, or none.
   peers, the covering pass rested on the covered one, and the two chased each other up the phases: 15 rows of 1.1 million
   were wrong. News now has only semantic causes. Some thousands of small random networks had not found this; the workload's
   check of every row did, in its first 40 s.
+- **Stopping a value whenever it loses.** A campus with letter grades joins each exam with its scale, so the course rows that it sends rest on the grade. A correction
+  came home by way of those rows, stopped the old grade, and so took away its own route. On a ring of six, one such correction did not finish in 20 s. Ending disputes
+  after one spell, not three, still took 44,000 picks of an advert; after two, 500,000. Dropping the join by its foreign key would have sent rows that the mapping
+  does not select (not built). Now a loser goes on passing if the rules cannot tell it from the winner, and there is no dispute. The price: if a new grade is missing from the scale, and so
+  is held at that campus, the old one goes on supporting the row further on.
 - **Making bindings wait a phase**, as converted values do. Rows vanished for a phase between two bindings, their offers vanished
   with them, and two placeholders for one course flapped without end. Bindings now pass at once.
 - **Treating every joined row as a look-up table.** A student's faculty then took the stamp of the exam, and a later update lost to

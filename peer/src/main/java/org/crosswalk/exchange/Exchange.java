@@ -51,7 +51,7 @@ public final class Exchange {
 
         indexes = new Indexes(parts.batch());
         stops = new Stops(parts.batch());
-        picker = new Picker(parts.policy(), parts.seals(), stops, nonce);
+        picker = new Picker(parts.policy(), plan.distinctions(), parts.seals(), stops, nonce);
         Conclusions conclusions = new Conclusions(parts.catalogue(), names, parts.policy(), stops);
         exports = new Exports(parts.rows(), picker, parts.seals(), conclusions);
         chase = new Chase(self, plan.rules(), parts.rows(), indexes, conclusions, exports);

@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.plan.Distinctions;
+import org.crosswalk.plan.Relation;
 
 /**
  * Decides when each entry of a row should pass. An entry is only ever stopped by what was there a phase before, so the
@@ -15,30 +17,31 @@ final class Passing {
 
     private Passing() {}
 
-    static void decide(RowId row, List<Candidate> candidates, Policy policy) {
+    static void decide(RowId row, List<Candidate> candidates, Policy policy, Distinctions distinctions) {
         for (List<Candidate> contest : Candidates.contests(candidates)) {
             switch (row.kind()) {
-                case TABLE, ALIAS -> winners(contest, policy, row.kind() == RowId.Kind.TABLE);
+                case TABLE, ALIAS -> winners(row, contest, policy, distinctions);
                 case EXPORT -> firstOfEachRun(contest);
                 case STAGED -> contest.forEach(candidate -> candidate.carries = candidate.live);
             }
         }
     }
 
-    private static void winners(List<Candidate> contest, Policy policy, boolean changedWait) {
+    private static void winners(RowId row, List<Candidate> contest, Policy policy, Distinctions distinctions) {
+        boolean isTable = row.kind() == RowId.Kind.TABLE;
         List<Lifetime> force = new ArrayList<>(contest.size());
         for (Candidate candidate : contest) {
             Entry entry = candidate.entry;
             // A changed entry waits a phase. If it is an echo, the original holds it back by then. One that has started
             // is not stopped by a more direct twin, whose route it may itself have opened.
             Lifetime ready =
-                    changedWait && entry.conversions() + entry.depth() > 0 ? candidate.live.settled() : candidate.live;
+                    isTable && entry.conversions() + entry.depth() > 0 ? candidate.live.settled() : candidate.live;
             Lifetime free = ready.startingOutside(candidate.outdone.after());
             candidate.carries = entry.kind() == Entry.Kind.REJECT ? Lifetime.NONE : free;
             candidate.joins = entry.isMarker() ? Lifetime.NONE : free;
             for (int i = 0; i < force.size(); i++) {
                 Entry better = contest.get(i).entry;
-                if (!better.agreesWith(entry)) {
+                if (!better.agreesWith(entry) && !(isTable && isAsGood(entry, better, policy.relation(row), distinctions))) {
                     candidate.joins = candidate.joins.minus(force.get(i));
                     if (policy.winsEverywhere(better.source(), entry.source())) {
                         candidate.carries = candidate.carries.minus(force.get(i));
@@ -49,6 +52,15 @@ final class Passing {
                 force.add(candidate.standing.forceful(FORCEFUL_SPELLS).after());
             }
         }
+    }
+
+    /** Whether the loser may go on beside a winner from another origin, which every later peer will prefer for itself. */
+    private static boolean isAsGood(Entry loser, Entry winner, Relation relation, Distinctions distinctions) {
+        return loser.source().origin() != winner.source().origin()
+                && loser.kind() == Entry.Kind.VALUE
+                && winner.kind() == Entry.Kind.VALUE
+                && loser.value().isReal()
+                && !distinctions.tellApart(relation, loser.column(), loser.value(), winner.value());
     }
 
     /** Restating a value sends nothing, unless its origin has said something else in between. */

@@ -3,6 +3,7 @@ package org.crosswalk.exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.crosswalk.plan.Distinctions;
 
 /**
  * Brings the passes of a row into line with what should pass. It only adds: news to end a pass that goes on too long,
@@ -13,13 +14,15 @@ final class Picker {
     private static final int MAX_RETRACTED_PASSES = 64;
 
     private final Policy policy;
+    private final Distinctions distinctions;
     private final Seals seals;
     private final Stops stops;
     private long lastToken;
 
-    Picker(Policy policy, Seals seals, Stops stops, long nonce) {
+    Picker(Policy policy, Distinctions distinctions, Seals seals, Stops stops, long nonce) {
         this.stops = stops;
         this.policy = policy;
+        this.distinctions = distinctions;
         this.seals = seals;
         lastToken = (nonce + policy.self()) * 0x9e3779b97f4a7c15L >>> 2;
     }
@@ -72,7 +75,7 @@ final class Picker {
     private void pickWithin(Row row, Gate world) {
         Predicate<Gate> counts = gate -> gate.isWithin(world, seals);
         List<Candidate> candidates = Candidates.of(row, policy, counts);
-        Passing.decide(row.id, candidates, policy);
+        Passing.decide(row.id, candidates, policy, distinctions);
         Cover cover = new Cover(row);
         for (Pass pass : row.passes) {
             Lifetime life = counts.test(pass.gate)

@@ -34,6 +34,10 @@ public final class Policy {
         return self;
     }
 
+    Relation relation(RowId row) {
+        return catalogue.relation(row.owner());
+    }
+
     public boolean isOwn(Stamp stamp) {
         return stamp.origin() == self;
     }

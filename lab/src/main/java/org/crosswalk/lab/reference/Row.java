@@ -170,9 +170,17 @@ final class Row {
         return beats(by, entry)
                 && !Order.agree(by, entry)
                 && wasForceful(by)
+                && !isAsGood(entry, by)
                 && !(asCarrier
                         && !sameOrigin(by, entry)
                         && mayBeJudgedOtherwise(site.originOf(by), site.originOf(entry)));
+    }
+
+    private boolean isAsGood(Entry entry, Entry by) {
+        return id.kind() == RowId.Kind.TABLE
+                && !sameOrigin(by, entry)
+                && Stream.of(entry, by).allMatch(e -> e.kind() == Entry.Kind.VALUE && e.value().isReal())
+                && !site.plan().distinctions().tellApart(site.catalogue().relation(id.owner()), entry.column(), entry.value(), by.value());
     }
 
     private boolean shadowed(Entry entry, Entry by) {

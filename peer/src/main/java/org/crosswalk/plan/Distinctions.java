@@ -1,0 +1,104 @@
+package org.crosswalk.plan;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.ValueException;
+
+/**
+ * Which real values of a column a peer's rules can tell apart, other than by carrying them. A value that loses to one that
+ * they cannot tell from it may go on passing. That matters, because a correction often finds its way home only by rows that
+ * the old value supports, and stopping that would take the correction away again.
+ */
+public final class Distinctions {
+    /** For each column, the questions that rules ask of its values. */
+    private final Map<Flows.Column, List<Function<Value, Object>>> questions = new HashMap<>();
+
+    Distinctions(List<Rule> rules, List<Relation> relations, Flows flows) {
+        for (Relation relation : relations) {
+            for (int column = 0; column < relation.table().columns().size(); column++) {
+                if (flows.mayBeBindable(relation, column)) {
+                    // Its winner is evidence of what a placeholder stands for.
+                    ask(relation, column, value -> value);
+                }
+            }
+        }
+        for (Rule rule : rules) {
+            for (int atom = 0; atom < rule.body().atoms().size(); atom++) {
+                for (Body.Use use : rule.body().atoms().get(atom).cells()) {
+                    add(rule, atom, use);
+                }
+            }
+        }
+    }
+
+    public boolean tellApart(Relation relation, int column, Value a, Value b) {
+        return questions.getOrDefault(new Flows.Column(relation, column), List.of()).stream()
+                .anyMatch(question -> !question.apply(a).equals(question.apply(b)));
+    }
+
+    private void add(Rule rule, int index, Body.Use use) {
+        Body body = rule.body();
+        Body.Atom atom = body.atoms().get(index);
+        int slot = use.slot();
+        if (Term.slotsOf(rule.ifPlaceholder()).equals(List.of(slot))) {
+            return;
+        }
+        Set<Integer> dependent = new HashSet<>(List.of(slot));
+        List<Body.Atom> lookUps = body.atoms().stream().filter(other -> isLookUp(atom, use, other)).toList();
+        lookUps.forEach(lookUp -> lookUp.slots().forEach(dependent::add));
+        long uses = body.atoms().stream().flatMap(Body.Atom::slots).filter(used -> used == slot).count();
+        Rule.Read read = new Rule.Read(index, use.column(), slot);
+        boolean isOnlyCarried = rule.target() != null
+                && body.constants().get(slot) == null
+                && uses == 1 + lookUps.size()
+                && dependent.stream().noneMatch(other -> other != slot && rule.structural().get(other))
+                && !Term.slotsOf(rule.key()).contains(slot)
+                && body.conditions().stream().noneMatch(condition -> condition.slots().contains(slot) && condition.slots().size() > 1)
+                && rule.cells().stream().allMatch(cell -> cell.carrier().equals(read) || cell.term().slots().stream().noneMatch(dependent::contains));
+        if (!isOnlyCarried) {
+            ask(atom.relation(), use.column(), value -> value);
+            return;
+        }
+        for (Expression condition : body.conditions()) {
+            if (condition.slots().contains(slot)) {
+                ask(atom.relation(), use.column(), value -> evaluate(condition, slot, value));
+            }
+        }
+        for (Rule.Cell cell : rule.cells()) {
+            if (cell.term() instanceof Term.Computed term && term.converts() && term.slots().contains(slot)) {
+                boolean isAlone = term.slots().size() == 1;
+                ask(atom.relation(), use.column(), value -> isAlone ? evaluate(term.expression(), slot, value).isReal() : value);
+            }
+        }
+    }
+
+    /** Whether a foreign key promises that the other atom has a row for every value of this cell. */
+    private static boolean isLookUp(Body.Atom atom, Body.Use use, Body.Atom other) {
+        return other.key().equals(List.of(use.slot()))
+                && atom.relation().table().foreignKeys().stream()
+                        .anyMatch(key -> key.columns().equals(List.of(use.column()))
+                                && key.parent().equals(other.relation().table().name())
+                                && key.parentColumns().equals(other.relation().table().key()));
+    }
+
+    private static Value evaluate(Expression expression, int slot, Value value) {
+        Value[] slots = new Value[slot + 1];
+        slots[slot] = value;
+        try {
+            return expression.evaluate(slots);
+        } catch (ValueException e) {
+            return Value.NULL;
+        }
+    }
+
+    private void ask(Relation relation, int column, Function<Value, Object> question) {
+        questions.computeIfAbsent(new Flows.Column(relation, column), _ -> new ArrayList<>()).add(question);
+    }
+}
