@@ -131,7 +131,8 @@ public final class Recovery {
 
     /** The neighbours that have not yet been there with this peer's definition. */
     public List<String> behind() {
-        return names(neighbour -> neighbour.is(Fact.MUST_RETRACT) || runsOther(neighbour, true));
+        return names(neighbour ->
+                (neighbour.is(Fact.MUST_RETRACT) && neighbour.open() == null) || runsOther(neighbour, true));
     }
 
     /** The neighbours that are there with a definition which this peer has never had. */
