@@ -26,11 +26,11 @@ public record Way(
     }
 
     Way about(Subject whom) {
-        return isIndirect ? this : new Way(target, Map.of(), whom, false);
+        return new Way(target, Map.of(), whom, false);
     }
 
     Way having(Map<Integer, Value> values) {
-        return isIndirect ? this : new Way(target, Map.copyOf(values), null, false);
+        return new Way(target, Map.copyOf(values), null, isIndirect);
     }
 
     /** Whether this way is open whenever the other is. */

@@ -84,6 +84,10 @@ public final class Ways {
         if (!mayGive(step.head(), way)) {
             return;
         }
+        if (way.isIndirect()) {
+            step.body().atoms().forEach(atom -> add(atom.relation(), way));
+            return;
+        }
         Guard guard = step.guard();
         Subject subject = way.subject();
         boolean isScouted =
@@ -168,11 +172,14 @@ public final class Ways {
 
     private void add(Relation from, Way way) {
         List<Way> known = ways.computeIfAbsent(from, _ -> new ArrayList<>());
-        Way kept = known.size() < MAX_WAYS ? way : way.open();
-        if (known.stream().noneMatch(other -> other.covers(way))) {
-            known.removeIf(kept::covers);
-            known.add(kept);
-            untraced.add(new Found(from, kept));
+        for (Way other : known) {
+            if (other.covers(way)) {
+                return;
+            }
         }
+        Way kept = known.size() < MAX_WAYS ? way : way.open();
+        known.removeIf(kept::covers);
+        known.add(kept);
+        untraced.add(new Found(from, kept));
     }
 }
