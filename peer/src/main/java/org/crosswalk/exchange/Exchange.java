@@ -153,7 +153,13 @@ public final class Exchange {
     private @Nullable Row take(Delivery delivery, Gate carrier, Set<Arrival> arrivals, Mail mail) {
         Row row = parts.rows().get(delivery.row());
         if (row.parts > 0) {
-            delivery.adverts().forEach(advert -> parts.rows().thaw(row, advert.entry.needsHistoryFrom(advert.born.stamp(), parts.policy().self()), advert.entry.source()));
+            delivery.adverts()
+                    .forEach(advert -> parts.rows()
+                            .thaw(
+                                    row,
+                                    advert.entry.needsHistoryFrom(
+                                            advert.born.stamp(), parts.policy().self()),
+                                    advert.entry.source()));
             delivery.news().forEach(news -> parts.rows().thaw(row, news.at().stamp(), Stamp.LAST));
         }
         int known = row.adverts.size();

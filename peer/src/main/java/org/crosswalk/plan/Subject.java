@@ -41,8 +41,9 @@ public record Subject(int column, long role) {
     int slotIn(Body body, Head head) {
         Term term = head.terms().get(column);
         if (role != 0) {
-            boolean isNamed = term instanceof Term.Invented id && id.sort() == Names.Sort.NAMED && id.role() == role;
-            term = isNamed ? ((Term.Invented) term).arguments().getFirst() : null;
+            return term instanceof Term.Invented id && id.sort() == Names.Sort.NAMED && id.role() == role
+                    ? copiedBy(body, id.arguments().getFirst())
+                    : -1;
         }
         return copiedBy(body, term);
     }
