@@ -46,8 +46,7 @@ final class Trial {
             Set<RowId> changed = new LinkedHashSet<>();
             for (Fault fault : faults) {
                 changed.addAll(fault.involved());
-                accused.computeIfAbsent(fault.blamed(), _ -> new LinkedHashSet<>())
-                        .addAll(fault.involved());
+                accuse(fault.blamed(), List.of(fault));
                 if (held.putIfAbsent(fault.blamed(), fault) == null) {
                     changed.addAll(rowsOf(fault.blamed().stamp()));
                 }
@@ -120,15 +119,29 @@ final class Trial {
         if (faults.isEmpty()) {
             return true;
         }
-        faults.forEach(fault ->
-                accused.computeIfAbsent(unit, _ -> new LinkedHashSet<>()).addAll(fault.involved()));
-        held.put(
-                unit,
-                faults.stream()
-                        .min(Comparator.comparing(fault -> fault.violation().reason()))
-                        .orElseThrow());
+        accuse(unit, faults);
+        Fault fault = faults.stream()
+                .min(Comparator.comparing(each -> each.violation().reason()))
+                .orElseThrow();
+        // What an own transaction derives was hidden with its edits, so it may never have been blamed itself.
+        Unit derived = new Unit(unit.stamp(), false);
+        if (unit.isDirect() && held.putIfAbsent(derived, fault) == null) {
+            faults = inspect(rows);
+            if (faults.isEmpty()) {
+                accuse(derived, List.of(fault));
+                return true;
+            }
+            accuse(unit, faults);
+            held.remove(derived);
+        }
+        held.put(unit, fault);
         scene.refresh(rows);
         return false;
+    }
+
+    private void accuse(Unit unit, List<Fault> faults) {
+        Set<RowId> involved = accused.computeIfAbsent(unit, _ -> new LinkedHashSet<>());
+        faults.forEach(fault -> involved.addAll(fault.involved()));
     }
 
     /** A loan depends on much, so every row that has ever needed one is inspected each time. */

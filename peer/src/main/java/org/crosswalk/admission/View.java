@@ -153,11 +153,21 @@ final class View {
             boolean follows = hidden.stream()
                             .anyMatch(insert -> insert.compareTo(start) < 0 && (insert.isDirect() || !start.isDirect()))
                     || (!spell.source().isDirect() && history.arrivingInsert().isBefore(start.stamp()));
-            if (follows && start.stamp().equals(spell.entry().source()) && isOn(spell)) {
+            if (follows && start.stamp().equals(spell.entry().source()) && isOn(spell) && !existedAt(start.stamp())) {
                 editors.add(start);
             }
         }
         return editors;
+    }
+
+    /** Whether an insert that is not hidden had the row there at the end of this transaction. */
+    private boolean existedAt(Stamp transaction) {
+        return history.spells().stream()
+                .anyMatch(spell -> spell.column() == EXISTS
+                        && hasStarted(spell)
+                        && !transaction.isBefore(spell.start().stamp())
+                        && (spell.end() == null
+                                || transaction.isBefore(spell.end().stamp())));
     }
 
     private @Nullable Unit writer(int column) {

@@ -25,6 +25,11 @@ record Holds(Site site) {
                 if (!held(others).contains(unit) && faults(others).blamed().isEmpty()) {
                     blamed.remove(unit);
                     lifted = true;
+                } else if (unit.part() == Unit.Part.DIRECT
+                        && others.add(new Unit(unit.stamp(), Unit.Part.DERIVED))
+                        && faults(others).blamed().isEmpty()) {
+                    blamed = others;
+                    lifted = true;
                 }
             }
         } while (lifted);

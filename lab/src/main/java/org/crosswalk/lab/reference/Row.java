@@ -179,8 +179,11 @@ final class Row {
     private boolean isAsGood(Entry entry, Entry by) {
         return id.kind() == RowId.Kind.TABLE
                 && !sameOrigin(by, entry)
-                && Stream.of(entry, by).allMatch(e -> e.kind() == Entry.Kind.VALUE && e.value().isReal())
-                && !site.plan().distinctions().tellApart(site.catalogue().relation(id.owner()), entry.column(), entry.value(), by.value());
+                && Stream.of(entry, by)
+                        .allMatch(e -> e.kind() == Entry.Kind.VALUE && e.value().isReal())
+                && !site.plan()
+                        .distinctions()
+                        .tellApart(site.catalogue().relation(id.owner()), entry.column(), entry.value(), by.value());
     }
 
     private boolean shadowed(Entry entry, Entry by) {

@@ -101,8 +101,16 @@ record View(Relation relation, Row row, Set<Unit> held, boolean lending) {
                         .filter(spell -> isOn(spell)
                                 && spell.start().stamp().equals(spell.entry().source()))
                         .map(History.Spell::start)
-                        .filter(start -> Unit.BY_TIME.compare(start, insert) > 0)
+                        .filter(start -> Unit.BY_TIME.compare(start, insert) > 0 && !existedAt(start))
                         .filter(start -> start.part() != Unit.Part.DIRECT || insert.part() == Unit.Part.DIRECT));
+    }
+
+    private boolean existedAt(Unit edit) {
+        return spells(Relation.EXISTS)
+                .filter(this::hasBegun)
+                .filter(spell -> !edit.stamp().isBefore(spell.start().stamp()))
+                .anyMatch(spell ->
+                        spell.end() == null || edit.stamp().isBefore(spell.end().stamp()));
     }
 
     private Optional<Unit> writer(int column) {
