@@ -40,13 +40,13 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
 
         /** The first column that has this slot, the key's before others, or -1. */
         public int columnOf(int slot) {
-            return key.contains(slot)
-                    ? relation.table().key().get(key.indexOf(slot))
-                    : cells.stream()
-                            .filter(use -> use.slot() == slot)
-                            .map(Use::column)
-                            .findFirst()
-                            .orElse(-1);
+            int position = key.indexOf(slot);
+            for (int i = 0; position < 0 && i < cells.size(); i++) {
+                if (cells.get(i).slot() == slot) {
+                    return cells.get(i).column();
+                }
+            }
+            return position < 0 ? -1 : relation.table().key().get(position);
         }
     }
 

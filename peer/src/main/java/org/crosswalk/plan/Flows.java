@@ -2,11 +2,14 @@ package org.crosswalk.plan;
 
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /** How values flow between the columns of the whole network: which lie on cycles, and which can hold placeholders. */
@@ -50,10 +53,14 @@ final class Flows {
 
     /** The body columns that bind a slot. */
     static List<Column> sources(Body body, int slot) {
-        return body.atoms().stream()
-                .filter(atom -> atom.columnOf(slot) >= 0)
-                .map(atom -> new Column(atom.relation(), atom.columnOf(slot)))
-                .toList();
+        List<Column> sources = new ArrayList<>(2);
+        for (Body.Atom atom : body.atoms()) {
+            int column = atom.columnOf(slot);
+            if (column >= 0) {
+                sources.add(new Column(atom.relation(), column));
+            }
+        }
+        return sources;
     }
 
     /** Whether what is put into this column can come back into the slot. */
@@ -165,12 +172,15 @@ final class Flows {
     }
 
     private void spreadPlaceholders(Map<Body, List<Head>> mappings) {
-        for (boolean grown = true; grown; ) {
-            grown = false;
-            for (Map.Entry<Body, List<Head>> mapping : mappings.entrySet()) {
-                for (Head head : mapping.getValue()) {
-                    grown |= spread(mapping.getKey(), head);
-                }
+        Map<Relation, List<Map.Entry<Body, List<Head>>>> readers = new HashMap<>();
+        for (Map.Entry<Body, List<Head>> mapping : mappings.entrySet()) {
+            mapping.getKey().atoms().forEach(atom -> readers.computeIfAbsent(atom.relation(), _ -> new ArrayList<>()).add(mapping));
+        }
+        SequencedSet<Relation> grown = new LinkedHashSet<>();
+        for (Collection<Map.Entry<Body, List<Head>>> next = mappings.entrySet(); ; next = readers.getOrDefault(grown.removeFirst(), List.of())) {
+            next.forEach(mapping -> mapping.getValue().stream().filter(head -> spread(mapping.getKey(), head)).forEach(head -> grown.add(head.relation())));
+            if (grown.isEmpty()) {
+                return;
             }
         }
     }
