@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.crosswalk.plan.Identifier;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Batch;
@@ -14,6 +15,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
+import org.crosswalk.value.ValueException;
 import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +78,8 @@ final class Unifier {
         boolean isLinked = !entry.isMarker()
                 && entry.value() instanceof Value.Placeholder p
                 && Names.Sort.of(p) == Names.Sort.LINKED;
-        follow(entry.value(), isLinked ? Pass.CARRIES : Pass.JOINS, new ArrayList<>(), null, (value, binding) -> {
+        follow(entry.value(), isLinked ? Pass.CARRIES : Pass.JOINS, new ArrayList<>(), null, (resolved, binding) -> {
+            Value value = staysUnbound(entry, resolved) ? entry.value() : resolved;
             boolean isSame = value.equals(entry.value());
             Pass from = isLinked && !isSame && binding != null ? binding : pass;
             int conversions = from.entry().conversions() + (isSame ? 0 : 1);
@@ -111,6 +114,19 @@ final class Unifier {
                     bind(entry.value(), other);
                 }
             });
+        }
+    }
+
+    /** An edit may put a placeholder in a column of another type. Its binding must not then undo what was acknowledged. */
+    private boolean staysUnbound(Entry entry, Value resolved) {
+        if (entry.conversions() > 0 || resolved.equals(entry.value()) || entry.source().origin() != Ids.of(context.self())) {
+            return false;
+        }
+        try {
+            relation.type(entry.column()).fit(resolved);
+            return false;
+        } catch (ValueException _) {
+            return true;
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -62,7 +63,10 @@ record Unification(Site site, Names names, Runnable onTry) {
         List<Fact> facts = new ArrayList<>();
         for (Resolved resolved : resolve(e.value(), isLinked(e), new ArrayList<>(), null)) {
             Entry moved = e;
-            if (!resolved.value().equals(e.value())) {
+            if (!resolved.value().equals(e.value())
+                    && (e.conversions() > 0
+                            || !site.isOwn(e.source())
+                            || fitted(staged, e.column(), resolved.value()).isPresent())) {
                 Entry from = isLinked(e) ? Objects.requireNonNull(resolved.by()) : e;
                 Value value = fit(staged, e.column(), resolved.value());
                 moved = new Entry(
@@ -174,10 +178,15 @@ record Unification(Site site, Names names, Runnable onTry) {
     }
 
     private Value fit(RowId row, int column, Value value) {
+        return fitted(row, column, value).orElse(value);
+    }
+
+    private Optional<Value> fitted(RowId row, int column, Value value) {
         try {
-            return site.catalogue().relation(row.owner()).type(column).fit(value);
+            return Optional.of(
+                    site.catalogue().relation(row.owner()).type(column).fit(value));
         } catch (ValueException _) {
-            return value;
+            return Optional.empty();
         }
     }
 
