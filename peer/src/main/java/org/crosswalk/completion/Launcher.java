@@ -52,7 +52,9 @@ final class Launcher {
 
     /** After a restart, takes note of a message of an own transaction that is still unsettled. */
     void resume(Claim message) {
-        flights.computeIfAbsent(message.carrier().clock(), _ -> new Flight(new ArrayList<>(), 0, 0)).wills().add(message);
+        flights.computeIfAbsent(message.carrier().clock(), _ -> new Flight(new ArrayList<>(), 0, 0))
+                .wills()
+                .add(message);
     }
 
     void setTime(long now) {
@@ -88,7 +90,8 @@ final class Launcher {
     }
 
     boolean hasRoom() {
-        boolean isCongested = !flights.isEmpty() && nowMs - flights.firstEntry().getValue().launchedAtMs() > CONGESTED_MS;
+        boolean isCongested =
+                !flights.isEmpty() && nowMs - flights.firstEntry().getValue().launchedAtMs() > CONGESTED_MS;
         return deliveries < (isCongested ? CONGESTED_WINDOW_DELIVERIES : WINDOW_DELIVERIES);
     }
 
@@ -129,7 +132,9 @@ final class Launcher {
     }
 
     private void launch(long clock, List<Letter> letters, Post post) {
-        int size = letters.stream().mapToInt(letter -> letter.message().deliveries().size()).sum();
+        int size = letters.stream()
+                .mapToInt(letter -> letter.message().deliveries().size())
+                .sum();
         flights.put(clock, new Flight(letters.stream().map(post::send).toList(), size, nowMs));
         deliveries += size;
         batch.setCounter(LAUNCHED, clock);

@@ -93,8 +93,9 @@ final class Link {
 
     /** A receipt normally goes with the acknowledgement. It gets a frame of its own before the neighbour must stop or worry. */
     boolean owesReceipt(long nowMs) {
-        return untoldDeliveries >= RECEIPT_DELIVERIES || (untoldDeliveries > 0 && nowMs - untoldSinceMs >= GRACE_MS / 2)
- || (!inbox.isEmpty() && nowMs - toldAtMs >= GRACE_MS);
+        return untoldDeliveries >= RECEIPT_DELIVERIES
+                || (untoldDeliveries > 0 && nowMs - untoldSinceMs >= GRACE_MS / 2)
+                || (!inbox.isEmpty() && nowMs - toldAtMs >= GRACE_MS);
     }
 
     boolean isAbsent(long nowMs) {

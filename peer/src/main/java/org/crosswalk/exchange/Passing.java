@@ -41,7 +41,8 @@ final class Passing {
             candidate.joins = entry.isMarker() ? Lifetime.NONE : free;
             for (int i = 0; i < force.size(); i++) {
                 Entry better = contest.get(i).entry;
-                if (!better.agreesWith(entry) && !(isTable && isAsGood(entry, better, policy.relation(row), distinctions))) {
+                if (!better.agreesWith(entry)
+                        && !(isTable && isAsGood(entry, better, policy.relation(row), distinctions))) {
                     candidate.joins = candidate.joins.minus(force.get(i));
                     if (policy.winsEverywhere(better.source(), entry.source())) {
                         candidate.carries = candidate.carries.minus(force.get(i));

@@ -75,7 +75,7 @@ public final class Rows {
         change(id).shown = values;
     }
 
-    /** What was opened in a row: the transactions that carried it, and those that it names. */
+    /** What was opened in a row: the transactions whose effects it is, and those that it names. */
     public record Opened(Set<Stamp> carriers, Set<Stamp> named) {}
 
     /** Opens those gates of a row that the test lets through. */
@@ -85,6 +85,10 @@ public final class Rows {
         for (Advert advert : row.adverts) {
             if (!advert.gate.visible() && mayOpen.test(advert.gate)) {
                 opened.carriers().add(advert.gate.carrier());
+                if (advert.born.stamp().equals(advert.entry.source())) {
+                    // It is that transaction's own effect, even if an older one that came late has let it through.
+                    opened.carriers().add(advert.entry.source());
+                }
                 opened.named().add(advert.born.stamp());
                 opened.named().add(advert.entry.source());
                 advert.gate = advert.gate.opened(seals);

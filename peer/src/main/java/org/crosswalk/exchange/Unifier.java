@@ -119,7 +119,9 @@ final class Unifier {
 
     /** An edit may put a placeholder in a column of another type. Its binding must not then undo what was acknowledged. */
     private boolean staysUnbound(Entry entry, Value resolved) {
-        if (entry.conversions() > 0 || resolved.equals(entry.value()) || entry.source().origin() != Ids.of(context.self())) {
+        if (entry.conversions() > 0
+                || resolved.equals(entry.value())
+                || entry.source().origin() != Ids.of(context.self())) {
             return false;
         }
         try {

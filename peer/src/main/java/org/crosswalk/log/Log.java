@@ -95,8 +95,8 @@ public final class Log {
         }
         Stamp stamp = draw(wallMs);
         List<Transaction.Write> writes = new ArrayList<>();
-        editor.drafts.forEach((row, draft) -> writes.add(new Transaction.Write(
-                row, draft.entries(stamp, admission.inspect(row), parts.policy()))));
+        editor.drafts.forEach((row, draft) ->
+                writes.add(new Transaction.Write(row, draft.entries(stamp, admission.inspect(row), parts.policy()))));
         editor.bindings.forEach((placeholder, value) -> writes.add(new Transaction.Write(
                 RowId.alias(placeholder), List.of(Entry.own(0, Entry.Kind.VALUE, value, stamp, false)))));
         Transaction transaction = new Transaction(stamp, writes);

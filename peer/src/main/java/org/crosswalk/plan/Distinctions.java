@@ -51,17 +51,27 @@ public final class Distinctions {
             return;
         }
         Set<Integer> dependent = new HashSet<>(List.of(slot));
-        List<Body.Atom> lookUps = body.atoms().stream().filter(other -> isLookUp(atom, use, other)).toList();
+        List<Body.Atom> lookUps = body.atoms().stream()
+                .filter(other -> isLookUp(atom, use, other))
+                .toList();
         lookUps.forEach(lookUp -> lookUp.slots().forEach(dependent::add));
-        long uses = body.atoms().stream().flatMap(Body.Atom::slots).filter(used -> used == slot).count();
+        long uses = body.atoms().stream()
+                .flatMap(Body.Atom::slots)
+                .filter(used -> used == slot)
+                .count();
         Rule.Read read = new Rule.Read(index, use.column(), slot);
         boolean isOnlyCarried = rule.target() != null
                 && body.constants().get(slot) == null
                 && uses == 1 + lookUps.size()
-                && dependent.stream().noneMatch(other -> other != slot && rule.structural().get(other))
+                && dependent.stream()
+                        .noneMatch(other -> other != slot && rule.structural().get(other))
                 && !Term.slotsOf(rule.key()).contains(slot)
-                && body.conditions().stream().noneMatch(condition -> condition.slots().contains(slot) && condition.slots().size() > 1)
-                && rule.cells().stream().allMatch(cell -> cell.carrier().equals(read) || cell.term().slots().stream().noneMatch(dependent::contains));
+                && body.conditions().stream()
+                        .noneMatch(condition -> condition.slots().contains(slot)
+                                && condition.slots().size() > 1)
+                && rule.cells().stream()
+                        .allMatch(cell -> cell.carrier().equals(read)
+                                || cell.term().slots().stream().noneMatch(dependent::contains));
         if (!isOnlyCarried) {
             ask(atom.relation(), use.column(), value -> value);
             return;
@@ -72,9 +82,16 @@ public final class Distinctions {
             }
         }
         for (Rule.Cell cell : rule.cells()) {
-            if (cell.term() instanceof Term.Computed term && term.converts() && term.slots().contains(slot)) {
+            if (cell.term() instanceof Term.Computed term
+                    && term.converts()
+                    && term.slots().contains(slot)) {
                 boolean isAlone = term.slots().size() == 1;
-                ask(atom.relation(), use.column(), value -> isAlone ? evaluate(term.expression(), slot, value).isReal() : value);
+                ask(
+                        atom.relation(),
+                        use.column(),
+                        value -> isAlone
+                                ? evaluate(term.expression(), slot, value).isReal()
+                                : value);
             }
         }
     }
@@ -85,7 +102,8 @@ public final class Distinctions {
                 && atom.relation().table().foreignKeys().stream()
                         .anyMatch(key -> key.columns().equals(List.of(use.column()))
                                 && key.parent().equals(other.relation().table().name())
-                                && key.parentColumns().equals(other.relation().table().key()));
+                                && key.parentColumns()
+                                        .equals(other.relation().table().key()));
     }
 
     private static Value evaluate(Expression expression, int slot, Value value) {
@@ -99,6 +117,8 @@ public final class Distinctions {
     }
 
     private void ask(Relation relation, int column, Function<Value, Object> question) {
-        questions.computeIfAbsent(new Flows.Column(relation, column), _ -> new ArrayList<>()).add(question);
+        questions
+                .computeIfAbsent(new Flows.Column(relation, column), _ -> new ArrayList<>())
+                .add(question);
     }
 }

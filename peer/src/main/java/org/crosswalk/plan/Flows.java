@@ -174,11 +174,18 @@ final class Flows {
     private void spreadPlaceholders(Map<Body, List<Head>> mappings) {
         Map<Relation, List<Map.Entry<Body, List<Head>>>> readers = new HashMap<>();
         for (Map.Entry<Body, List<Head>> mapping : mappings.entrySet()) {
-            mapping.getKey().atoms().forEach(atom -> readers.computeIfAbsent(atom.relation(), _ -> new ArrayList<>()).add(mapping));
+            mapping.getKey()
+                    .atoms()
+                    .forEach(atom -> readers.computeIfAbsent(atom.relation(), _ -> new ArrayList<>())
+                            .add(mapping));
         }
         SequencedSet<Relation> grown = new LinkedHashSet<>();
-        for (Collection<Map.Entry<Body, List<Head>>> next = mappings.entrySet(); ; next = readers.getOrDefault(grown.removeFirst(), List.of())) {
-            next.forEach(mapping -> mapping.getValue().stream().filter(head -> spread(mapping.getKey(), head)).forEach(head -> grown.add(head.relation())));
+        for (Collection<Map.Entry<Body, List<Head>>> next = mappings.entrySet();
+                ;
+                next = readers.getOrDefault(grown.removeFirst(), List.of())) {
+            next.forEach(mapping -> mapping.getValue().stream()
+                    .filter(head -> spread(mapping.getKey(), head))
+                    .forEach(head -> grown.add(head.relation())));
             if (grown.isEmpty()) {
                 return;
             }

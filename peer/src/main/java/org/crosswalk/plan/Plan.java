@@ -20,7 +20,11 @@ import org.crosswalk.value.ValueException;
  * @param identifiers how its rows with a placeholder in the key are recognised
  * @param nullable for each table, the columns in which a rule has to see a NULL
  */
-public record Plan(List<Rule> rules, List<Identifier> identifiers, Map<Relation, Set<Integer>> nullable, Distinctions distinctions) {
+public record Plan(
+        List<Rule> rules,
+        List<Identifier> identifiers,
+        Map<Relation, Set<Integer>> nullable,
+        Distinctions distinctions) {
     private static final int SELF_JOIN_COST = 34;
     private static final int MAX_BRANCHING_COST = 16;
 
@@ -55,7 +59,11 @@ public record Plan(List<Rule> rules, List<Identifier> identifiers, Map<Relation,
         echoes.rooted().stream()
                 .filter(id -> id.relation().peer().equals(peer))
                 .forEach(id -> rules.add(Rules.offer(id.relation(), id.column(), echoes.echoOf(id))));
-        return new Plan(List.copyOf(rules), identifiers, nullable(rules), new Distinctions(rules, catalogue.relationsOf(peer), flows));
+        return new Plan(
+                List.copyOf(rules),
+                identifiers,
+                nullable(rules),
+                new Distinctions(rules, catalogue.relationsOf(peer), flows));
     }
 
     private static Rule compile(Mapping mapping, int number, Body body, Head head, Flows flows, int mappings) {

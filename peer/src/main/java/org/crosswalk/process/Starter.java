@@ -63,7 +63,10 @@ public final class Starter {
         // Each peer would optimise the same code for itself, which on a crowded machine pays only for the busiest.
         Map<String, Integer> neighbours = new HashMap<>();
         peers.forEach(peer -> neighbours.put(peer, network.neighbours(peer).size()));
-        List<String> optimising = peers.stream().sorted(Comparator.comparingInt(peer -> -neighbours.getOrDefault(peer, 0))).limit(CORES).toList();
+        List<String> optimising = peers.stream()
+                .sorted(Comparator.comparingInt(peer -> -neighbours.getOrDefault(peer, 0)))
+                .limit(CORES)
+                .toList();
         try (FileChannel lock = FileChannel.open(folder.resolve(".up-lock"), CREATE, WRITE)) {
             lock.lock();
             return Sweep.each(peers, name -> {
