@@ -30,6 +30,13 @@ starts with the board, so nobody hears of a seal before its claims.
 A peer with one neighbour gets no claims, or three days offline would flood the board. It is told no seal until it has its backlog. A first version
 treated every such peer so, and showed half of a transaction that came back from it into another table; it must now be a laptop, or only echo.
 
+## When to claim
+
+A neighbour was first claimed after 4 s without progress. A bulk load of 3 million rows on 300 peers then collapsed: hubs were slow, claims on them let the origins seal
+and send more, and each claim was work for all 300. Three quarters of the processor time went on claims, and 442,000 of 767,000 rows were entered after 170 s. Now a busy peer says so
+each second, a connected one has 20 s to say anything, and an origin's window shrinks when a seal takes over 2 s. With 6 s in place of the 20, the load finished in 183 s, still with some claims.
+A real outage of many peers floods the board in the same way, and that is not solved.
+
 ## Own edits
 
 An own edit shows at once, and its news once also ended adverts that had come back round a cycle, so a row flickered until the echo returned. The
