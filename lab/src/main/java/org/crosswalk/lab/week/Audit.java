@@ -63,7 +63,13 @@ final class Audit implements AutoCloseable {
 
     void judge(Report report) throws IOException, InterruptedException {
         close();
-        forAll(Dossier::read);
+        forAll(dossier -> {
+            try {
+                dossier.read();
+            } catch (IOException problem) {
+                report.fault(dossier.campus.name() + " gave no last read: " + problem.getMessage());
+            }
+        });
         Thread.sleep(STREAMS_CATCH_UP);
         report.heading("Auditing every step and read");
         LongAdder deliveries = new LongAdder();

@@ -6,7 +6,7 @@ record Breach(Kind kind, String evidence) {
         CONSTRAINT("broken constraints"),
         READ("reads unlike any current step"),
         SPLIT("split transactions"),
-        MISSING("edits of grades that never showed"),
+        MISSING("deliveries that never showed"),
         REPEATED("grades that changed too often");
 
         final String label;

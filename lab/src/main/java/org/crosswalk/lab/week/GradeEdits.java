@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class GradeEdits {
     record Exam(String student, String course) {}
 
+    private static final String NO_STEP = "none";
+
     private final Map<Integer, Map<Transaction, List<Exam>>> dueAt = new HashMap<>();
     private final Map<Exam, Integer> timesEdited = new HashMap<>();
     private final Set<String> enrolled = new HashSet<>();
@@ -60,23 +62,24 @@ final class GradeEdits {
         for (var due : dueAt.getOrDefault(campus.index(), Map.of()).entrySet()) {
             String about =
                     campus.name() + ": a transaction of " + due.getKey().origin.name();
-            Map<Integer, Exam> byStep = new TreeMap<>();
+            Map<String, Exam> byStep = new TreeMap<>();
             int judged = 0;
             for (Exam exam : due.getValue()) {
                 if (timesEdited.getOrDefault(exam, 0) == 1 && !enrolled.contains(exam.student())) {
                     List<Integer> steps = history.getOrDefault(exam, List.of());
-                    if (steps.size() == 1) {
-                        byStep.put(steps.getFirst(), exam);
-                        judged++;
-                    } else {
-                        Breach.Kind kind = steps.isEmpty() ? Breach.Kind.MISSING : Breach.Kind.REPEATED;
+                    byStep.put(steps.isEmpty() ? NO_STEP : steps.getFirst().toString(), exam);
+                    judged++;
+                    if (steps.size() > 1) {
                         found.accept(new Breach(
-                                kind, about + " edited " + exam + " once, but it changed in the steps " + steps));
+                                Breach.Kind.REPEATED,
+                                about + " edited " + exam + " once, but it changed in the steps " + steps));
                     }
                 }
             }
             if (byStep.size() > 1) {
                 found.accept(new Breach(Breach.Kind.SPLIT, about + " is split over these steps: " + byStep));
+            } else if (byStep.containsKey(NO_STEP)) {
+                found.accept(new Breach(Breach.Kind.MISSING, about + " never showed " + byStep.get(NO_STEP)));
             }
             withSeveral += judged > 1 ? 1 : 0;
         }

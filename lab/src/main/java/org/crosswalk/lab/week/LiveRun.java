@@ -73,10 +73,15 @@ final class LiveRun {
             for (Trouble trouble : troubles) {
                 trouble.finish(verdict, live);
             }
-            sender.awaitAnswers();
             if (audit != null) {
+                if (!down.isEmpty()) {
+                    // What the outage has kept back must have its chance to show.
+                    sender.awaitAnswers();
+                    site.settle(options.patienceSeconds);
+                }
                 audit.judge(report);
             }
+            sender.awaitAnswers();
         }
         return live.shown;
     }

@@ -16,7 +16,8 @@ class GradeEditsTest {
         send("ada", "bao");
         assertThat(found(List.of(3), List.of(3))).isEmpty();
         assertThat(found(List.of(3), List.of(4))).containsExactly(Breach.Kind.SPLIT);
-        assertThat(found(List.of(3), List.of())).containsExactly(Breach.Kind.MISSING);
+        assertThat(found(List.of(3), List.of())).containsExactly(Breach.Kind.SPLIT);
+        assertThat(found(List.of(), List.of())).containsExactly(Breach.Kind.MISSING);
         assertThat(found(List.of(3), List.of(3, 4, 5))).containsExactly(Breach.Kind.REPEATED);
     }
 
