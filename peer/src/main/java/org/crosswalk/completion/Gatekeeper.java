@@ -15,6 +15,7 @@ import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
+import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
@@ -37,6 +38,8 @@ public final class Gatekeeper {
 
         long lastNewsMs;
         boolean isListed;
+        /** It has been shown, and is pending only because more of it has come late. */
+        boolean isLate;
     }
 
     private static final int ROWS_PER_STEP = 5_000;
@@ -52,6 +55,9 @@ public final class Gatekeeper {
     /** The first pending transaction of each origin, if it is sealed. */
     private final TreeSet<Stamp> due = new TreeSet<>();
 
+    /** The seals that are stored. They go no further than what has been judged, so a restart can tell what that is. */
+    private final Seals judged = new Seals();
+
     private long nowMs;
 
     public Gatekeeper(String self, Exchange.Parts parts, Sightings sightings, Waiting waiting) {
@@ -61,7 +67,8 @@ public final class Gatekeeper {
         parcels = new Parcels(parts.batch());
         obstacles = new Obstacles(
                 parts.batch(), new Reach(parts.catalogue(), self), new Prospects(parts.catalogue(), self, sightings));
-        parts.batch().forEach(Space.SEAL.key(), (_, value) -> parts.seals().advance(Stamp.read(new Decoder(value))));
+        parts.batch().forEach(Space.SEAL.key(), (_, value) -> judged.advance(Stamp.read(new Decoder(value))));
+        judged.all().forEach(parts.seals()::advance);
         parcels.forEach((transaction, serial) -> pend(transaction).parcels.add(serial));
         obstacles.forEachTransaction(this::pend);
     }
@@ -130,7 +137,7 @@ public final class Gatekeeper {
     void claimed(Claim claim) {
         Stamp carrier = claim.carrier();
         boolean matters = !parts.policy().isOwn(carrier)
-                && !isShown(carrier, Gate.OPEN)
+                && !hasBeenShown(carrier)
                 && !parts.policy().distrusts(self, carrier);
         if (matters && obstacles.add(claim)) {
             pend(carrier);
@@ -188,8 +195,9 @@ public final class Gatekeeper {
         if (ofOrigin.isEmpty()) {
             pending.remove(transaction.origin());
         }
-        Stamp seal = new Stamp(parts.seals().clock(transaction.origin()), transaction.origin());
-        parts.batch().put(Space.SEAL.key().fixed32(seal.origin()), seal.write(new Encoder()));
+        if (judged.advance(transaction)) {
+            parts.batch().put(Space.SEAL.key().fixed32(transaction.origin()), transaction.write(new Encoder()));
+        }
         List<Long> serials = hasWaited || entry == null ? parcels.serials(transaction) : entry.parcels;
         Parcels.Contents contents = parcels.open(transaction, serials);
         List<Claim> claims = obstacles.of(transaction);
@@ -239,9 +247,17 @@ public final class Gatekeeper {
                 && !waiting.has(transaction);
     }
 
+    private boolean hasBeenShown(Stamp transaction) {
+        NavigableMap<Stamp, Pending> ofOrigin = pending.get(transaction.origin());
+        Pending entry = ofOrigin == null ? null : ofOrigin.get(transaction);
+        return entry != null ? entry.isLate : parts.seals().has(transaction) && !waiting.has(transaction);
+    }
+
     private Pending pend(Stamp transaction) {
+        boolean wasShown = hasBeenShown(transaction);
         Pending entry = pending.computeIfAbsent(transaction.origin(), _ -> new TreeMap<>())
                 .computeIfAbsent(transaction, _ -> new Pending());
+        entry.isLate = wasShown;
         entry.lastNewsMs = nowMs;
         sealed(transaction.origin());
         return entry;

@@ -26,7 +26,7 @@ public enum Space {
     LAUNCH('a'),
     /** neighbour, sequence number: a message that is not yet acknowledged. */
     OUTBOX('o'),
-    /** origin: the clock up to which its transactions are sealed. */
+    /** origin: the latest of its sealed transactions that has been judged here. */
     SEAL('e'),
     /** position: a claim or a closing, in the order in which they became known here. */
     BOARD('b'),
