@@ -26,3 +26,29 @@ parent shows while a visible child needs it.
 - A peer's own row first kept a `UNIQUE` value against any rank. The promise says that trust decides, and an independent scenario caught it.
 - An upsert first skipped cells that already showed the given value. The simulator showed the acknowledged value vanishing when its remote twin was withdrawn.
 - A transaction's derived entry could beat what it wrote directly in the same cell, by the tie-break on values. Coming home now counts as a conversion.
+- A held rival's binding left the placeholder row lingering after a later binding had moved it on, so the transaction that needed it was held too. "Until a later
+  transaction has dealt with the cell" has to follow a row to its new key. A trace in the old row would cost a write for every resolved row (reasoned, not tried), so
+  `Moves` looks through the aliases instead, and only when an end is held.
+- Blame by closeness seemed to protect own edits. The simulator found five ways round it: a referred value that is covered and not ended; an edit of a row whose remote
+  insert is held; a delete that exposed older edits to `row_held`; a derived part that was never blamed because its source was hidden first; and a binding of the wrong type. Each got
+  its own rule, and fresh seeds still find others. Refusing a commit whose edits end up held would close the class, but needs a way to undo exchange.
+
+## The archive
+
+It gave wrong answers twice, both from treating what has *ended* as having no further effect. A horizon between two transactions let the picker play phases
+in a transaction that nobody made. And a marker cuts for good, even once its own advert has ended, so it must stay while its target does.
+
+## Disputes that run too long
+
+Tried on the 400 fixed seeds, or on those named.
+
+| change | outcome |
+|---|---|
+| **A row does not bind a placeholder that is in its own key by one of its cells** | Seed 300 passes. The binding had moved the row, and so removed its own evidence. |
+| Two forceful spells, or one, in place of three | Seeds 14 and 300 fail as before. |
+| The breaker at 1,000 retracted passes, not 64 | Seeds 14 and 300 fail as before. |
+| The breaker at 32 | Seed 14 ends, but is too large for the reference; 368 is still too slow. |
+| The breaker at 16 | Both end, undecided, and seed 394 gets wrong tables. It stays at 64: a lower limit only gives up sooner. |
+| An export's entry keeps passing once it has begun | No verdict changed. Dropped. |
+
+In seed 14 an export opens a pass every ten phases, and each is ended from before its birth. Whether the meaning itself oscillates there is not known.

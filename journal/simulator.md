@@ -44,3 +44,7 @@ The last also survived 700 seeds that drew only from marks, cycles, concurrency 
 | fc763f8 | `--without wipes,restores,hot_rows` | 400 | 2 (seeds 300 and 368) | 3 |
 | e169bd2 | `--features marks,concurrency,offline,cuts,crashes,cycles,laptops,checks,wipes,restores` | 500 | 0 | 0 |
 | e169bd2 | `--without wipes,restores,hot_rows` | 250 | 2 (seeds 14 and 45) | 1 |
+| 9eacfbc | `--seed 100000 --without hot_rows` | 2,000 | 6 | 15 |
+| 9eacfbc | `--seed 200000 --with hot_rows --without invented_ids,computed_keys,self_joins,self_mappings` | 60 | 3 | 0 |
+| 8c68930 | `--seed 300000 --without hot_rows` | 8,000 | 40 | 51 |
+| 8c68930 | `--seed 400000 --with hot_rows --without invented_ids,computed_keys,self_joins,self_mappings` | 200 | 5 | 5 |
