@@ -21,7 +21,13 @@ import org.crosswalk.plan.Relation;
  * @param arrivingInsert the earliest transaction whose insert of the row has come but is not complete, or the last stamp
  * @param sequel the spells of the rows that bindings have moved it to
  */
-record History(Relation relation, RowId id, List<Spell> spells, Stamp arrivingInsert, Supplier<List<Spell>> sequel) {
+record History(
+        Relation relation,
+        RowId id,
+        List<Spell> spells,
+        Stamp arrivingInsert,
+        List<Row.Overtaking> overtakings,
+        Supplier<List<Spell>> sequel) {
     static History of(Relation relation, Row row, Policy policy, Supplier<List<Spell>> sequel) {
         List<Spell> spells = new ArrayList<>();
         for (Candidate candidate : Candidates.of(row, policy, Gate::visible)) {
@@ -47,7 +53,7 @@ record History(Relation relation, RowId id, List<Spell> spells, Stamp arrivingIn
                     ? advert.bornIn()
                     : arriving;
         }
-        return new History(relation, row.id(), spells, arriving, sequel);
+        return new History(relation, row.id(), spells, arriving, row.overtakings(), sequel);
     }
 
     boolean isChangedBy(Stamp transaction) {

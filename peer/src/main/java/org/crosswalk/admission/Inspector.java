@@ -64,10 +64,10 @@ final class Inspector {
     private void inspect(View view) {
         RowId row = view.history.id();
         Relation relation = view.history.relation();
+        for (Unit editor : view.values() == null ? view.editsOfHiddenInsert() : view.deletesOfHiddenInsert()) {
+            faults.add(new Fault(Violation.rowHeld(relation, row.key()), editor, row, List.of(row)));
+        }
         if (view.values() == null) {
-            view.editsOfHiddenInsert()
-                    .forEach(editor ->
-                            faults.add(new Fault(Violation.rowHeld(relation, row.key()), editor, row, List.of(row))));
             return;
         }
         for (Violation violation : view.violations()) {

@@ -170,6 +170,15 @@ final class View {
                                 || transaction.isBefore(spell.end().stamp())));
     }
 
+    /** For a row that shows: the remote transactions that delete a hidden insert of it, and so cannot take effect yet. */
+    List<Unit> deletesOfHiddenInsert() {
+        return history.overtakings().stream()
+                .filter(overtaking -> isHeld.test(new Unit(overtaking.hidden(), false)))
+                .map(overtaking -> new Unit(overtaking.later(), false))
+                .filter(isHeld.negate())
+                .toList();
+    }
+
     private @Nullable Unit writer(int column) {
         Spell best = shown(column);
         List<Spell> better = history.spells().stream()

@@ -63,6 +63,32 @@ public final class Row {
                                         pass.entry().column() == Relation.EXISTS && advert.restsOn(pass.token)));
     }
 
+    /** A transaction whose gate is open has ended something here after one whose gate is not had inserted or deleted the row. */
+    public record Overtaking(Stamp hidden, Stamp later) {}
+
+    public List<Overtaking> overtakings() {
+        List<Stamp> hidden = new ArrayList<>(0);
+        for (Advert advert : news.isEmpty() ? List.<Advert>of() : adverts) {
+            if (advert.entry.column() == Relation.EXISTS && !advert.entry.isMarker()) {
+                hidden.addAll(advert.gate.visible() ? List.of() : List.of(advert.entry.source()));
+                news.stream()
+                        .filter(item -> !item.gate().visible() && advert.restsOn(item.token()))
+                        .forEach(item -> hidden.add(item.at().stamp()));
+            }
+        }
+        List<Overtaking> found = new ArrayList<>(0);
+        for (Stamp earlier : hidden) {
+            news.stream()
+                    .filter(item -> item.gate().visible()
+                            && item.at().stamp().origin() == earlier.origin()
+                            && earlier.isBefore(item.at().stamp()))
+                    .filter(item ->
+                            adverts.stream().noneMatch(advert -> advert.gate.visible() && advert.restsOn(item.token())))
+                    .forEach(item -> found.add(new Overtaking(earlier, item.at().stamp())));
+        }
+        return found;
+    }
+
     /** Adds news, unless the row already has as much behind no more of a gate. */
     boolean hear(News item, int among, Seals seals) {
         for (int i = 0; i < among; i++) {
