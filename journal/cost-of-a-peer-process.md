@@ -48,3 +48,9 @@ Netty's three buffer allocators were within noise of each other, at 120 to 139 Â
 
 The serial collector shrinks its heap only after a full collection. A transaction of 100,000 edits grew the heap to 735 MB, so a peer
 now collects once its heap has stopped growing. That took it to 147 MB, and the process from 913 to 336 MB.
+
+## The optimising compiler for hubs alone
+
+A hub's one engine thread is on the way of most transactions, so `up` gives the optimising compiler to as many peers as there are cores, those with most neighbours first. The
+guess was that this would raise capacity. At the sizes run so far it has not: 300 peers got the same 2,300 edits a second through with it and without, and loading 1 million rows on 100 peers
+took 1.4 ms for each derived row with it, against 1.0 ms in one run without, in the same time. It stays because compiling is paid once, and these runs last two minutes. A long run should decide.
