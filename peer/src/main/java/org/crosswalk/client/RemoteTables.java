@@ -78,15 +78,15 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
             switch (edit) {
                 case Edit.Insert(Table table, Map<Integer, Value> cells) -> {
                     out.writeStringField("op", "insert");
-                    writeCells(out, "row", table, cells);
+                    ValueJson.writeCells(out, "row", table, cells);
                 }
                 case Edit.Upsert(Table table, Map<Integer, Value> cells) -> {
                     out.writeStringField("op", "upsert");
-                    writeCells(out, "row", table, cells);
+                    ValueJson.writeCells(out, "row", table, cells);
                 }
                 case Edit.Update(Table table, List<Value> key, Map<Integer, Value> cells) -> {
                     writeKey(out, "update", table, key);
-                    writeCells(out, "set", table, cells);
+                    ValueJson.writeCells(out, "set", table, cells);
                 }
                 case Edit.Delete(Table table, List<Value> key) -> writeKey(out, "delete", table, key);
             }
@@ -100,15 +100,5 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
         out.writeStringField("op", op);
         out.writeFieldName("key");
         ValueJson.writeKey(out, table, key);
-    }
-
-    private static void writeCells(JsonGenerator out, String field, Table table, Map<Integer, Value> cells)
-            throws IOException {
-        out.writeObjectFieldStart(field);
-        for (Map.Entry<Integer, Value> cell : cells.entrySet()) {
-            out.writeFieldName(table.columns().get(cell.getKey()).name());
-            ValueJson.write(out, cell.getValue());
-        }
-        out.writeEndObject();
     }
 }

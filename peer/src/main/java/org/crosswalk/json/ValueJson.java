@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.crosswalk.network.Table;
 import org.crosswalk.value.Type;
@@ -116,5 +117,16 @@ public final class ValueJson {
         if (!met) {
             throw new MalformedException("expected " + what);
         }
+    }
+
+    /** Writes a field whose object has these cells under their columns' names. */
+    public static void writeCells(JsonGenerator out, String field, Table table, Map<Integer, Value> cells)
+            throws IOException {
+        out.writeObjectFieldStart(field);
+        for (Map.Entry<Integer, Value> cell : cells.entrySet()) {
+            out.writeFieldName(table.columns().get(cell.getKey()).name());
+            write(out, cell.getValue());
+        }
+        out.writeEndObject();
     }
 }

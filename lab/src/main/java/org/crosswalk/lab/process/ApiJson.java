@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.crosswalk.json.Json;
 import org.crosswalk.json.ValueJson;
@@ -107,33 +106,23 @@ final class ApiJson {
         switch (edit) {
             case Edit.Insert(var table, var cells) -> {
                 out.writeStringField("op", "insert");
-                write(out, "row", table, cells);
+                ValueJson.writeCells(out, "row", table, cells);
             }
             case Edit.Upsert(var table, var cells) -> {
                 out.writeStringField("op", "upsert");
-                write(out, "row", table, cells);
+                ValueJson.writeCells(out, "row", table, cells);
             }
             case Edit.Update(var table, var key, var cells) -> {
                 out.writeStringField("op", "update");
                 out.writeFieldName("key");
                 ValueJson.writeKey(out, table, key);
-                write(out, "set", table, cells);
+                ValueJson.writeCells(out, "set", table, cells);
             }
             case Edit.Delete(var table, var key) -> {
                 out.writeStringField("op", "delete");
                 out.writeFieldName("key");
                 ValueJson.writeKey(out, table, key);
             }
-        }
-        out.writeEndObject();
-    }
-
-    private static void write(JsonGenerator out, String field, Table table, Map<Integer, Value> cells)
-            throws IOException {
-        out.writeObjectFieldStart(field);
-        for (Map.Entry<Integer, Value> cell : cells.entrySet()) {
-            out.writeFieldName(table.columns().get(cell.getKey()).name());
-            ValueJson.write(out, cell.getValue());
         }
         out.writeEndObject();
     }
