@@ -11,8 +11,9 @@ final class Closer {
     private final int self;
     private final Board board;
     private final Collection<Link> links;
-    /** For each neighbour with open claims, the last of its messages that is claimed. */
-    private final Map<Integer, Long> claimed = new HashMap<>();
+
+    /** For each neighbour and each origin, a message no later than the first with an open claim. */
+    private final Map<Integer, Map<Integer, Long>> claimed = new HashMap<>();
 
     private List<Closing> underWay = List.of();
     private final Map<Link, Long> barrier = new HashMap<>();
@@ -21,12 +22,13 @@ final class Closer {
         this.self = self;
         this.board = board;
         this.links = links;
-        board.read(0, this::note, _ -> {});
+        board.readAll(this::note, _ -> {});
     }
 
     void note(Claim claim) {
         if (claim.addressee() == self) {
-            claimed.merge(claim.sender(), claim.sequence(), Math::max);
+            claimed.computeIfAbsent(claim.sender(), _ -> new HashMap<>())
+                    .merge(claim.carrier().origin(), claim.sequence(), Math::min);
         }
     }
 
@@ -48,14 +50,19 @@ final class Closer {
     private void start() {
         underWay = new ArrayList<>();
         for (Link link : links) {
-            Long last = claimed.get(link.id);
-            long closed = last == null ? Long.MAX_VALUE : board.closed(link.id, self);
-            if (last == null || closed >= last) {
-                claimed.remove(link.id);
-            } else if (link.taken() > closed && !link.isRecovering) {
-                underWay.add(new Closing(link.id, self, link.taken()));
+            Map<Integer, Long> origins = claimed.get(link.id);
+            if (origins != null && !link.isRecovering) {
+                long taken = link.taken();
+                origins.replaceAll((origin, first) -> first > taken ? first : board.firstOpen(origin, link.id, self));
+                origins.values().removeIf(first -> first == 0);
+                origins.forEach((origin, first) -> {
+                    if (first <= taken) {
+                        underWay.add(new Closing(origin, link.id, self, taken));
+                    }
+                });
             }
         }
+        claimed.values().removeIf(Map::isEmpty);
         if (!underWay.isEmpty()) {
             links.forEach(link -> barrier.put(link, link.outbox.last()));
         }

@@ -37,7 +37,6 @@ public final class Completion {
     private static final int CLAIMS_PER_FRAME = 2_000;
     private static final long TICK_MS = 250;
     private static final long START_GRACE_MS = 3_000;
-    private static final long GOSSIP_MS_PER_LINK = 200;
 
     private final int self;
     private final Exchange exchange;
@@ -65,7 +64,7 @@ public final class Completion {
         self = Ids.of(name);
         customs = new Customs(parts.catalogue(), name);
         board = new Board(parts.batch());
-        gossip = new Gossip(parts.seals());
+
         launcher = new Launcher(parts.batch(), self, debts);
         estate = new Estate(self, parts.seals());
         Network network = parts.catalogue().network();
@@ -81,6 +80,7 @@ public final class Completion {
                 }
             }
         }
+        gossip = new Gossip(parts.seals(), board, links.size());
         closer = new Closer(self, board, links.values());
     }
 
@@ -171,18 +171,17 @@ public final class Completion {
     /** Lets the open repair be sealed, and with it all that came before. */
     public void sealRepair() {
         openRepair = Long.MAX_VALUE;
-        links.values().forEach(link -> link.awaitsSeal = true);
+        links.values().forEach(link -> link.awaitsNews = true);
     }
 
     /** Numbers further messages beyond all that this peer had claimed before it started over. */
     public void leapPastClaims() {
         Map<Integer, Long> highest = new HashMap<>();
-        board.read(
-                0,
+        board.readAll(
                 claim -> highest.merge(claim.addressee(), claim.sender() == self ? claim.sequence() : 0, Math::max),
-                _ -> {});
-        links.forEach(
-                (id, link) -> new Port(link).leapPast(Math.max(highest.getOrDefault(id, 0L), board.closed(self, id))));
+                closing -> highest.merge(
+                        closing.addressee(), closing.sender() == self ? closing.sequence() : 0, Math::max));
+        links.forEach((id, link) -> new Port(link).leapPast(highest.getOrDefault(id, 0L)));
     }
 
     /** Takes in a bounded amount from the neighbours in turn, and then settles, claims, seals and closes what it can. */
@@ -218,7 +217,10 @@ public final class Completion {
         for (Link link : links.values()) {
             List<Frame.Numbered> messages = link.isConnected ? depart(link, escort) : List.of();
             if (link.isConnected
-                    && (!messages.isEmpty() || isUrgent(link) || (hasSeals(link) && nowMs >= gossipAtMs(link)))) {
+                    && (!messages.isEmpty()
+                            || !link.toAcknowledge.isEmpty()
+                            || link.owesReceipt(nowMs)
+                            || nowMs >= gossipAtMs(link))) {
                 flush(link, clock, messages, wire);
             }
         }
@@ -230,9 +232,7 @@ public final class Completion {
     public long wakeAtMs() {
         long wake = isSettled() ? Long.MAX_VALUE : nowMs + TICK_MS;
         for (Link link : links.values()) {
-            wake = !link.inbox.isEmpty()
-                    ? nowMs
-                    : link.isConnected && hasSeals(link) ? Math.min(wake, gossipAtMs(link)) : wake;
+            wake = Math.min(wake, link.inbox.isEmpty() ? gossipAtMs(link) : nowMs);
         }
         return gatekeeper.hasDue() || (connections > 0 && launcher.queued() > 0 && launcher.hasRoom()) ? nowMs : wake;
     }
@@ -243,8 +243,8 @@ public final class Completion {
                 && (connections == 0 || launcher.queued() == 0)
                 && links.values().stream()
                         .allMatch(link -> link.inbox.isEmpty()
-                                && !(link.isConnected
-                                        && (link.outbox.size() > 0 || (link.awaitsSeal && hasSeals(link)))));
+                                && gossipAtMs(link) > 0
+                                && !(link.isConnected && (link.outbox.size() > 0 || link.boardTold < board.last())));
     }
 
     public long activity() {
@@ -288,10 +288,10 @@ public final class Completion {
         }
         link.inbox.remove();
         if (link.take(inbound.sequence()) && errand == null) {
-            Set<Long> edits = new HashSet<>();
-            message.deliveries().forEach(delivery -> delivery.forEachGate(gate -> edits.addAll(gate.edits())));
+            Set<Long> edits = Obstacles.arrivalsOf(message);
             follow(link, message.wave(), exchange.receive(message.wave().carrier(), message.deliveries()), edits);
         }
+        link.follow(message.wave().carrier().origin());
         debts.taken(link, inbound.sequence(), message.wave());
         link.untoldSinceMs = link.untoldDeliveries == 0 ? nowMs : link.untoldSinceMs;
         link.untoldDeliveries += message.deliveries().size() + 1;
@@ -323,7 +323,11 @@ public final class Completion {
             link.stalledSinceMs = nowMs;
         }
         Set<Stamp> named = new HashSet<>();
-        letter.message().deliveries().forEach(delivery -> delivery.forEachGate(gate -> named.addAll(gate.needs())));
+        for (Delivery delivery : letter.message().deliveries()) {
+            delivery.forEachGate(gate -> named.addAll(gate.needs()));
+            delivery.adverts()
+                    .forEach(advert -> link.follow(advert.entry().source().origin()));
+        }
         named.add(letter.message().wave().carrier());
         named.forEach(transaction -> gossip.await(link, transaction));
         debts.sent(letter.message().wave());
@@ -348,13 +352,20 @@ public final class Completion {
         if (board.add(claim)) {
             gatekeeper.claimed(claim);
             closer.note(claim);
-            changed();
+            Link stuck = claim.sender() == self
+                    ? links.get(claim.addressee())
+                    : claim.addressee() == self ? links.get(claim.sender()) : null;
+            if (stuck != null) {
+                stuck.follow(claim.carrier().origin());
+            }
+            activity++;
         }
     }
 
     private void publish(Closing closing) {
         if (board.add(closing, gatekeeper::closed)) {
-            changed();
+            links.values().forEach(link -> link.awaitsNews |= link.follows(closing.origin()));
+            activity++;
         }
     }
 
@@ -384,24 +395,17 @@ public final class Completion {
         Frame frame = new Frame(clock, link.takenOnConnection);
         link.untoldDeliveries = 0;
         link.toldAtMs = nowMs;
-        if (link.boardTold < board.last()) {
-            board.read(
-                    link.boardTold,
-                    claim -> {
-                        frame.claims().add(claim);
-                        if (frame.claims().size() == CLAIMS_PER_FRAME) {
-                            Frame part = new Frame(clock, frame.taken());
-                            part.claims().addAll(frame.claims());
-                            frame.claims().clear();
-                            wire.send(link.name, part.write(new Encoder()));
-                        }
-                    },
-                    frame.closings()::add);
-            link.boardTold = board.last();
-        }
-        if (hasSeals(link)) {
-            gossip.tell(link, frame.seals());
-            link.sealsToldAtMs = nowMs;
+        gossip.tellBoard(link, claim -> {
+            frame.claims().add(claim);
+            if (frame.claims().size() == CLAIMS_PER_FRAME) {
+                Frame part = new Frame(clock, frame.taken());
+                part.claims().addAll(frame.claims());
+                frame.claims().clear();
+                wire.send(link.name, part.write(new Encoder()));
+            }
+        });
+        if (mayHearSeals(link)) {
+            gossip.tellSeals(link, frame);
         }
         frame.acknowledged().addAll(link.toAcknowledge);
         link.toAcknowledge.clear();
@@ -412,21 +416,13 @@ public final class Completion {
         wire.send(link.name, frame.write(new Encoder()));
     }
 
-    private boolean isUrgent(Link link) {
-        return !link.toAcknowledge.isEmpty()
-                || link.owesReceipt(nowMs)
-                || link.boardTold < board.last()
-                || (link.awaitsSeal && hasSeals(link));
-    }
-
-    /** No claims are published for a leaf. Instead it hears of no seal until it has all that was queued for it. */
-    private boolean hasSeals(Link link) {
-        return link.sealsTold < gossip.last()
-                && !(link.isLeaf && (isRecovering || link.isOwed || link.outbox.isBehind()));
+    /** No claims are published for a leaf. Instead it hears of no seal or closing until it has all that was queued for it. */
+    private boolean mayHearSeals(Link link) {
+        return !(link.isLeaf && (isRecovering || link.isOwed || link.outbox.isBehind()));
     }
 
     private long gossipAtMs(Link link) {
-        return link.sealsToldAtMs + Math.min(GOSSIP_MS_PER_LINK * links.size(), 2_000);
+        return gossip.dueAtMs(link, mayHearSeals(link));
     }
 
     private boolean isSettled() {

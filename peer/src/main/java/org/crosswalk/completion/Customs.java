@@ -42,6 +42,7 @@ final class Customs {
     void check(Frame frame, Link from) {
         frame.seals().forEach(seal -> catalogue.peer(seal.origin()));
         frame.claims().forEach(this::check);
+        frame.closings().forEach(closing -> catalogue.peer(closing.origin()));
         for (Claim will : frame.wills()) {
             check(will);
             require(will.sender() == from.id && will.carrier().origin() == from.id);

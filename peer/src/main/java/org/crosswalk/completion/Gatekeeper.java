@@ -127,9 +127,13 @@ public final class Gatekeeper {
             }
         }
         rows.forEach((transaction, behind) -> {
-            Pending entry = pend(transaction);
-            entry.parcels.add(parcels.add(transaction, behind, transaction.equals(carrier) ? edits : List.of()));
-            entry.cameBy = transaction.equals(carrier) ? link : entry.cameBy;
+            long serial = parcels.add(transaction, behind, transaction.equals(carrier) ? edits : List.of());
+            // More of an edit may be right behind this, so what waits is judged again only when a claim is closed.
+            if (!waiting.has(transaction)) {
+                Pending entry = pend(transaction);
+                entry.parcels.add(serial);
+                entry.cameBy = transaction.equals(carrier) ? link : entry.cameBy;
+            }
         });
     }
 

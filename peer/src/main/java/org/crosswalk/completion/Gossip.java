@@ -3,33 +3,44 @@ package org.crosswalk.completion;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Stamp;
 
-/** Spreads seals: at once on the links that have named the transaction, and with other traffic or at leisure elsewhere. */
+/**
+ * Spreads seals and the board: at once on the links that have named the transaction, and with other traffic or at leisure
+ * elsewhere. In a large outage, an origin's page and seal go only along the links that {@linkplain Link#follow follow} it,
+ * so the outage costs nothing where it is of no concern.
+ */
 final class Gossip {
     private record Change(Stamp seal, long number) {}
 
+    /** With no more open claims than this, everybody is told, and so need not rely on one route for the news. */
+    private static final int FEW_CLAIMS = 64;
+
+    private static final long LEISURE_MS_PER_LINK = 200;
+    private static final long LONGEST_LEISURE_MS = 2_000;
+
     private final Seals seals;
+    private final Board board;
+    private final long leisureMs;
+
     /** The latest seal of each origin, in the order in which they became known. */
     private final SequencedMap<Integer, Change> changes = new LinkedHashMap<>();
 
     private final Map<Integer, NavigableMap<Long, Set<Link>>> awaited = new HashMap<>();
     private long last;
 
-    Gossip(Seals seals) {
+    Gossip(Seals seals, Board board, int links) {
         this.seals = seals;
+        this.board = board;
+        leisureMs = Math.min(LEISURE_MS_PER_LINK * links, LONGEST_LEISURE_MS);
         seals.all().forEach(this::note);
-    }
-
-    long last() {
-        return last;
     }
 
     /** Returns whether it was not known. */
@@ -40,12 +51,13 @@ final class Gossip {
         note(seal);
         NavigableMap<Long, Set<Link>> ofOrigin = awaited.get(seal.origin());
         while (ofOrigin != null && !ofOrigin.isEmpty() && ofOrigin.firstKey() <= seal.clock()) {
-            ofOrigin.pollFirstEntry().getValue().forEach(link -> link.awaitsSeal = true);
+            ofOrigin.pollFirstEntry().getValue().forEach(link -> link.awaitsNews = true);
         }
         return true;
     }
 
     void await(Link link, Stamp transaction) {
+        link.follow(transaction.origin());
         if (!seals.has(transaction) && transaction.origin() != link.id) {
             awaited.computeIfAbsent(transaction.origin(), _ -> new TreeMap<>())
                     .computeIfAbsent(transaction.clock(), _ -> new HashSet<>())
@@ -53,15 +65,47 @@ final class Gossip {
         }
     }
 
-    void tell(Link link, List<Stamp> frame) {
+    /** When the link is to get a frame just for what it has not been told; never if that is nothing. */
+    long dueAtMs(Link link, boolean mayHearSeals) {
+        boolean hasNews = link.boardTold < board.last()
+                || !link.newlyFollowed.isEmpty()
+                || (mayHearSeals && (link.sealsTold < last || !link.closings.isEmpty()));
+        return !link.isConnected || !hasNews ? Long.MAX_VALUE : link.awaitsNews ? 0 : link.toldAtMs + leisureMs;
+    }
+
+    void tellBoard(Link link, Consumer<Claim> claims) {
+        Consumer<Integer> tellPage = origin -> {
+            if (link.follows(origin) || !board.hasOpenClaims(origin) || board.openClaims() <= FEW_CLAIMS) {
+                Long from = link.skipped.remove(origin);
+                board.read(origin, from == null ? link.boardTold : from, claims, link.closings::add);
+                Change seal = changes.get(origin);
+                if (from != null && seal != null) {
+                    note(seal.seal());
+                }
+            } else {
+                link.skipped.putIfAbsent(origin, link.boardTold);
+            }
+        };
+        board.forEachOrigin(link.boardTold, tellPage);
+        link.newlyFollowed.stream().filter(link.skipped::containsKey).forEach(tellPage);
+        link.newlyFollowed.clear();
+        link.boardTold = board.last();
+    }
+
+    /** A seal means nothing without its origin's page, so this must follow {@link #tellBoard}. */
+    void tellSeals(Link link, Frame frame) {
+        frame.closings().addAll(link.closings);
+        link.closings.clear();
         for (Change change : changes.sequencedValues().reversed()) {
             if (change.number() <= link.sealsTold) {
                 break;
             }
-            frame.add(change.seal());
+            if (!link.skipped.containsKey(change.seal().origin())) {
+                frame.seals().add(change.seal());
+            }
         }
         link.sealsTold = last;
-        link.awaitsSeal = false;
+        link.awaitsNews = false;
     }
 
     private void note(Stamp seal) {

@@ -2,10 +2,16 @@ package org.crosswalk.completion;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Space;
 import org.jspecify.annotations.Nullable;
 
 /** One peer's side of its dealings with one neighbour. */
@@ -31,6 +37,7 @@ final class Link {
     final List<Long> toAcknowledge = new ArrayList<>();
     private final Batch batch;
     private final String takenCounter;
+    private final Set<Integer> followed = new HashSet<>();
 
     boolean isRecovering;
     boolean isOwed;
@@ -44,14 +51,22 @@ final class Link {
 
     // What the current connection has been told.
     long boardTold;
+
+    /** The origins whose pages were passed over, each with the position up to which it had been told. */
+    final Map<Integer, Long> skipped = new HashMap<>();
+
+    final Set<Integer> newlyFollowed = new HashSet<>();
+
+    /** The closings that are to go with the next seals. */
+    final List<Closing> closings = new ArrayList<>();
+
     long sealsTold;
     long willsTold;
     int untoldDeliveries;
     long untoldSinceMs;
     long toldAtMs;
     long takenOnConnection;
-    long sealsToldAtMs;
-    boolean awaitsSeal;
+    boolean awaitsNews;
 
     Link(String name, boolean isLeaf, int self, Batch batch) {
         this.name = name;
@@ -60,6 +75,22 @@ final class Link {
         id = Ids.of(name);
         outbox = new Outbox(batch, self, id);
         takenCounter = "taken " + id;
+        followed.addAll(List.of(self, id));
+        batch.forEach(
+                Space.FOLLOWED.key().fixed32(id),
+                (key, _) -> followed.add(new Decoder(key, key.length - Integer.BYTES).fixed32()));
+    }
+
+    /** Notes for good that something of this origin has used the link, in either direction. */
+    void follow(int origin) {
+        if (followed.add(origin)) {
+            batch.put(Space.FOLLOWED.key().fixed32(id).fixed32(origin), Batch.NOTHING);
+            newlyFollowed.add(origin);
+        }
+    }
+
+    boolean follows(int origin) {
+        return followed.contains(origin);
     }
 
     void connect(long nowMs) {
@@ -72,7 +103,9 @@ final class Link {
         willsTold = 0;
         untoldDeliveries = 0;
         takenOnConnection = 0;
-        awaitsSeal = true;
+        awaitsNews = true;
+        skipped.clear();
+        closings.clear();
         outbox.rewind();
     }
 

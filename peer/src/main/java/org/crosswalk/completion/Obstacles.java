@@ -5,9 +5,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Way;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -75,15 +77,43 @@ final class Obstacles {
         for (Claim claim : claims) {
             for (Claim.Part part : claim.parts()) {
                 int edited = Gate.tableOf(part.edit());
-                for (Relation table : prospects.of(claim, part)) {
-                    if (!arrived.contains(part.edit())
-                            || (edited != 0 && !reach.around(edited, cuts).contains(table))) {
-                        return new Block(claim, table);
+                for (Way way : prospects.of(claim, part)) {
+                    if (!hasArrived(part.edit(), way, arrived)
+                            || (edited != 0 && !reach.around(edited, cuts).contains(way.target()))) {
+                        return new Block(claim, way.target());
                     }
                 }
             }
         }
         return null;
+    }
+
+    /** What {@link #block} needs to know of the edits that a message brings. */
+    static Set<Long> arrivalsOf(Message message) {
+        Set<Long> arrived = new HashSet<>();
+        for (Delivery delivery : message.deliveries()) {
+            delivery.forEachGate(gate -> gate.edits().forEach(edit -> {
+                arrived.add(edit);
+                if (Gate.isShare(edit)) {
+                    arrived.add(in(delivery.row().owner(), edit));
+                }
+            }));
+        }
+        return arrived;
+    }
+
+    /** A course that has come with another exam does not stand for this one, but only for what it says of the course. */
+    private static boolean hasArrived(long edit, Way way, Set<Long> arrived) {
+        long share = Gate.shareOf(edit);
+        return arrived.contains(Gate.wholeOf(edit))
+                || arrived.contains(
+                        edit == share || way.isIndirect()
+                                ? share
+                                : in(way.target().id(), share));
+    }
+
+    private static long in(int table, long share) {
+        return share ^ (long) table << Integer.SIZE;
     }
 
     private static Encoder key(Claim claim) {

@@ -1,11 +1,10 @@
 package org.crosswalk.completion;
 
 import com.google.common.base.Suppliers;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.Scope;
@@ -42,12 +41,13 @@ final class Prospects {
         return !waysOf(claim, part).isEmpty();
     }
 
-    Set<Relation> of(Claim claim, Claim.Part part) {
+    /** The ways that are open. */
+    List<Way> of(Claim claim, Claim.Part part) {
         Relation table = catalogue.relation(part.table());
         boolean namesRow = part.key().size() == table.table().key().size();
         boolean isNarrow = namesRow && isNarrow(claim, part, table);
         Map<Subject, Boolean> scouted = new HashMap<>();
-        Set<Relation> targets = new LinkedHashSet<>();
+        List<Way> open = new ArrayList<>(0);
         for (Way way : waysOf(claim, part)) {
             Subject subject = way.subject();
             boolean isOpen = way.isIndirect()
@@ -57,10 +57,10 @@ final class Prospects {
                                     ? mayHave(table, part, way.constants())
                                     : scouted.computeIfAbsent(subject, _ -> isScouted(table, part, subject)));
             if (isOpen) {
-                targets.add(way.target());
+                open.add(way);
             }
         }
-        return targets;
+        return open;
     }
 
     /** Whether it leaves alone all that this peer has about other subjects. Origins that share a parent may upset each other. */

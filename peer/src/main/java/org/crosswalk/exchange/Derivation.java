@@ -14,6 +14,7 @@ final class Derivation {
     private final Seals seals;
     private final Gate carrier;
     private final Time since;
+    private final boolean isShared;
     private final List<Row> rows = new ArrayList<>();
     private final List<Pass> passes = new ArrayList<>();
     /** For each height of the stack, the span in which all the passes up to it can be alive. */
@@ -23,9 +24,19 @@ final class Derivation {
 
     /** Nothing has changed before the time {@code since}. */
     Derivation(Seals seals, Gate carrier, Time since) {
+        this(seals, carrier, since, false);
+    }
+
+    private Derivation(Seals seals, Gate carrier, Time since, boolean isShared) {
+        this.isShared = isShared;
         this.seals = seals;
         this.carrier = carrier;
         this.since = since;
+    }
+
+    /** The same round, for the rows that exports send. */
+    Derivation shared() {
+        return new Derivation(seals, carrier, since, true);
     }
 
     /** Nothing has changed before this transaction. */
@@ -93,6 +104,10 @@ final class Derivation {
             return null;
         }
         List<News> news = news(born, gate, isNew);
+        if (isShared) {
+            gate = gate.shared();
+            news = news.stream().map(item -> item.behind(item.gate().shared())).toList();
+        }
         return isNew ? new Effect(born, gate, news) : news.isEmpty() ? null : new Effect(null, gate, news);
     }
 

@@ -125,8 +125,9 @@ final class Exports {
         row.forget(news -> row.passes.stream().noneMatch(pass -> pass.isEndedBy(news)));
         row.stir();
         RowId head = conclusions.key(rule, slots).row();
+        Derivation shared = round.shared();
         for (Pass pass : row.passes) {
-            round.forward(
+            shared.forward(
                     row,
                     pass,
                     false,

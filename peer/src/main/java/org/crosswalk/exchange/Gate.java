@@ -19,6 +19,7 @@ public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean r
     public static final Gate OPEN = new Gate(Stamp.FIRST, List.of(), List.of(), false, true);
     private static final int MAX_EDITS = 8;
     private static final int INDEX_BITS = 30;
+    private static final long SHARED = 1L << INDEX_BITS - 1;
 
     /** The gate of what depends on nothing but this transaction. */
     public static Gate of(Stamp carrier, List<Long> edits) {
@@ -36,6 +37,26 @@ public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean r
 
     public static int tableOf(long edit) {
         return (int) (edit >> 32);
+    }
+
+    /** The name of an edit's share in a row that many edits give, such as an exam's in its course. */
+    public static long shareOf(long edit) {
+        return edit | SHARED;
+    }
+
+    public static boolean isShare(long edit) {
+        return (edit & SHARED) != 0;
+    }
+
+    /** The edit itself, of which this may be a share. */
+    public static long wholeOf(long edit) {
+        return edit & ~SHARED;
+    }
+
+    /** For a row that many edits give. That it has got somewhere does not show that their own rows have. */
+    Gate shared() {
+        return new Gate(
+                carrier, needs, edits.stream().map(Gate::shareOf).distinct().toList(), returned, visible);
     }
 
     /** This gate, needing the other's unsealed transactions too. */
@@ -56,7 +77,7 @@ public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean r
                 : new Gate(carrier, all, caused.edits, hasReturned, false);
     }
 
-    /** This gate, with the other's edits too if it has the same carrier. */
+    /** This gate, with the other's edits too if it has the same carrier. Shares count only where there is nothing else. */
     Gate causedBy(Gate other) {
         if (!carrier.equals(other.carrier) || (edits.containsAll(other.edits) && (returned || !other.returned))) {
             return this;
@@ -65,6 +86,9 @@ public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean r
         if (!all.containsAll(edits)) {
             TreeSet<Long> union = new TreeSet<>(edits);
             union.addAll(other.edits);
+            if (!union.stream().allMatch(Gate::isShare)) {
+                union.removeIf(Gate::isShare);
+            }
             all = union.stream()
                     .sorted(Comparator.comparing(Gate::scopeOf))
                     .limit(MAX_EDITS)

@@ -28,11 +28,15 @@ public enum Space {
     OUTBOX('o'),
     /** origin: the latest of its sealed transactions that has been judged here. */
     SEAL('e'),
-    /** position: a claim or a closing, in the order in which they became known here. */
+    /** origin: how far its page of the board is written, and how many of its claims are open. */
+    PAGE('P'),
+    /** neighbour, origin: that origin's transactions have used the link. */
+    FOLLOWED('F'),
+    /** origin, position: a claim or a closing, in the order in which they became known here. */
     BOARD('b'),
-    /** sender, addressee, sequence number: where an open claim is on the board. */
+    /** origin, sender, addressee, sequence number: where an open claim is on the board. */
     CLAIM('m'),
-    /** sender, addressee: the latest closing on that link, and where it is on the board. */
+    /** origin, sender, addressee: the latest closing on that link, and where it is on the board. */
     CLOSING('g'),
     /** transaction, sender, addressee, sequence number: an open claim that may keep it from showing here. */
     OBSTACLE('k'),
