@@ -15,6 +15,7 @@ import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Step;
 
 /** Turns what has become complete into one atomic change of the tables that breaks no constraint. */
@@ -76,16 +77,28 @@ public final class Admission {
 
     /** The row as clients see it, with the entries behind it. */
     public Inspection inspect(RowId row) {
+        return new Inspection(shown(row));
+    }
+
+    /** The same in words, with those values marked that the witness rests on. */
+    public Explanation explain(RowId row, Set<Long> witness) {
+        return new Explainer(shown(row), parts.rows().get(row), parts.catalogue(), parts.policy(), holds, witness)
+                .explain();
+    }
+
+    /** The rows whose history names a transaction. */
+    public List<RowId> rowsOf(Stamp transaction) {
+        return List.copyOf(court.touched().from(transaction, false).getOrDefault(transaction, Set.of()));
+    }
+
+    private View shown(RowId row) {
         View view = view(row);
         if (!Objects.equals(view.values(), court.tables().get(row))
                 && parts.rows().thaw(row)) {
             view = view(row);
         }
         boolean isLent = view.values() == null && court.tables().get(row) != null;
-        return new Inspection(
-                isLent ? new View(view.history, holds::has, true) : view,
-                parts.rows().get(row),
-                parts.catalogue());
+        return isLent ? new View(view.history, holds::has, true) : view;
     }
 
     private View view(RowId row) {

@@ -73,17 +73,25 @@ public final class Holds {
                 ? Space.HOLD.key()
                 : Space.HOLD.key().raw(HexFormat.of().parseHex(afterCursor)).octet(0);
         batch.scan(Space.HOLD.key(), first, (key, value) -> {
-            Reason reason = read(value);
-            page.add(new Hold(
-                    Stamp.read(Decoder.ofKey(key)).name(catalogue),
-                    reason.code(),
-                    reason.message(),
-                    catalogue.relation(reason.row().owner()).table(),
-                    reason.row().key(),
-                    HexFormat.of().formatHex(key, 1, key.length)));
+            page.add(describe(Stamp.read(Decoder.ofKey(key)), read(value)));
             return page.size() < limit;
         });
         return page;
+    }
+
+    public @Nullable Hold find(Stamp stamp) {
+        Reason reason = get(stamp);
+        return reason == null ? null : describe(stamp, reason);
+    }
+
+    private Hold describe(Stamp stamp, Reason reason) {
+        return new Hold(
+                stamp.name(catalogue),
+                reason.code(),
+                reason.message(),
+                catalogue.relation(reason.row().owner()).table(),
+                reason.row().key(),
+                HexFormat.of().formatHex(stamp.write(new Encoder()).toBytes()));
     }
 
     boolean has(Unit unit) {

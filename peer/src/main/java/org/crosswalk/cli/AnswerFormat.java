@@ -36,9 +36,7 @@ enum AnswerFormat {
                 answer.columns().stream().map(name -> "-".repeat(name.length())).toList());
         for (List<Value> row : answer.rows()) {
             lines.add(row.stream()
-                    .map(value -> value instanceof Value.Placeholder unknown
-                            ? "?" + Values.hex(unknown).substring(0, 8)
-                            : Values.plain(value))
+                    .map(value -> value instanceof Value.Placeholder ? Words.value(value) : Values.plain(value))
                     .toList());
         }
         Columns.print(lines, out);

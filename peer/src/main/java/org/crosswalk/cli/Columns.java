@@ -20,8 +20,12 @@ final class Columns {
             for (int i = 0; i < row.size(); i++) {
                 line.append(row.get(i)).repeat(' ', widths[i] - row.get(i).length() + 2);
             }
-            // Another peer's data must not be able to steer this terminal.
-            out.println(line.toString().replaceAll("\\p{Cc}", " ").stripTrailing());
+            line(line.toString(), out);
         }
+    }
+
+    /** Another peer's data must not be able to steer this terminal. */
+    static void line(String text, PrintWriter out) {
+        out.println(text.replaceAll("\\p{Cc}", " ").stripTrailing());
     }
 }

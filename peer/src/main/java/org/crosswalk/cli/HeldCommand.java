@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code crosswalk held}. */
-@Command(name = "held", description = "Lists the transactions that a peer holds, with the reasons.")
+@Command(name = "held", description = "Lists the transactions that a peer holds: why, and what would lift each.")
 final class HeldCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -28,25 +28,24 @@ final class HeldCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         PeerClient client = peer.client();
-        List<List<String>> rows = new ArrayList<>();
+        List<JsonNode> holds = new ArrayList<>();
         String next = null;
         do {
-            JsonNode page = client.held(next, limit - rows.size());
-            for (JsonNode hold : page.path("held")) {
-                rows.add(List.of(
-                        hold.path("transaction").asText(),
-                        hold.path("reason").asText(),
-                        hold.path("table").asText() + " " + hold.path("key"),
-                        hold.path("message").asText()));
-            }
+            JsonNode page = client.held(next, limit - holds.size());
+            page.path("held").forEach(holds::add);
             next = page.path("next").textValue();
-        } while (next != null && rows.size() < limit);
+        } while (next != null && holds.size() < limit);
         PrintWriter out = spec.commandLine().getOut();
-        if (rows.isEmpty()) {
+        if (holds.isEmpty()) {
             out.println(peer.name() + " holds nothing.");
-        } else {
-            rows.addFirst(List.of("transaction", "reason", "row", "message"));
-            Columns.print(rows, out);
+        }
+        for (JsonNode hold : holds) {
+            Columns.line(
+                    hold.path("transaction").asText() + " is held as "
+                            + hold.path("reason").asText() + ", at " + Words.row(hold),
+                    out);
+            Columns.line("  why:         " + hold.path("message").asText(), out);
+            Columns.line("  lifts when:  " + hold.path("lifts_when").asText(), out);
         }
         if (next != null) {
             out.println("There are more; raise --limit to see them.");

@@ -28,6 +28,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             SqlCommand.class,
             ImportCommand.class,
             ExportCommand.class,
+            WhyCommand.class,
+            ArrivedCommand.class,
             HeldCommand.class,
             OfflineCommand.class,
             OnlineCommand.class,

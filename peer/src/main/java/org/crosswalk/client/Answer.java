@@ -16,7 +16,7 @@ public record Answer(List<String> columns, List<List<Value>> rows) {
                         .toList());
     }
 
-    private static Value value(JsonNode cell) {
+    public static Value value(JsonNode cell) {
         return switch (cell.getNodeType()) {
             case NUMBER ->
                 cell.isIntegralNumber() && cell.canConvertToLong()

@@ -18,6 +18,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -74,7 +75,30 @@ public final class PeerClient {
                             .sslContext(tls)
                             .build());
         }
-        return new PeerClient(http, peer.name(), Addresses.apiUri(peer), credentials.token(), Duration.ofMinutes(10));
+        return new PeerClient(http, peer.name(), Addresses.apiUri(peer), token(credentials), Duration.ofMinutes(10));
+    }
+
+    /** A registrar may have been given no more than the read-only token of another campus. */
+    private static String token(Credentials credentials) throws IOException {
+        try {
+            return credentials.token();
+        } catch (NoSuchFileException _) {
+            return credentials.readToken();
+        }
+    }
+
+    /** For questions to many peers: it fails soon if the peer is not there, and waits longer for one that is at work. */
+    public static PeerClient reach(Path networkFolder, Peer peer) throws IOException {
+        if (!Credentials.of(networkFolder, peer.name()).exist()) {
+            throw new IOException("there is no token for " + peer.name() + " in " + networkFolder.resolve("secrets"));
+        }
+        PeerClient client = of(networkFolder, peer);
+        try {
+            client.withTimeout(Duration.ofSeconds(3)).get("/v1/health");
+        } catch (ApiException _) {
+            // It is there, and says what is wrong if that matters to the question.
+        }
+        return client.withTimeout(Duration.ofMinutes(1));
     }
 
     /** The same client, giving up on an answer after this long. */
@@ -111,11 +135,22 @@ public final class PeerClient {
 
     /** One page, with {@code held} and perhaps {@code next}. */
     public JsonNode held(@Nullable String after, int limit) throws IOException {
-        return get("/v1/held?limit=" + limit + (after == null ? "" : "&after=" + URLEncoder.encode(after, UTF_8)));
+        return get("/v1/held?limit=" + limit + (after == null ? "" : "&after=" + encoded(after)));
     }
 
     public JsonNode why(String table, String keyJson) throws IOException {
-        return get("/v1/why?table=" + URLEncoder.encode(table, UTF_8) + "&key=" + URLEncoder.encode(keyJson, UTF_8));
+        return get("/v1/why?table=" + encoded(table) + "&key=" + encoded(keyJson));
+    }
+
+    /** The explanations of the rows from which a mapping that reads this peer made a value. */
+    public JsonNode premises(String transaction, String mapping, String witness) throws IOException {
+        return get("/v1/premises?transaction=" + encoded(transaction) + "&mapping=" + encoded(mapping) + "&witness="
+                        + encoded(witness))
+                .path("rows");
+    }
+
+    public JsonNode receipt(String transaction) throws IOException {
+        return get("/v1/receipt?transaction=" + encoded(transaction));
     }
 
     public void setOffline(boolean offline) throws IOException {
@@ -142,6 +177,10 @@ public final class PeerClient {
         return JSON.readTree(open(request(path)
                 .header("Content-Type", "application/json")
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(json))));
+    }
+
+    private static String encoded(String parameter) {
+        return URLEncoder.encode(parameter, UTF_8);
     }
 
     private HttpRequest.Builder request(String path) {

@@ -251,7 +251,8 @@ public final class Gatekeeper {
                 && !waiting.has(transaction);
     }
 
-    private boolean hasBeenShown(Stamp transaction) {
+    /** Whether a transaction has had its turn here, even if it brought nothing. */
+    public boolean hasBeenShown(Stamp transaction) {
         NavigableMap<Stamp, Pending> ofOrigin = pending.get(transaction.origin());
         Pending entry = ofOrigin == null ? null : ofOrigin.get(transaction);
         return entry != null ? entry.isLate : parts.seals().has(transaction) && !waiting.has(transaction);

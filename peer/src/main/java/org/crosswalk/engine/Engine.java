@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Transaction;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
@@ -164,9 +167,12 @@ public final class Engine {
     }
 
     public Explanation why(Table table, List<Value> key) {
-        return core.admission
-                .inspect(RowId.of(catalogue.relation(self, table.name()), key))
-                .explain();
+        return core.admission.explain(RowId.of(catalogue.relation(self, table.name()), key), Set.of());
+    }
+
+    /** It is good until the next turn. */
+    public Inquiry inquire(Stamp transaction) {
+        return new Inquiry(core, transaction, transaction.origin() == Ids.of(self));
     }
 
     /** This peer's own transactions after the given clock, in order. */

@@ -46,6 +46,10 @@ public final class Advert {
         return route;
     }
 
+    public List<Long> witness() {
+        return Arrays.stream(witness).boxed().toList();
+    }
+
     public Gate gate() {
         return gate;
     }

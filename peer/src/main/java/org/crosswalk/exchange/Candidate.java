@@ -37,8 +37,8 @@ public final class Candidate {
         return overriders;
     }
 
-    /** The mappings of the shortest way by which it last came. It is empty if the entry was made here. */
-    public List<Integer> route() {
+    /** The advert of the shortest way by which it last came. */
+    public Advert lastAdvert() {
         int best = 0;
         for (int i = 1; i < adverts.size(); i++) {
             int order = lives.get(i).end(0).compareTo(lives.get(best).end(0));
@@ -49,7 +49,7 @@ public final class Candidate {
                     ? i
                     : best;
         }
-        return adverts.get(best).route;
+        return adverts.get(best);
     }
 
     public boolean isEnteredHere() {

@@ -10,7 +10,7 @@ import org.crosswalk.plan.Rule;
 
 /** Runs the rules that read a row which the current round has stirred. */
 final class Chase {
-    private record Trigger(Rule rule, Matcher matcher, int atom, Join join) {}
+    record Trigger(Rule rule, Matcher matcher, int atom, Join join) {}
 
     private final String self;
     private final Conclusions conclusions;
@@ -33,8 +33,12 @@ final class Chase {
         }
     }
 
+    List<Trigger> triggers(Relation relation) {
+        return triggers.getOrDefault(relation, List.of());
+    }
+
     void follow(Relation relation, Row row, Derivation round, Mail mail) {
-        for (Trigger trigger : triggers.getOrDefault(relation, List.of())) {
+        for (Trigger trigger : triggers(relation)) {
             Rule rule = trigger.rule();
             if (isStirred(trigger, row)) {
                 Relation target = rule.target();

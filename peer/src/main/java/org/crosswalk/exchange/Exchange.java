@@ -39,6 +39,7 @@ public final class Exchange {
     private final Aliases aliases;
     private final Unifier.Context unifying;
     private final Resender resender;
+    private final Tracer tracer;
     private final long tokenSeries;
     private final Sightings sightings;
     private final Scouts scouts;
@@ -55,6 +56,7 @@ public final class Exchange {
         Conclusions conclusions = new Conclusions(parts.catalogue(), names, parts.policy(), stops);
         exports = new Exports(parts.rows(), picker, parts.seals(), conclusions);
         chase = new Chase(self, plan.rules(), parts.rows(), indexes, conclusions, exports);
+        tracer = new Tracer(parts, chase, conclusions);
         aliases = new Aliases(parts.catalogue(), parts.rows(), parts.policy());
         unifying = new Unifier.Context(self, parts.batch(), parts.rows(), names, plan.identifiers());
         sightings = new Sightings(parts.batch(), names, Spill.parentPositions(parts.catalogue(), self));
@@ -62,6 +64,10 @@ public final class Exchange {
         restatements = new Restatements(self, parts.catalogue(), parts.batch());
         resender = new Resender(parts, plan.rules(), indexes, conclusions, aliases, scouts);
         tokenSeries = picker.draw();
+    }
+
+    public Tracer tracer() {
+        return tracer;
     }
 
     public Resender resender() {

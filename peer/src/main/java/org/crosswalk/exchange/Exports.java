@@ -45,9 +45,13 @@ final class Exports {
 
     /** Where the current round puts what this match of a rule gives. */
     Delivery offer(Rule rule, Value[] slots) {
+        return offers.computeIfAbsent(row(rule, slots), Delivery::new);
+    }
+
+    static RowId row(Rule rule, Value[] slots) {
         List<Value> group = new ArrayList<>();
         requireNonNull(rule.group()).forEach(slot -> group.add(slots[slot]));
-        return offers.computeIfAbsent(new RowId(RowId.Kind.EXPORT, rule.id(), group), Delivery::new);
+        return new RowId(RowId.Kind.EXPORT, rule.id(), group);
     }
 
     /** Ends the round: sends on what the offers change. */

@@ -2,8 +2,10 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,11 @@ public final class Row {
 
     public List<Advert> adverts() {
         return adverts;
+    }
+
+    /** The entries of this row that something with this witness rests on. */
+    public Stream<Entry> passedInto(Set<Long> witness) {
+        return passes.stream().filter(pass -> witness.contains(pass.token)).map(Pass::entry);
     }
 
     /** Whether every advert of this row that is still alive rests on the existence of the other, and was derived by the test's mappings. */

@@ -1,9 +1,12 @@
 package org.crosswalk.exchange;
 
 import java.util.HexFormat;
+import org.crosswalk.network.Network;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names a transaction, and gives its place in the one order of all transactions.
@@ -51,6 +54,14 @@ public record Stamp(long clock, int origin) implements Comparable<Stamp> {
     /** The bytes keep each origin's stamps together, in order. */
     public Encoder writeByOrigin(Encoder out) {
         return out.fixed32(origin).fixed64(clock);
+    }
+
+    /** The inverse of {@link #name}, or null for a text that is no transaction's id in this network. */
+    public static @Nullable Stamp named(String id, Network network) {
+        String[] parts = id.split(":", -1);
+        return parts.length == 2 && network.peers().containsKey(parts[0]) && parts[1].matches("[1-9][0-9]{0,17}")
+                ? new Stamp(Long.parseLong(parts[1]), Ids.of(parts[0]))
+                : null;
     }
 
     /** The id by which clients know the transaction. */

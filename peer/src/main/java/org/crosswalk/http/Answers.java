@@ -3,11 +3,12 @@ package org.crosswalk.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import org.crosswalk.json.Json;
 import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Receipt;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
@@ -35,12 +36,7 @@ final class Answers {
         out.writeStartObject();
         out.writeArrayFieldStart("held");
         for (Hold hold : holds) {
-            out.writeStartObject();
-            out.writeStringField("transaction", hold.transaction());
-            out.writeStringField("reason", hold.reason());
-            out.writeStringField("message", hold.message());
-            tableAndKey(out, hold.table(), hold.key());
-            out.writeEndObject();
+            hold(out, hold);
         }
         out.writeEndArray();
         if (more) {
@@ -49,19 +45,16 @@ final class Answers {
         out.writeEndObject();
     }
 
-    static void why(JsonGenerator out, Table table, List<Value> key, Explanation explanation) throws IOException {
+    static void receipt(JsonGenerator out, String transaction, Receipt receipt, List<String> recipients)
+            throws IOException {
         out.writeStartObject();
-        tableAndKey(out, table, key);
-        row(out, table, explanation.row());
-        sources(out, "existence", explanation.existence());
-        out.writeArrayFieldStart("cells");
-        for (Explanation.Cell cell : explanation.cells()) {
-            out.writeStartObject();
-            out.writeStringField("column", cell.column());
-            sources(out, "sources", cell.sources());
-            out.writeEndObject();
+        out.writeStringField("transaction", transaction);
+        state(out, receipt.state());
+        if (receipt.hold() != null) {
+            out.writeFieldName("hold");
+            hold(out, receipt.hold());
         }
-        out.writeEndArray();
+        Json.writeStrings(out, "passes_to", recipients);
         out.writeEndObject();
     }
 
@@ -95,29 +88,27 @@ final class Answers {
         out.writeEndObject();
     }
 
-    private static void sources(JsonGenerator out, String field, List<Explanation.Source> sources) throws IOException {
-        out.writeArrayFieldStart(field);
-        for (Explanation.Source source : sources) {
-            out.writeStartObject();
-            out.writeFieldName("value");
-            ValueJson.write(out, source.value());
-            out.writeStringField("origin", source.origin());
-            out.writeStringField("transaction", source.transaction());
-            out.writeStringField("stamp", source.stamp());
-            Json.writeStrings(out, "route", source.route());
-            out.writeStringField("state", source.state());
-            out.writeEndObject();
-        }
-        out.writeEndArray();
+    private static void hold(JsonGenerator out, Hold hold) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("transaction", hold.transaction());
+        out.writeStringField("reason", hold.reason());
+        out.writeStringField("message", hold.message());
+        out.writeStringField("lifts_when", hold.liftsWhen());
+        tableAndKey(out, hold.table(), hold.key());
+        out.writeEndObject();
     }
 
-    private static void tableAndKey(JsonGenerator out, Table table, List<Value> key) throws IOException {
+    static void state(JsonGenerator out, Enum<?> state) throws IOException {
+        out.writeStringField("state", state.name().toLowerCase(Locale.ROOT));
+    }
+
+    static void tableAndKey(JsonGenerator out, Table table, List<Value> key) throws IOException {
         out.writeStringField("table", table.name());
         out.writeFieldName("key");
         ValueJson.writeKey(out, table, key);
     }
 
-    private static void row(JsonGenerator out, Table table, @Nullable List<Value> row) throws IOException {
+    static void row(JsonGenerator out, Table table, @Nullable List<Value> row) throws IOException {
         out.writeFieldName("row");
         if (row == null) {
             out.writeNull();

@@ -40,12 +40,15 @@ public final class Api {
     private static List<Route> routes(Network network, String name, Keeper keeper) {
         Peer peer = network.peer(name);
         StateEndpoints state = new StateEndpoints(peer, keeper);
+        InquiryEndpoints inquiry = new InquiryEndpoints(network, name, keeper);
         return List.of(
                 new Route("POST", "/v1/transactions", WRITE, state.whenReady(new CommitEndpoint(peer, keeper))),
                 new Route("POST", "/v1/query", READ, state.whenReady(new QueryEndpoint(keeper))),
                 new Route("GET", "/v1/changes", READ, state.whenReady(new ChangesEndpoint(peer, keeper))),
                 new Route("GET", "/v1/held", READ, state.whenReady(state::held)),
                 new Route("GET", "/v1/why", READ, state.whenReady(state::why)),
+                new Route("GET", "/v1/premises", READ, state.whenReady(inquiry::premises)),
+                new Route("GET", "/v1/receipt", READ, state.whenReady(inquiry::receipt)),
                 new Route("GET", "/v1/network", READ, new NetworkEndpoint(network, peer)),
                 new Route("GET", "/", Keyring.Access.NONE, ConsoleFiles::answer),
                 new Route("GET", "/console/*", Keyring.Access.NONE, ConsoleFiles::answer),

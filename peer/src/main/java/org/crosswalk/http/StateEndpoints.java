@@ -93,7 +93,7 @@ record StateEndpoints(Peer peer, Keeper keeper) {
         List<Value> key = key(table, request.requiredParameter("key"));
         return keeper.instance()
                 .read(engine -> engine.why(table, key))
-                .thenApply(explanation -> Reply.json(200, out -> Answers.why(out, table, key, explanation)));
+                .thenApply(explanation -> Reply.json(200, out -> Explanations.why(out, explanation)));
     }
 
     private static List<Value> key(Table table, String json) throws IOException {

@@ -135,6 +135,11 @@ public final class Log {
         return read(new Decoder(page.bytes()));
     }
 
+    public @Nullable Page find(long clock) {
+        byte[] bytes = batch.get(key(clock));
+        return bytes == null ? null : new Page(clock, bytes);
+    }
+
     public Page page(long clock) {
         return clock > recentAfter
                 ? requireNonNull(recent.get(clock))

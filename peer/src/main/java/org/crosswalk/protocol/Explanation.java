@@ -1,6 +1,8 @@
 package org.crosswalk.protocol;
 
+import java.time.Instant;
 import java.util.List;
+import org.crosswalk.network.Table;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -10,15 +12,46 @@ import org.jspecify.annotations.Nullable;
  * @param row as it shows, or null if it does not
  * @param existence what supports the row itself
  */
-public record Explanation(@Nullable List<Value> row, List<Source> existence, List<Cell> cells) {
+public record Explanation(
+        Table table, List<Value> key, @Nullable List<Value> row, List<Source> existence, List<Cell> cells) {
     public record Cell(String column, List<Source> sources) {}
 
     /**
      * One value that reached a cell.
      *
+     * @param time of its stamp, which is ahead of the time of day if any clock that its origin had heard from was
      * @param route the mappings that it came through, from the origin on; empty if it was entered here
-     * @param state {@code shown}, {@code agrees}, {@code lost}, {@code overridden}, {@code held} or {@code arriving}
+     * @param witness the tokens by which the peers on its route know the rows that it was made from
+     * @param isUsed whether the witness that was asked about rests on it
      */
     public record Source(
-            Value value, String origin, String transaction, String stamp, List<String> route, String state) {}
+            Value value,
+            String origin,
+            String transaction,
+            String stamp,
+            Instant time,
+            List<String> route,
+            List<Long> witness,
+            Fate fate,
+            boolean isUsed) {}
+
+    /**
+     * What has become of a value.
+     *
+     * @param by the transaction that beat, overrode or removed it, or with which it is held
+     */
+    public record Fate(
+            State state, @Nullable String by, @Nullable String because) {}
+
+    public enum State {
+        SHOWN,
+        AGREES,
+        LOST,
+        OVERRIDDEN,
+        /** It would show if its row did. */
+        HIDDEN,
+        REMOVED,
+        HELD,
+        ARRIVING
+    }
 }

@@ -30,7 +30,9 @@ record Writes(RemoteTables remote, Pending pending) {
         Table table = remote.table(Syntax.unquoted(insert.name()));
         List<Integer> columns = insert.names() == null
                 ? all(table)
-                : positions(table, insert.names().name());
+                : positions(
+                        table,
+                        insert.names().name().stream().map(Syntax::unquoted).toList());
         List<List<Value>> rows = constants(insert.query());
         List<Value> defaults =
                 table.columns().stream().map(Table.Column::defaultValue).toList();
@@ -48,7 +50,7 @@ record Writes(RemoteTables remote, Pending pending) {
         List<Integer> columns = positions(
                 table,
                 update.assignment().stream()
-                        .map(SqlParser.AssignmentContext::name)
+                        .map(assignment -> Syntax.unquoted(assignment.name()))
                         .toList());
         StringBuilder results = new StringBuilder(SqlText.columns(table));
         for (int i = 0; i < columns.size(); i++) {
@@ -114,7 +116,7 @@ record Writes(RemoteTables remote, Pending pending) {
         return rows;
     }
 
-    private static Map<Integer, Value> cells(Table table, List<Integer> columns, List<Value> values) {
+    static Map<Integer, Value> cells(Table table, List<Integer> columns, List<Value> values) {
         if (columns.size() != values.size()) {
             throw new StatementException("a row has " + values.size() + " values for " + columns.size() + " columns");
         }
@@ -154,10 +156,9 @@ record Writes(RemoteTables remote, Pending pending) {
         return IntStream.range(0, table.columns().size()).boxed().toList();
     }
 
-    private static List<Integer> positions(Table table, List<SqlParser.NameContext> names) {
+    static List<Integer> positions(Table table, List<String> names) {
         List<Integer> positions = new ArrayList<>();
-        for (SqlParser.NameContext written : names) {
-            String name = Syntax.unquoted(written);
+        for (String name : names) {
             int position = table.position(name);
             if (position < 0) {
                 throw new StatementException(

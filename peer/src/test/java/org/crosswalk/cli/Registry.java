@@ -1,5 +1,6 @@
 package org.crosswalk.cli;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -7,8 +8,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.crosswalk.definition.NetworkReader;
@@ -16,17 +18,16 @@ import org.crosswalk.network.Network;
 import org.crosswalk.process.RunningPeer;
 import org.crosswalk.process.TestNetwork;
 
-/** The test network of north and south, running in this process, and the command line pointed at it. */
+/** A copy of a network, running in this process, and the command line pointed at it. */
 final class Registry implements AutoCloseable {
     record Outcome(int exitCode, String out, String err) {}
 
     final Path folder;
     final Network network;
-    private final List<RunningPeer> peers = new ArrayList<>();
+    private final Map<String, RunningPeer> peers = new HashMap<>();
 
-    Registry(Path scratch) throws IOException, InterruptedException {
+    Registry(Path scratch, Path original) throws IOException, InterruptedException {
         folder = scratch.resolve("network");
-        Path original = Path.of("src/test/resources/networks/registry");
         try (Stream<Path> files = Files.walk(original)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 Path copy = folder.resolve(original.relativize(file));
@@ -40,7 +41,7 @@ final class Registry implements AutoCloseable {
         }
         network = NetworkReader.read(folder);
         for (String name : network.peers().keySet()) {
-            peers.add(RunningPeer.start(folder, network, name, scratch.resolve(name)));
+            peers.put(name, RunningPeer.start(folder, network, name, scratch.resolve(name)));
         }
     }
 
@@ -77,9 +78,20 @@ final class Registry implements AutoCloseable {
         return ok("sql", peer, query, "--format", "csv").lines().skip(1).toList();
     }
 
+    /** Runs statements, waits until the network is quiet, and returns the id of their last transaction. */
+    String commit(String peer, String sql) {
+        String said = ok("sql", peer, sql).strip();
+        ok("wait");
+        return said.substring(said.lastIndexOf(' ') + 1, said.length() - 1);
+    }
+
+    void stop(String peer) throws IOException {
+        requireNonNull(peers.remove(peer)).close();
+    }
+
     @Override
     public void close() throws IOException {
-        for (RunningPeer peer : peers) {
+        for (RunningPeer peer : peers.values()) {
             peer.close();
         }
     }

@@ -15,7 +15,11 @@ abstract class WithRegistry {
 
     @BeforeEach
     void start() throws IOException, InterruptedException {
-        registry = new Registry(scratch);
+        registry = new Registry(scratch, network());
+    }
+
+    Path network() {
+        return Path.of("src/test/resources/networks/registry");
     }
 
     @AfterEach

@@ -1,0 +1,66 @@
+package org.crosswalk.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.crosswalk.client.RemoteTables;
+import org.crosswalk.json.Json;
+import org.crosswalk.json.ValueJson;
+import org.crosswalk.network.Table;
+import org.crosswalk.shell.Lookup;
+import org.crosswalk.value.Value;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code crosswalk why}. */
+@Command(
+        name = "why",
+        description =
+                "Follows a row across the peers to the transactions that entered it, and shows what lost and why.")
+final class WhyCommand implements Callable<Integer> {
+    private static final int MAX_ROWS = 10;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private PeerArguments peer;
+
+    @Parameters(index = "2", paramLabel = "TABLE", description = "The table at that peer.")
+    private String tableName;
+
+    @Parameters(
+            index = "3..*",
+            arity = "1..*",
+            paramLabel = "COLUMN=VALUE",
+            description = "Such as student=7 course=LAW1. A row that does not show needs its whole key.")
+    private Map<String, String> cells;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        RemoteTables remote = peer.tables();
+        Table table = remote.table(tableName);
+        List<List<Value>> keys = Lookup.keys(remote, table, cells, MAX_ROWS + 1);
+        if (keys.isEmpty()) {
+            throw new IOException("no row of " + table.name() + " at " + peer.name()
+                    + " has these values; to ask about one that does not show, give just its whole key");
+        }
+        PrintWriter out = spec.commandLine().getOut();
+        WhyReport report = new WhyReport(peer.network, peer.name(), out);
+        for (List<Value> key : keys.subList(0, Math.min(keys.size(), MAX_ROWS))) {
+            byte[] json = Json.bytes(generator -> ValueJson.writeKey(generator, table, key));
+            report.print(remote.client().why(table.name(), new String(json, UTF_8)));
+        }
+        if (keys.size() > MAX_ROWS) {
+            out.println("These are the first " + MAX_ROWS + " rows; name more columns to see others.");
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,126 @@
+package org.crosswalk.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.crosswalk.network.Network;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one transaction is, put together from what every peer says. A peer cannot know what it has not heard of, but the
+ * peers before it know what they have for it.
+ */
+public final class Whereabouts {
+    public enum State {
+        SHOWS,
+        HOLDS,
+        /** A peer that has it passes it on to this one. */
+        IS_TO_GET,
+        /** It has not heard of it, and it is not known yet what the peers before it will pass on. */
+        MAY_GET,
+        /** It did not answer, and the transaction is or may be for it. */
+        UNREACHABLE,
+        /** It did not answer, but nothing of the transaction goes there. */
+        UNREACHABLE_UNCONCERNED,
+        UNCONCERNED
+    }
+
+    /** {@code detail} says why it is held, who passes it on, or why the peer could not be asked. */
+    public record Place(State state, String detail) {}
+
+    /** Either a receipt, or the failure to get one. */
+    record Reply(JsonNode receipt, @Nullable IOException failure) {
+        String state() {
+            return receipt.path("state").asText();
+        }
+    }
+
+    private Whereabouts() {}
+
+    /** Throws if its origin says that there is no such transaction. */
+    public static SortedMap<String, Place> of(Path folder, Network network, String transaction)
+            throws IOException, InterruptedException {
+        String origin = transaction.replaceFirst("(?s):.*", "");
+        if (origin.equals(transaction) || !network.peers().containsKey(origin)) {
+            throw new IOException("'" + transaction + "' is not the id of a transaction of this network, which is"
+                    + " a peer's name, a colon and a number");
+        }
+        SortedMap<String, Reply> replies = Sweep.each(network.peers().keySet(), peer -> {
+            try {
+                return new Reply(PeerClient.reach(folder, network.peer(peer)).receipt(transaction), null);
+            } catch (IOException e) {
+                return new Reply(MissingNode.getInstance(), e);
+            }
+        });
+        for (Reply reply : replies.values()) {
+            if (reply.failure() instanceof ApiException refusal
+                    && (refusal.status() == 400 || (refusal.status() == 404 && reply.equals(replies.get(origin))))) {
+                throw refusal;
+            }
+        }
+        return of(network, origin, replies);
+    }
+
+    static SortedMap<String, Place> of(Network network, String origin, SortedMap<String, Reply> replies) {
+        Map<String, Set<String>> senders = new TreeMap<>(Map.of(origin, new TreeSet<>()));
+        replies.forEach((peer, reply) -> reply.receipt()
+                .path("passes_to")
+                .forEach(next -> senders.computeIfAbsent(next.asText(), _ -> new TreeSet<>())
+                        .add(peer)));
+        Set<String> open = new HashSet<>();
+        replies.forEach((peer, reply) -> {
+            boolean isWaiting = reply.receipt().at("/hold/reason").asText().equals("waiting_for_peer");
+            if (isWaiting
+                    || (senders.containsKey(peer) && !Set.of("shown", "held").contains(reply.state()))) {
+                open.add(peer);
+            }
+        });
+        addDownstream(network, replies, open);
+        SortedMap<String, Place> places = new TreeMap<>();
+        replies.forEach((peer, reply) -> places.put(peer, place(reply, senders.get(peer), open.contains(peer))));
+        return places;
+    }
+
+    /** Adds the peers that have said nothing final, and that mappings lead to from those where the matter is open. */
+    private static void addDownstream(Network network, Map<String, Reply> replies, Set<String> open) {
+        for (int known = 0; known < open.size(); ) {
+            known = open.size();
+            network.mappings().forEach(mapping -> {
+                Reply reply = requireNonNull(replies.get(mapping.target()));
+                if (open.contains(mapping.source())
+                        && (reply.failure() != null || reply.state().equals("not_yet"))) {
+                    open.add(mapping.target());
+                }
+            });
+        }
+    }
+
+    private static Place place(Reply reply, @Nullable Set<String> senders, boolean isOpen) {
+        String from = senders == null || senders.isEmpty() ? "" : "from " + String.join(", ", senders);
+        if (reply.failure() != null) {
+            String cause = String.valueOf(reply.failure().getMessage());
+            return !isOpen
+                    ? new Place(State.UNREACHABLE_UNCONCERNED, cause)
+                    : new Place(State.UNREACHABLE, from.isEmpty() ? cause : "it goes there " + from + ", but " + cause);
+        }
+        JsonNode hold = reply.receipt().path("hold");
+        return switch (reply.state()) {
+            case "shown" -> new Place(State.SHOWS, "");
+            case "held" ->
+                new Place(
+                        State.HOLDS,
+                        hold.path("message").asText() + "; it lifts when "
+                                + hold.path("lifts_when").asText());
+            default -> new Place(senders != null ? State.IS_TO_GET : isOpen ? State.MAY_GET : State.UNCONCERNED, from);
+        };
+    }
+}

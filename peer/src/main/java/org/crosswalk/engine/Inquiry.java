@@ -1,0 +1,60 @@
+package org.crosswalk.engine;
+
+import java.util.List;
+import java.util.Set;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.protocol.Explanation;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/** What this peer knows of one transaction. It can have very many rows, so the caller takes them a few at a time. */
+public final class Inquiry {
+    private final Core core;
+    private final Stamp transaction;
+    private final boolean isOwn;
+
+    Inquiry(Core core, Stamp transaction, boolean isOwn) {
+        this.core = core;
+        this.transaction = transaction;
+        this.isOwn = isOwn;
+    }
+
+    /** Null if this peer would be its origin, and has committed no such transaction. */
+    public @Nullable Receipt receipt() {
+        if (isOwn && core.log.find(transaction.clock()) == null) {
+            return null;
+        }
+        Hold hold = core.holds.find(transaction);
+        if (hold != null || isOwn) {
+            return new Receipt(hold == null ? Receipt.State.SHOWN : Receipt.State.HELD, hold);
+        }
+        if (!core.gatekeeper.hasBeenShown(transaction)) {
+            return new Receipt(Receipt.State.NOT_YET, null);
+        }
+        return new Receipt(rows().isEmpty() ? Receipt.State.UNAFFECTED : Receipt.State.SHOWN, null);
+    }
+
+    /** The rows that it has reached here, whether it shows or breaks a constraint. */
+    public List<RowId> rows() {
+        return core.admission.rowsOf(transaction);
+    }
+
+    /** Adds the peers that the mappings carry it to from these rows. */
+    public void addRecipients(List<RowId> rows, Set<String> peers) {
+        rows.forEach(row -> core.exchange.tracer().addRecipients(transaction, row, peers));
+    }
+
+    /** The rows from which a mapping made the value with this witness, if one of the given rows carried it. */
+    public List<Explanation> premises(String mapping, Set<Long> witness, List<RowId> rows) {
+        return rows.stream()
+                .map(row -> core.exchange.tracer().premises(Ids.of(mapping), transaction, witness, row))
+                .filter(found -> !found.isEmpty())
+                .limit(1)
+                .flatMap(List::stream)
+                .map(row -> core.admission.explain(row, witness))
+                .toList();
+    }
+}

@@ -1,0 +1,89 @@
+package org.crosswalk.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import org.crosswalk.driver.Keeper;
+import org.crosswalk.engine.Inquiry;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.network.Network;
+import org.crosswalk.protocol.Explanation;
+import org.crosswalk.protocol.Receipt;
+
+/** The endpoints with which a client follows a transaction forwards, or a value backwards, from peer to peer. */
+record InquiryEndpoints(Network network, String peer, Keeper keeper) {
+    private static final int ROWS_PER_TURN = 250;
+
+    /** {@code GET /v1/receipt}. */
+    CompletableFuture<Reply> receipt(Request request) {
+        request.allowParameters("transaction");
+        String id = request.requiredParameter("transaction");
+        Stamp transaction = RowReader.transaction(network, id);
+        return keeper.instance()
+                .read(engine -> engine.inquire(transaction).receipt())
+                .thenCompose(receipt -> {
+                    if (receipt == null) {
+                        throw new ApiError(404, "not_found", peer + " has committed no transaction " + id);
+                    }
+                    return withRecipients(transaction, id, receipt);
+                });
+    }
+
+    /** {@code GET /v1/premises}. */
+    CompletableFuture<Reply> premises(Request request) {
+        request.allowParameters("transaction", "mapping", "witness");
+        Stamp transaction = RowReader.transaction(network, request.requiredParameter("transaction"));
+        String mapping = request.requiredParameter("mapping");
+        Set<Long> witness = Witnesses.read(request.requiredParameter("witness"));
+        if (network.mappings().stream()
+                .noneMatch(
+                        known -> known.name().equals(mapping) && known.source().equals(peer))) {
+            throw ApiError.malformed("no mapping '" + mapping + "' reads " + peer);
+        }
+        List<Explanation> premises = new ArrayList<>();
+        return search(transaction, (inquiry, rows) -> premises.addAll(inquiry.premises(mapping, witness, rows)))
+                .thenApply(_ -> Reply.json(200, out -> Explanations.premises(out, premises)));
+    }
+
+    private CompletableFuture<Reply> withRecipients(Stamp transaction, String id, Receipt receipt) {
+        // With this peer in the set from the start, the rules that stay within it are not run.
+        SortedSet<String> peers = new TreeSet<>(Set.of(peer));
+        List<String> targets = network.mappings().stream()
+                .filter(mapping -> mapping.source().equals(peer))
+                .map(mapping -> mapping.target())
+                .toList();
+        return search(transaction, (inquiry, rows) -> {
+                    inquiry.addRecipients(rows, peers);
+                    return peers.containsAll(targets);
+                })
+                .thenApply(_ -> {
+                    peers.remove(peer);
+                    return Reply.json(200, out -> Answers.receipt(out, id, receipt, List.copyOf(peers)));
+                });
+    }
+
+    /** Visits a transaction's rows until the visitor is done, with a turn of the engine after every few. */
+    private CompletableFuture<Void> search(Stamp transaction, BiPredicate<Inquiry, List<RowId>> isDone) {
+        return keeper.instance()
+                .read(engine -> engine.inquire(transaction).rows())
+                .thenCompose(rows -> search(transaction, rows, 0, isDone));
+    }
+
+    private CompletableFuture<Void> search(
+            Stamp transaction, List<RowId> rows, int from, BiPredicate<Inquiry, List<RowId>> isDone) {
+        if (from >= rows.size()) {
+            return completedFuture(null);
+        }
+        List<RowId> some = rows.subList(from, Math.min(rows.size(), from + ROWS_PER_TURN));
+        return keeper.instance()
+                .read(engine -> isDone.test(engine.inquire(transaction), some))
+                .thenCompose(done -> search(transaction, rows, done ? rows.size() : from + ROWS_PER_TURN, isDone));
+    }
+}
