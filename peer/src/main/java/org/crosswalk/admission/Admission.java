@@ -102,7 +102,7 @@ public final class Admission {
     }
 
     private View view(RowId row) {
-        return new View(new Moves(court.tables(), parts.rows(), parts.policy()).history(row), holds::has, false);
+        return new View(new Moves(court).history(row), holds::has, false);
     }
 
     /** Where there is a fault, the past decides who is held and what shows instead. Returns whether any had to be fetched. */

@@ -2,6 +2,7 @@ package org.crosswalk.admission;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.crosswalk.exchange.Advert;
 import org.crosswalk.exchange.Candidate;
@@ -28,9 +29,15 @@ record History(
         Stamp arrivingInsert,
         List<Row.Overtaking> overtakings,
         Supplier<List<Spell>> sequel) {
-    static History of(Relation relation, Row row, Policy policy, Supplier<List<Spell>> sequel) {
+    /** What a waiting transaction ends counts already, as a held end, so that a later transaction can deal with the cell. */
+    static History of(
+            Relation relation, Row row, Policy policy, Predicate<Stamp> isWaiting, Supplier<List<Spell>> sequel) {
         List<Spell> spells = new ArrayList<>();
-        for (Candidate candidate : Candidates.of(row, policy, Gate::visible)) {
+        for (Candidate candidate : Candidates.of(
+                row,
+                policy,
+                Gate::visible,
+                news -> news.gate().visible() || isWaiting.test(news.at().stamp()))) {
             Stamp source = candidate.entry().source();
             Lifetime life = candidate.standing().byTransaction();
             for (int i = 0; i < life.spells() && !candidate.entry().isMarker(); i++) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.crosswalk.plan.Relation.EXISTS;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -64,7 +65,8 @@ final class Inspector {
     private void inspect(View view) {
         RowId row = view.history.id();
         Relation relation = view.history.relation();
-        for (Unit editor : view.values() == null ? view.editsOfHiddenInsert() : view.deletesOfHiddenInsert()) {
+        for (Unit editor : Iterables.concat(
+                view.values() == null ? view.editsOfHiddenInsert() : List.of(), view.deletesOfHiddenInsert())) {
             faults.add(new Fault(Violation.rowHeld(relation, row.key()), editor, row, List.of(row)));
         }
         if (view.values() == null) {

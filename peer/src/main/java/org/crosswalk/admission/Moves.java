@@ -10,9 +10,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
@@ -22,18 +24,24 @@ final class Moves {
     private final Tables tables;
     private final Rows rows;
     private final Policy policy;
+    private final Predicate<Stamp> isWaiting;
     private final Map<RowId, List<Spell>> sequels = new HashMap<>();
     private final SetMultimap<RowId, RowId> cameFrom = LinkedHashMultimap.create();
 
-    Moves(Tables tables, Rows rows, Policy policy) {
-        this.tables = tables;
-        this.rows = rows;
-        this.policy = policy;
+    Moves(Trial.Court court) {
+        tables = court.tables();
+        rows = court.rows();
+        policy = court.policy();
+        isWaiting = court.isWaiting();
     }
 
     History history(RowId row) {
         return History.of(
-                tables.relation(row), rows.get(row), policy, () -> sequels.computeIfAbsent(row, this::follow));
+                tables.relation(row),
+                rows.get(row),
+                policy,
+                isWaiting,
+                () -> sequels.computeIfAbsent(row, this::follow));
     }
 
     /** The rows that some row has been followed to. */

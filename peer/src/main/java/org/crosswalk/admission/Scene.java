@@ -6,9 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
-import org.crosswalk.exchange.Rows;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +32,9 @@ final class Scene {
     private final Map<RowId, Actor> actors = new LinkedHashMap<>();
 
     @SuppressWarnings("NullAway") // The overlay calls back only once the scene is complete.
-    Scene(Tables tables, Rows rows, Policy policy, Predicate<Unit> isHeld) {
-        this.tables = tables;
-        moves = new Moves(tables, rows, policy);
+    Scene(Trial.Court court, Predicate<Unit> isHeld) {
+        tables = court.tables();
+        moves = new Moves(court);
         this.isHeld = isHeld;
         overlay = new Overlay(tables, this::values);
     }

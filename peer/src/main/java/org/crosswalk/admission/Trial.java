@@ -37,7 +37,7 @@ final class Trial {
     @SuppressWarnings("NullAway") // The scene calls back only once the trial is complete.
     Trial(Court court) {
         this.court = court;
-        scene = new Scene(court.tables(), court.rows(), court.policy(), this::isHeld);
+        scene = new Scene(court, this::isHeld);
     }
 
     /** Returns each row that it has looked at, as that is to show. */

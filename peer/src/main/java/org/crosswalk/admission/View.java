@@ -170,7 +170,7 @@ final class View {
                                 || transaction.isBefore(spell.end().stamp())));
     }
 
-    /** For a row that shows: the remote transactions that delete a hidden insert of it, and so cannot take effect yet. */
+    /** The remote transactions that delete a hidden insert of it, and so cannot take effect yet. */
     List<Unit> deletesOfHiddenInsert() {
         return history.overtakings().stream()
                 .filter(overtaking -> isHeld.test(new Unit(overtaking.hidden(), false)))

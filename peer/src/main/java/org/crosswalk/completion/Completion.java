@@ -69,7 +69,7 @@ public final class Completion {
         estate = new Estate(self, parts.seals());
         Network network = parts.catalogue().network();
         for (String neighbour : network.neighbours(name)) {
-            Link link = new Link(neighbour, Reach.isLeaf(network, neighbour), self, parts.batch());
+            Link link = new Link(neighbour, Link.isLeaf(network, neighbour), self, parts.batch());
             link.stalledSinceMs = START_GRACE_MS;
             links.put(link.id, link);
             rota.add(link);

@@ -1,5 +1,6 @@
 package org.crosswalk.completion;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.RowId;
@@ -19,6 +21,7 @@ import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Ways;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
@@ -65,8 +68,10 @@ public final class Gatekeeper {
         this.parts = parts;
         this.waiting = waiting;
         parcels = new Parcels(parts.batch());
+        // A network without an outage never needs them.
+        Supplier<Ways> ways = Suppliers.memoize(() -> new Ways(parts.catalogue(), self));
         obstacles = new Obstacles(
-                parts.batch(), new Reach(parts.catalogue(), self), new Prospects(parts.catalogue(), self, sightings));
+                parts.batch(), new Reach(parts.catalogue(), ways), new Prospects(parts.catalogue(), ways, sightings));
         parts.batch().forEach(Space.SEAL.key(), (_, value) -> judged.advance(Stamp.read(new Decoder(value))));
         judged.all().forEach(parts.seals()::advance);
         parcels.forEach((transaction, serial) -> pend(transaction).parcels.add(serial));

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Network;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
@@ -91,6 +93,24 @@ final class Link {
 
     boolean follows(int origin) {
         return followed.contains(origin);
+    }
+
+    /**
+     * Whether nobody should wait for a peer: it has one neighbour, and is a laptop, or writes there only tables that it is fed
+     * from.
+     */
+    static boolean isLeaf(Network network, String peer) {
+        Set<String> read = new HashSet<>();
+        Set<String> written = new HashSet<>();
+        for (Mapping mapping : network.mappings()) {
+            if (mapping.target().equals(peer) && !mapping.source().equals(peer)) {
+                mapping.body().forEach(atom -> read.add(atom.table().name()));
+            } else if (mapping.source().equals(peer) && !mapping.target().equals(peer)) {
+                mapping.head().forEach(atom -> written.add(atom.table().name()));
+            }
+        }
+        return network.neighbours(peer).size() == 1
+                && (network.peer(peer).link() == null || read.isEmpty() || read.containsAll(written));
     }
 
     void connect(long nowMs) {

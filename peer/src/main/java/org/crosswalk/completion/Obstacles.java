@@ -79,7 +79,7 @@ final class Obstacles {
                 int edited = Gate.tableOf(part.edit());
                 for (Way way : prospects.of(claim, part)) {
                     if (!hasArrived(part.edit(), way, arrived)
-                            || (edited != 0 && !reach.around(edited, cuts).contains(way.target()))) {
+                            || (edited != 0 && !reach.leadsAround(edited, way.target(), cuts))) {
                         return new Block(claim, way.target());
                     }
                 }

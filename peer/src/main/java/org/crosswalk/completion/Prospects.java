@@ -1,6 +1,5 @@
 package org.crosswalk.completion;
 
-import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,17 +23,17 @@ final class Prospects {
 
     private final Catalogue catalogue;
     private final Sightings sightings;
-    /** A network without an outage never needs them. */
+
     private final Supplier<Ways> ways;
 
     private final Map<Start, List<Way>> starts = new HashMap<>();
     private final Map<String, Map<Integer, List<Integer>>> parentPositions = new HashMap<>();
     private final Map<Value, Integer> tagsOfConstants = new HashMap<>();
 
-    Prospects(Catalogue catalogue, String self, Sightings sightings) {
+    Prospects(Catalogue catalogue, Supplier<Ways> ways, Sightings sightings) {
         this.catalogue = catalogue;
         this.sightings = sightings;
-        ways = Suppliers.memoize(() -> new Ways(catalogue, self));
+        this.ways = ways;
     }
 
     boolean hasWay(Claim claim, Claim.Part part) {

@@ -17,9 +17,14 @@ public final class Candidates {
 
     /** The entries that ever arrive, by {@link Policy#order}, counting only what is behind gates that pass the test. */
     public static List<Candidate> of(Row row, Policy policy, Predicate<Gate> counts) {
+        return of(row, policy, counts, news -> counts.test(news.gate()));
+    }
+
+    /** The same, with a test of its own for news. */
+    public static List<Candidate> of(Row row, Policy policy, Predicate<Gate> counts, Predicate<News> isHeard) {
         Map<Long, Time> closed = row.news.isEmpty() ? Map.of() : new HashMap<>();
         for (News news : row.news) {
-            if (counts.test(news.gate())) {
+            if (isHeard.test(news)) {
                 closed.merge(news.token(), news.at(), Time::min);
             }
         }

@@ -10,7 +10,7 @@ import org.crosswalk.plan.Distinctions;
  * and a new pass for time that none covers.
  */
 final class Picker {
-    private static final int MAX_EXACT_RIVALS = 3;
+
     private static final int MAX_RETRACTED_PASSES = 64;
 
     private final Policy policy;
@@ -33,7 +33,7 @@ final class Picker {
     }
 
     void pick(Row row, Gate carrier) {
-        for (Gate world : worlds(row, carrier)) {
+        for (Gate world : Worlds.of(row, carrier, seals)) {
             int heard;
             do {
                 // Ending a pass also ends the adverts that came back here by way of it.
@@ -41,35 +41,6 @@ final class Picker {
                 pickWithin(row, world);
             } while (heard < row.news.size() && endsAnAdvert(row, heard));
         }
-    }
-
-    /**
-     * Other peers may show any of the unsealed transactions of this row before the rest. So the row is picked once for
-     * each set of them, the smaller sets first, and what a set needs goes behind that set's gate.
-     */
-    private List<Gate> worlds(Row row, Gate carrier) {
-        List<Gate> worlds = new ArrayList<>(List.of(carrier));
-        List<Gate> rivals = new ArrayList<>(0);
-        row.forEachGate(gate -> {
-            worlds.set(0, worlds.getFirst().causedBy(gate));
-            if (!gate.isWithin(carrier, seals) && rivals.stream().noneMatch(rival -> isAlike(rival, gate, carrier))) {
-                rivals.add(gate);
-            }
-        });
-        for (Gate rival : rivals) {
-            int from = rivals.size() <= MAX_EXACT_RIVALS ? 0 : worlds.size() - 1;
-            List<Gate> smaller = List.copyOf(worlds.subList(from, worlds.size()));
-            if (from > 0) {
-                worlds.removeLast();
-            }
-            smaller.forEach(world -> worlds.add(world.and(rival, seals)));
-        }
-        return worlds;
-    }
-
-    private boolean isAlike(Gate a, Gate b, Gate carrier) {
-        return a.needs().equals(b.needs())
-                || carrier.and(a, seals).needs().equals(carrier.and(b, seals).needs());
     }
 
     private void pickWithin(Row row, Gate world) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Table;
 import org.crosswalk.value.Expression;
@@ -28,12 +29,12 @@ public final class Ways {
     private final Catalogue catalogue;
     private final String self;
     private final Map<Relation, List<Way>> ways = new HashMap<>();
+    private final Map<Relation, List<Step>> writers = new HashMap<>();
     private final Queue<Found> untraced = new ArrayDeque<>();
 
     public Ways(Catalogue catalogue, String self) {
         this.catalogue = catalogue;
         this.self = self;
-        Map<Relation, List<Step>> writers = new HashMap<>();
         for (Mapping mapping : catalogue.network().mappings()) {
             steps(mapping)
                     .forEach(step -> writers.computeIfAbsent(step.head().relation(), _ -> new ArrayList<>())
@@ -50,16 +51,31 @@ public final class Ways {
 
     /** The ways of a row that this peer's mappings send to that table. Their terms are on the key alone. */
     public List<Way> from(String sender, Relation table) {
-        return catalogue.network().mappings().stream()
-                .filter(mapping ->
-                        mapping.source().equals(sender) && mapping.target().equals(table.peer()))
-                .flatMap(mapping -> steps(mapping).stream())
-                .filter(step -> step.head().relation() == table)
+        return writers.getOrDefault(table, List.of()).stream()
+                .filter(step -> step.mapping().source().equals(sender))
                 .flatMap(step -> ways.getOrDefault(table, List.of()).stream()
                         .filter(way -> mayGive(step.head(), way))
                         .map(way -> byKey(step, way)))
                 .distinct()
                 .toList();
+    }
+
+    /** The tables from which one step leads to this one. */
+    public List<Relation> feeders(Relation table) {
+        return Stream.concat(
+                        writers.getOrDefault(table, List.of()).stream()
+                                .flatMap(step -> step.body().atoms().stream())
+                                .map(Body.Atom::relation),
+                        table.table().foreignKeys().stream()
+                                .map(key -> catalogue.relation(table.peer(), key.parent()))
+                                .filter(Ways::mayRekey))
+                .distinct()
+                .toList();
+    }
+
+    /** A parent with a UNIQUE rule may replace a placeholder in its children. */
+    private static boolean mayRekey(Relation parent) {
+        return !parent.table().uniques().isEmpty();
     }
 
     private static Way byKey(Step step, Way way) {
@@ -152,12 +168,11 @@ public final class Ways {
         return way.having(constants);
     }
 
-    /** A parent with a UNIQUE rule may replace a placeholder in its children. */
     private void traceRekeying(Relation child, Way way) {
         Subject subject = way.subject();
         for (Table.ForeignKey key : child.table().foreignKeys()) {
             Relation parent = catalogue.relation(child.peer(), key.parent());
-            if (parent.table().uniques().isEmpty()) {
+            if (!mayRekey(parent)) {
                 continue;
             }
             if (subject != null
