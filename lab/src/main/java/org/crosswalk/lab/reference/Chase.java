@@ -1,7 +1,9 @@
 package org.crosswalk.lab.reference;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +17,6 @@ import org.crosswalk.log.Transaction;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
-import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
 import org.crosswalk.value.Value;
 
@@ -24,20 +25,28 @@ final class Chase {
     /** One peer has sent another an entry that names this placeholder. */
     record Told(String from, String to, Value placeholder) {}
 
-    private final Catalogue catalogue;
-    private final Names names;
+    /** What all chases of one network share. {@code onTry} throws when the work has become too much. */
+    record Setting(Catalogue catalogue, Names names, Map<String, Plan> plans, Firings firings, Runnable onTry) {}
+
+    private final Setting setting;
     private final Map<String, Site> sites = new TreeMap<>();
-    private final List<Told> told;
+    private final Set<Told> told;
     private final Set<Told> sent = new LinkedHashSet<>();
     private final List<Transaction> logged = new ArrayList<>();
-    private long triesLeft;
+    private final Map<Transaction, Chase> sequels = new HashMap<>();
 
-    Chase(Catalogue catalogue, Names names, Map<String, Plan> plans, List<Told> told, long mostTries) {
-        triesLeft = mostTries;
-        this.catalogue = catalogue;
-        this.names = names;
+    Chase(Setting setting, Set<Told> told) {
+        this.setting = setting;
         this.told = told;
-        plans.forEach((peer, plan) -> sites.put(peer, new Site(catalogue, peer, plan)));
+        setting.plans().forEach((peer, plan) -> sites.put(peer, new Site(setting.catalogue(), peer, plan)));
+    }
+
+    private Chase(Chase earlier) {
+        setting = earlier.setting;
+        told = earlier.told;
+        earlier.sites.forEach((peer, site) -> sites.put(peer, new Site(site)));
+        sent.addAll(earlier.sent);
+        logged.addAll(earlier.logged);
     }
 
     Collection<Site> sites() {
@@ -48,7 +57,16 @@ final class Chase {
         return sent;
     }
 
-    void run(Transaction transaction) {
+    /** The chase after one more transaction. This one stays as it is, so histories share their common start. */
+    Chase then(Transaction transaction) {
+        return sequels.computeIfAbsent(transaction, _ -> {
+            Chase next = new Chase(this);
+            next.run(transaction);
+            return next;
+        });
+    }
+
+    private void run(Transaction transaction) {
         logged.add(transaction);
         Site origin = site(transaction.stamp());
         for (Transaction.Write write : transaction.writes()) {
@@ -57,11 +75,11 @@ final class Chase {
                     .forEach(marker -> origin.rowFor(write.row(), marker).logMarker(marker));
         }
         do {
-            rows().forEach(Row::beginPhase);
+            sites.values().forEach(Site::beginPhase);
             deriveFromNothing();
         } while (rows().stream().anyMatch(Row::changed));
 
-        Set<Fact> direct = new Unification(origin, names, this::countTry).inTables(transaction);
+        Set<Fact> direct = new Unification(origin, setting.names(), setting.onTry()).inTables(transaction);
         rows().forEach(row -> row.endTransaction(transaction.stamp(), direct));
     }
 
@@ -72,41 +90,39 @@ final class Chase {
                 write.entries().forEach(entry -> site(transaction.stamp()).send(write.row(), entry));
             }
         }
+        Set<List<Firings.Made>> delivered = Sets.newIdentityHashSet();
         long before;
         do {
             before = arrivals();
             for (Site site : sites.values()) {
-                site.plan().rules().forEach(rule -> fire(site, rule));
-                new Unification(site, names, this::countTry).step();
+                for (Rule rule : site.plan().rules()) {
+                    List<Firings.Made> made = setting.firings().of(site, rule, setting.onTry());
+                    if (delivered.add(made)) {
+                        made.forEach(each -> deliver(site, each));
+                    }
+                }
+                new Unification(site, setting.names(), setting.onTry()).step();
             }
             told.forEach(this::tell);
         } while (arrivals() > before);
     }
 
-    private void fire(Site site, Rule rule) {
-        Relation target = rule.target();
-        for (Match match : Match.all(site, rule, this::countTry)) {
-            Firing firing = new Firing(catalogue, names, rule, match);
-            if (target == null) {
-                firing.offer().ifPresent(site::arrive);
-            } else {
-                firing.head(target).ifPresent(made -> export(site, rule, match, made));
-            }
+    private void deliver(Site site, Firings.Made made) {
+        Fact fact = made.fact();
+        if (fact.row().kind() == RowId.Kind.ALIAS) {
+            site.arrive(fact);
+            return;
         }
-    }
-
-    private void export(Site site, Rule rule, Match match, Fact made) {
-        List<Integer> group = rule.group();
-        if (group != null) {
-            Row export = site.row(new RowId(RowId.Kind.EXPORT, rule.id(), match.valuesOf(group)));
-            export.arrive(made.entry());
-            if (!export.carriers().contains(made.entry())) {
+        if (made.export() != null) {
+            Row export = site.row(made.export());
+            export.arrive(fact.entry());
+            if (!export.carriers().contains(fact.entry())) {
                 return;
             }
         }
-        String receiver = catalogue.relation(made.row().owner()).peer();
-        site(receiver).send(made.row(), made.entry());
-        noteSent(site.name(), receiver, made);
+        String receiver = setting.catalogue().relation(fact.row().owner()).peer();
+        site(receiver).send(fact.row(), fact.entry());
+        noteSent(site.name(), receiver, fact);
     }
 
     private void tell(Told about) {
@@ -127,12 +143,6 @@ final class Chase {
         }
     }
 
-    private void countTry() {
-        if (--triesLeft < 0) {
-            throw new TooLargeException();
-        }
-    }
-
     private long arrivals() {
         return rows().stream().mapToLong(Row::arrivals).sum();
     }
@@ -142,7 +152,7 @@ final class Chase {
     }
 
     private Site site(Stamp stamp) {
-        return site(catalogue.peer(stamp.origin()));
+        return site(setting.catalogue().peer(stamp.origin()));
     }
 
     private Site site(String peer) {

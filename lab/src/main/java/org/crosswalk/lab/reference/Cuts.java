@@ -31,6 +31,11 @@ final class Cuts {
         }
     }
 
+    void rememberAll(Cuts other) {
+        markers.addAll(other.markers);
+        existences.addAll(other.existences);
+    }
+
     /** The transactions whose markers cut this entry. */
     List<Stamp> of(Entry entry) {
         if (markers.isEmpty() || entry.isMarker() || entry.value() instanceof Value.Null) {

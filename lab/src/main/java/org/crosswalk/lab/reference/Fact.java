@@ -1,8 +1,8 @@
 package org.crosswalk.lab.reference;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -13,9 +13,10 @@ import org.crosswalk.value.Value;
 /** An entry in a row of one peer. */
 record Fact(RowId row, Entry entry) {
     List<Value> bindables() {
-        return Stream.concat(row.key().stream(), Stream.of(entry.value()))
-                .filter(Names::isBindable)
-                .toList();
+        List<Value> values = new ArrayList<>(row.key());
+        values.add(entry.value());
+        values.removeIf(value -> !Names.isBindable(value));
+        return values;
     }
 
     /** What binds {@code placeholder} to a value, on the word of the entry {@code from}. */

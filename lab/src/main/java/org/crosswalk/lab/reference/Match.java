@@ -139,6 +139,8 @@ record Match(Rule.Cell cell, List<Entry> read, List<@Nullable Value> slots) {
     }
 
     private static <T> List<T> with(List<T> list, T last) {
-        return Stream.concat(list.stream(), Stream.of(last)).toList();
+        List<T> longer = new ArrayList<>(list);
+        longer.add(last);
+        return longer;
     }
 }

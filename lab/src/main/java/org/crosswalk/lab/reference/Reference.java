@@ -1,7 +1,9 @@
 package org.crosswalk.lab.reference;
 
+import com.google.common.collect.ImmutableSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,16 +19,18 @@ import org.crosswalk.plan.Plan;
 /** Gives every peer's tables and holds from the logs of all peers. It is not for use by several threads. */
 public final class Reference {
     private final Catalogue catalogue;
-    private final Names names;
-    private final Map<String, Plan> plans = new TreeMap<>();
-    private final long mostTries;
+    private final Chase.Setting setting;
+    private final Map<Set<Chase.Told>, Chase> beginnings = new HashMap<>();
+    private long triesLeft;
 
-    /** {@code mostTries} is how often one history may try a row, an entry or an alias. A million take about a second. */
+    /** {@code mostTries} is how often all histories together may try a row, an entry or an alias. A million take about a second. */
     public Reference(Network network, byte[] networkKey, long mostTries) {
-        this.mostTries = mostTries;
+        triesLeft = mostTries;
         catalogue = new Catalogue(network);
-        names = new Names(networkKey);
+        Names names = new Names(networkKey);
+        Map<String, Plan> plans = new TreeMap<>();
         network.peers().keySet().forEach(peer -> plans.put(peer, Plan.of(catalogue, peer)));
+        setting = new Chase.Setting(catalogue, names, plans, new Firings(catalogue, names), this::countTry);
     }
 
     /**
@@ -43,8 +47,10 @@ public final class Reference {
         Set<Chase.Told> told = new LinkedHashSet<>();
         Chase chase;
         do {
-            chase = new Chase(catalogue, names, plans, List.copyOf(told), mostTries);
-            inOrder.forEach(chase::run);
+            chase = beginnings.computeIfAbsent(ImmutableSet.copyOf(told), known -> new Chase(setting, known));
+            for (Transaction transaction : inOrder) {
+                chase = chase.then(transaction);
+            }
         } while (told.addAll(chase.sent()));
 
         Map<String, Meaning> meanings = new TreeMap<>();
@@ -55,6 +61,12 @@ public final class Reference {
     /** The id by which clients know a transaction. */
     public String id(Stamp stamp) {
         return id(catalogue, stamp);
+    }
+
+    private void countTry() {
+        if (--triesLeft < 0) {
+            throw new TooLargeException();
+        }
     }
 
     static String id(Catalogue catalogue, Stamp stamp) {

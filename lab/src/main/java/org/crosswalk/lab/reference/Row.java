@@ -48,6 +48,22 @@ final class Row {
         arriveByDefault();
     }
 
+    /** A copy for another site, as it is between two transactions. */
+    Row(Site site, Row other) {
+        this.site = site;
+        id = other.id;
+        order = other.order;
+        cuts = new Cuts(site, id);
+        history = new History(site, id, cuts);
+        cuts.rememberAll(other.cuts);
+        history.spells().addAll(other.history.spells());
+        arrived = other.arrived;
+        live = other.live;
+        free = other.free;
+        spellBefore = other.spellBefore;
+        everArrived.addAll(other.everArrived);
+    }
+
     RowId id() {
         return id;
     }
@@ -120,10 +136,16 @@ final class Row {
         }
     }
 
-    void arrive(Entry entry) {
-        if (!arrived.add(entry) || !cuts.of(entry).isEmpty()) {
-            return;
+    /** Returns whether it is new in this phase. */
+    boolean arrive(Entry entry) {
+        boolean isNew = arrived.add(entry);
+        if (isNew && cuts.of(entry).isEmpty()) {
+            takeIn(entry);
         }
+        return isNew;
+    }
+
+    private void takeIn(Entry entry) {
         live.add(entry);
         everArrived.add(entry.value());
         if (isFree(entry)) {

@@ -1,9 +1,12 @@
 package org.crosswalk.lab.reference;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ListMultimap;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +27,20 @@ final class Site {
     private final String name;
     private final Plan plan;
     private final Map<RowId, Row> rows = new LinkedHashMap<>();
+    private final ListMultimap<RowId, Row> byOwner = ArrayListMultimap.create();
+    /** For each table in which nothing has arrived since it was last asked. */
+    private final Map<Integer, Passing> passing = new HashMap<>();
 
     Site(Catalogue catalogue, String name, Plan plan) {
         this.catalogue = catalogue;
         this.name = name;
         this.plan = plan;
+    }
+
+    /** A copy, as it is between two transactions. */
+    Site(Site other) {
+        this(other.catalogue, other.name, other.plan);
+        other.rows.values().forEach(row -> add(new Row(this, row)));
     }
 
     Catalogue catalogue() {
@@ -68,13 +80,27 @@ final class Site {
     }
 
     List<Row> rows(RowId.Kind kind, Relation relation) {
-        return rows.values().stream()
-                .filter(row -> row.id().kind() == kind && row.id().owner() == relation.id())
-                .toList();
+        return List.copyOf(byOwner.get(new RowId(kind, relation.id(), List.of())));
+    }
+
+    Passing passing(Relation relation) {
+        return passing.computeIfAbsent(relation.id(), _ -> Passing.in(rows(RowId.Kind.TABLE, relation)));
+    }
+
+    void beginPhase() {
+        passing.clear();
+        rows.values().forEach(Row::beginPhase);
     }
 
     Row row(RowId id) {
-        return rows.computeIfAbsent(id, _ -> new Row(this, id));
+        Row row = rows.get(id);
+        return row != null ? row : add(new Row(this, id));
+    }
+
+    private Row add(Row row) {
+        rows.put(row.id(), row);
+        byOwner.put(new RowId(row.id().kind(), row.id().owner(), List.of()), row);
+        return row;
     }
 
     Row alias(Value placeholder) {
@@ -103,7 +129,10 @@ final class Site {
     }
 
     void arrive(Fact fact) {
-        withNulls(fact).forEach(each -> row(each.row()).arrive(each.entry()));
+        if (row(fact.row()).arrive(fact.entry()) && fact.row().kind() == RowId.Kind.TABLE) {
+            withNulls(fact).forEach(each -> row(each.row()).arrive(each.entry()));
+            passing.remove(fact.row().owner());
+        }
     }
 
     /** A fact, and the NULLs that arrive with it. */

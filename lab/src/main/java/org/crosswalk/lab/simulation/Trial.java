@@ -90,6 +90,7 @@ final class Trial {
                         peer,
                         RandomEdits.drawn(
                                 new Dice(seed, plan.features()),
+                                scene.network(),
                                 cluster.host(peer).tables()),
                         mark));
             case Action.Commit commit -> clients.send(commit, !saboteur.hasLostItsDisk(commit.peer()));

@@ -21,7 +21,7 @@ public final class Scene {
     /** More than any case has. */
     private static final int ALL = 10_000;
 
-    private static final long MOST_TRIES = 400_000;
+    private static final long MOST_TRIES = 10_000_000;
 
     private final Network network;
     private final Cluster cluster;
@@ -44,7 +44,7 @@ public final class Scene {
         return engine.held(null, ALL);
     }
 
-    Network network() {
+    public Network network() {
         return network;
     }
 

@@ -11,7 +11,7 @@ import org.crosswalk.network.Network;
 
 /** A network's definition, as the text of its files. */
 public record Blueprint(List<Member> members, Text mappings) {
-    private static final List<String> PEERS = List.of("ann", "bob", "cat", "dan", "eve");
+    private static final List<String> PEERS = List.of("ann", "bob", "cat", "dan", "eve", "fay", "gus", "hal");
     private static final List<String> TABLES = List.of("r", "s", "u");
 
     public record Member(String name, boolean isLaptop, Text schema, Text trust) {
@@ -25,11 +25,33 @@ public record Blueprint(List<Member> members, Text mappings) {
     }
 
     static Blueprint drawn(Dice dice) {
+        return dice.has(Feature.CAMPUSES) ? ofCampuses(dice) : ofRandomTables(dice);
+    }
+
+    private static Blueprint ofCampuses(Dice dice) {
+        List<String> peers = PEERS.subList(0, dice.among(3, 3, 4, 4, 5, 6, 7, 8));
+        List<Campus> campuses =
+                peers.stream().map(peer -> Campus.drawn(dice, peer)).toList();
+        String laptop = laptop(dice, peers);
+        List<Member> members = campuses.stream()
+                .map(campus -> member(dice, campus.name(), peers, laptop, campus.schema()))
+                .toList();
+        List<Text> mappings = new ArrayList<>();
+        List<List<String>> routes = new ArrayList<>();
+        int correctingPercent = dice.among(0, 50, 100);
+        for (Partnership partnership : Partnership.drawn(dice, campuses)) {
+            mappings.addAll(partnership.mappings(dice.uses(Feature.CYCLES, correctingPercent)));
+            routes.add(partnership.names());
+        }
+        mappings.addAll(Mark.mappings(dice, routes, 85));
+        return new Blueprint(members, Text.lines(mappings));
+    }
+
+    private static Blueprint ofRandomTables(Dice dice) {
         List<String> peers = PEERS.subList(0, dice.among(2, 3, 3, 4, 4, 5));
         boolean needsPairs =
                 Stream.of(Feature.JOINS, Feature.LOOK_UPS, Feature.FOREIGN_KEYS).anyMatch(dice::has);
-        // Two laptops could not reach each other.
-        String laptop = dice.has(Feature.LAPTOPS) ? dice.oneOf(peers) : "";
+        String laptop = laptop(dice, peers);
         List<List<Shape>> shapes = new ArrayList<>();
         List<Member> members = new ArrayList<>();
         for (String peer : peers) {
@@ -37,15 +59,31 @@ public record Blueprint(List<Member> members, Text mappings) {
                     .limit(needsPairs ? dice.among(1, 2, 2, 3) : dice.among(1, 1, 2))
                     .map(table -> Shape.drawn(dice, peer, table))
                     .toList();
-            List<Text> schema = new ArrayList<>();
-            tables.forEach(table -> schema.add(table.schema(dice, tables)));
-            schema.addAll(dice.has(Feature.MARKS) ? Mark.schema() : List.of());
+            List<Text> schema =
+                    tables.stream().map(table -> table.schema(dice, tables)).toList();
             shapes.add(tables);
-            members.add(new Member(peer, peer.equals(laptop), Text.lines(schema), trust(dice, peer, peers)));
+            members.add(member(dice, peer, peers, laptop, schema));
         }
         List<Text> mappings = mappings(dice, shapes);
-        mappings.addAll(dice.has(Feature.MARKS) ? Mark.mappings(dice, peers) : List.of());
+        boolean hasCycles = dice.has(Feature.CYCLES);
+        List<List<String>> routes = peers.stream()
+                .flatMap(from -> peers.stream()
+                        .filter(to -> hasCycles ? !from.equals(to) : from.compareTo(to) < 0)
+                        .map(to -> List.of(from, to)))
+                .toList();
+        mappings.addAll(Mark.mappings(dice, routes, hasCycles ? 40 : 60));
         return new Blueprint(members, Text.lines(mappings));
+    }
+
+    /** One at most, since two laptops could not reach each other. */
+    private static String laptop(Dice dice, List<String> peers) {
+        return dice.has(Feature.LAPTOPS) ? dice.oneOf(peers) : "";
+    }
+
+    private static Member member(Dice dice, String peer, List<String> peers, String laptop, List<Text> tables) {
+        List<Text> schema = new ArrayList<>(tables);
+        schema.addAll(dice.has(Feature.MARKS) ? Mark.schema() : List.of());
+        return new Member(peer, peer.equals(laptop), Text.lines(schema), trust(dice, peer, peers));
     }
 
     /** Throws {@link DefinitionException} if it has been shrunk too far. */
@@ -120,7 +158,7 @@ public record Blueprint(List<Member> members, Text mappings) {
         List<String> others =
                 peers.stream().filter(other -> !other.equals(peer)).toList();
         List<Text> lines = new ArrayList<>();
-        for (String scope : List.of("", "tables.r.")) {
+        for (String scope : List.of("", dice.has(Feature.CAMPUSES) ? "tables.exam." : "tables.r.")) {
             int percent = scope.isEmpty() ? 60 : 15;
             for (String other : others) {
                 if (dice.uses(Feature.RANKS, percent)) {

@@ -17,6 +17,9 @@ public record Case(long seed, Set<Feature> features, Blueprint blueprint, List<A
         Dice dice = Dice.swarm(seed, menu);
         Blueprint blueprint = Blueprint.drawn(dice);
         List<Action> script = new ArrayList<>();
+        if (dice.has(Feature.CAMPUSES)) {
+            drawOpening(dice, blueprint, script);
+        }
         for (int left = dice.has(Feature.HOT_ROWS) ? dice.between(40, 70) : dice.between(2, 14); left > 0; ) {
             int transactions = Math.min(left, dice.has(Feature.CONCURRENCY) ? dice.between(1, 6) : 1);
             if (dice.has(Feature.HOT_ROWS) && dice.uses(Feature.OFFLINE, 25)) {
@@ -54,12 +57,25 @@ public record Case(long seed, Set<Feature> features, Blueprint blueprint, List<A
         return blueprint + script.stream().map(action -> "> " + action + "\n").collect(Collectors.joining());
     }
 
+    /** Campuses first enter their grade scales, and the one that most routes start from its students. */
+    private static void drawOpening(Dice dice, Blueprint blueprint, List<Action> script) {
+        List<String> peers = new ArrayList<>();
+        blueprint.read().peers().values().stream()
+                .filter(peer -> peer.tables().containsKey("scale") && dice.chance(85))
+                .forEach(peer -> peers.add(peer.name()));
+        peers.add(blueprint.peers().getFirst());
+        for (String peer : peers) {
+            script.add(new Action.Draw(peer, dice.seed(), null));
+            script.add(new Action.Settle());
+        }
+    }
+
     private static void drawEpisode(Dice dice, List<String> peers, int transactions, List<Action> script) {
         List<Harm> harms = Arrays.stream(Harm.values())
                 .filter(harm -> dice.has(harm.feature()))
                 .toList();
         int faultPercent = harms.isEmpty() ? 0 : dice.among(0, 30, 60);
-        String busiest = dice.oneOf(peers);
+        String busiest = dice.uses(Feature.CAMPUSES, 60) ? peers.getFirst() : dice.oneOf(peers);
         for (int i = 0; i <= transactions; i++) {
             while (dice.chance(faultPercent)) {
                 script.add(new Action.Fault(

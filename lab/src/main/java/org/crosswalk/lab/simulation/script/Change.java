@@ -1,5 +1,6 @@
 package org.crosswalk.lab.simulation.script;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -7,9 +8,11 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.crosswalk.lab.sim.Constraints;
+import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 
@@ -43,6 +46,23 @@ public record Change(Op op, String table, List<Value> key, Map<String, Value> ce
             case UPDATE -> new Edit.Update(shape, key, row);
             case DELETE -> new Edit.Delete(shape, key);
         };
+    }
+
+    /** What it does, if actions of foreign keys are left aside. */
+    List<Step.Change> effectOn(Tables shown) {
+        Table shape = Objects.requireNonNull(shown.peer().tables().get(table));
+        Step.Change removal = new Step.Change(shape, key, null);
+        if (op == Op.DELETE) {
+            return List.of(removal);
+        }
+        List<Value> defaults =
+                shape.columns().stream().map(Table.Column::defaultValue).toList();
+        List<Value> row = new ArrayList<>(shown.rows(table).getOrDefault(key, defaults));
+        for (int i = 0; i < key.size(); i++) {
+            row.set(shape.key().get(i), key.get(i));
+        }
+        cells.forEach((column, value) -> row.set(shape.position(column), value));
+        return List.of(removal, new Step.Change(shape, Constraints.project(row, shape.key()), row));
     }
 
     Stream<Change> smaller() {

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 /** The chance behind one case, and the features that the case may use. */
 public final class Dice {
     private static final int LONG_CASE_EVERY = 16;
+    private static final int CAMPUSES_EVERY = 8;
 
     private final SplittableRandom random;
     private final Set<Feature> features;
@@ -23,7 +24,11 @@ public final class Dice {
         Dice dice = new Dice(seed, EnumSet.noneOf(Feature.class));
         int percent = dice.among(15, 30, 50, 80);
         Arrays.stream(Feature.values())
-                .filter(feature -> feature == Feature.HOT_ROWS ? seed % LONG_CASE_EVERY == 13 : dice.chance(percent))
+                .filter(feature -> switch (feature) {
+                    case HOT_ROWS -> seed % LONG_CASE_EVERY == 13;
+                    case CAMPUSES -> seed % CAMPUSES_EVERY == 7;
+                    default -> dice.chance(percent);
+                })
                 .filter(menu.allowed()::contains)
                 .forEach(dice.features::add);
         dice.features.addAll(menu.required());

@@ -42,7 +42,9 @@ public enum Feature {
     WIPES,
     RESTORES,
     /** Dozens of transactions, mostly on the same few rows, some of them very late. */
-    HOT_ROWS;
+    HOT_ROWS,
+    /** In place of random tables and mappings, a ring or a diamond of up to eight {@link Campus}es. */
+    CAMPUSES;
 
     @Override
     public String toString() {

@@ -47,17 +47,15 @@ public record Mark(int serial, List<String> sides, boolean deletes) {
                 .toList();
     }
 
-    static List<Text> mappings(Dice dice, List<String> peers) {
+    /** Each side is copied along some of these routes, which are pairs of peers. */
+    static List<Text> mappings(Dice dice, List<List<String>> routes, int percent) {
         List<Text> mappings = new ArrayList<>();
         for (String side : SIDES) {
-            for (String from : peers) {
-                for (String to : peers) {
-                    if ((dice.has(Feature.CYCLES) ? !from.equals(to) : from.compareTo(to) < 0)
-                            && dice.chance(dice.has(Feature.CYCLES) ? 40 : 60)) {
-                        mappings.add(Text.of(
-                                "mapping %3$s_%1$s_%2$s: %1$s.%3$s(id: i, serial: n) -> %2$s.%3$s(id: i, serial: n)."
-                                        .formatted(from, to, side)));
-                    }
+            for (List<String> route : routes) {
+                if (dice.uses(Feature.MARKS, percent)) {
+                    mappings.add(Text.of(
+                            "mapping %3$s_%1$s_%2$s: %1$s.%3$s(id: i, serial: n) -> %2$s.%3$s(id: i, serial: n)."
+                                    .formatted(route.getFirst(), route.getLast(), side)));
                 }
             }
         }

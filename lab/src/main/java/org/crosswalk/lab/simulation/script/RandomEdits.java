@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Type;
@@ -20,6 +21,11 @@ public final class RandomEdits {
     private RandomEdits(Dice dice, Tables shown) {
         this.dice = dice;
         this.shown = shown.copy();
+    }
+
+    /** A transaction for a peer of a network that was drawn with the same features. */
+    public static List<Change> drawn(Dice dice, Network network, Tables shown) {
+        return dice.has(Feature.CAMPUSES) ? CampusEdits.drawn(dice, network, shown) : drawn(dice, shown);
     }
 
     public static List<Change> drawn(Dice dice, Tables shown) {
@@ -38,7 +44,7 @@ public final class RandomEdits {
     private Change next(Table table) {
         for (int tries = 1; ; tries++) {
             Change change = draw(table);
-            List<Step.Change> effect = effect(table, change);
+            List<Step.Change> effect = change.effectOn(shown);
             Tables after = shown.copy();
             after.apply(effect);
             if (tries == 6 || dice.chance(5) || Constraints.broken(after).isEmpty()) {
@@ -57,7 +63,7 @@ public final class RandomEdits {
             return new Change(Change.Op.DELETE, table.name(), key, Map.of());
         }
         Map<String, Value> cells = new TreeMap<>();
-        while (cells.isEmpty()) {
+        while (cells.isEmpty() && !(isNew && key.size() == table.columns().size())) {
             for (int column = 0; column < table.columns().size(); column++) {
                 boolean isKey = table.key().contains(column);
                 if (dice.chance(isKey ? (isNew ? 0 : 8) : (isNew ? 85 : 60))) {
@@ -89,21 +95,5 @@ public final class RandomEdits {
             case DECIMAL -> type.fit(Values.number(dice.among("1", "1.5", "2.4")));
             default -> new Value.Int(dice.between(1, 3));
         };
-    }
-
-    /** What the edit does, if actions of foreign keys are left aside. */
-    private List<Step.Change> effect(Table table, Change change) {
-        Step.Change removal = new Step.Change(table, change.key(), null);
-        if (change.op() == Change.Op.DELETE) {
-            return List.of(removal);
-        }
-        List<Value> defaults =
-                table.columns().stream().map(Table.Column::defaultValue).toList();
-        List<Value> row = new ArrayList<>(shown.rows(table.name()).getOrDefault(change.key(), defaults));
-        for (int i = 0; i < change.key().size(); i++) {
-            row.set(table.key().get(i), change.key().get(i));
-        }
-        change.cells().forEach((column, value) -> row.set(table.position(column), value));
-        return List.of(removal, new Step.Change(table, Constraints.project(row, table.key()), row));
     }
 }

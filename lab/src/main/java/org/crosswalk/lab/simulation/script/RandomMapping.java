@@ -25,8 +25,7 @@ final class RandomMapping {
         if (dice.uses(Feature.SEVERAL_HEADS, 50)) {
             head.add(mapping.headAtom(dice.oneOf(targets)));
         }
-        List<Text> halves = List.of(new Text("", mapping.body, ", ", ""), new Text("", head, ", ", ""));
-        return new Text("mapping " + name + ": ", halves, " -> ", ".");
+        return Text.mapping(name, mapping.body, head);
     }
 
     private void drawBody(Shape from, List<Shape> sources) {

@@ -14,6 +14,11 @@ public record Text(String opening, List<Text> parts, String separator, String cl
         return new Text(opening, parts.stream().map(Text::of).toList(), separator, closing);
     }
 
+    static Text mapping(String name, List<Text> body, List<Text> head) {
+        List<Text> halves = List.of(new Text("", body, ", ", ""), new Text("", head, ", ", ""));
+        return new Text("mapping " + name + ": ", halves, " -> ", ".");
+    }
+
     static Text lines(List<Text> parts) {
         return new Text("", parts, "\n", "\n");
     }
