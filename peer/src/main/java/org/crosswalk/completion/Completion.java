@@ -29,16 +29,15 @@ public final class Completion {
         void send(String neighbour, Encoder frame);
     }
 
-    private static final int DELIVERIES_PER_MESSAGE = 200;
     /** What one part of an errand counts as. */
     private static final int DELIVERIES_PER_ERRAND = 500;
 
-    private static final int DELIVERIES_PER_TURN = 600;
     private static final int CLAIMS_PER_FRAME = 2_000;
     private static final long TICK_MS = 250;
     private static final long START_GRACE_MS = 3_000;
 
     private final int self;
+    private final Limits limits;
     private final Exchange exchange;
     private final Gatekeeper gatekeeper;
     private final Map<Integer, Link> links = new LinkedHashMap<>();
@@ -58,18 +57,19 @@ public final class Completion {
     private boolean isGathering;
     private long openRepair = Long.MAX_VALUE;
 
-    public Completion(String name, Exchange.Parts parts, Exchange exchange, Gatekeeper gatekeeper) {
+    public Completion(String name, Exchange.Parts parts, Exchange exchange, Gatekeeper gatekeeper, Limits limits) {
+        this.limits = limits;
         this.exchange = exchange;
         this.gatekeeper = gatekeeper;
         self = Ids.of(name);
         customs = new Customs(parts.catalogue(), name);
         board = new Board(parts.batch());
 
-        launcher = new Launcher(parts.batch(), self, debts);
+        launcher = new Launcher(parts.batch(), self, debts, limits.unsealedDeliveries());
         estate = new Estate(self, parts.seals());
         Network network = parts.catalogue().network();
         for (String neighbour : network.neighbours(name)) {
-            Link link = new Link(neighbour, Link.isLeaf(network, neighbour), self, parts.batch());
+            Link link = new Link(neighbour, Link.isLeaf(network, neighbour), self, parts.batch(), limits);
             link.stalledSinceMs = START_GRACE_MS;
             links.put(link.id, link);
             rota.add(link);
@@ -80,7 +80,7 @@ public final class Completion {
                 }
             }
         }
-        gossip = new Gossip(parts.seals(), board, links.size());
+        gossip = new Gossip(parts.seals(), board, links.size(), limits.fewClaims());
         closer = new Closer(self, board, links.values());
     }
 
@@ -186,7 +186,7 @@ public final class Completion {
 
     /** Takes in a bounded amount from the neighbours in turn, and then settles, claims, seals and closes what it can. */
     public void work() {
-        for (int budget = DELIVERIES_PER_TURN, empty = 0; budget > 0 && empty < rota.size(); ) {
+        for (int budget = limits.deliveriesPerTurn(), empty = 0; budget > 0 && empty < rota.size(); ) {
             Link link = rota.remove();
             rota.add(link);
             empty = link.inbox.isEmpty() ? empty + 1 : 0;
@@ -309,7 +309,7 @@ public final class Completion {
         List<Launcher.Letter> letters = new ArrayList<>();
         outgoing.forEach((neighbour, deliveries) -> {
             for (List<Delivery> some : Lists.partition(
-                    link(neighbour).isMuted ? List.<Delivery>of() : deliveries, DELIVERIES_PER_MESSAGE)) {
+                    link(neighbour).isMuted ? List.<Delivery>of() : deliveries, limits.deliveriesPerMessage())) {
                 Message message = new Message(wave, some);
                 letters.add(new Launcher.Letter(Ids.of(neighbour), message, message.toBytes()));
             }

@@ -20,15 +20,13 @@ import org.crosswalk.exchange.Stamp;
 final class Gossip {
     private record Change(Stamp seal, long number) {}
 
-    /** With no more open claims than this, everybody is told, and so need not rely on one route for the news. */
-    private static final int FEW_CLAIMS = 64;
-
     private static final long LEISURE_MS_PER_LINK = 200;
     private static final long LONGEST_LEISURE_MS = 2_000;
 
     private final Seals seals;
     private final Board board;
     private final long leisureMs;
+    private final int fewClaims;
 
     /** The latest seal of each origin, in the order in which they became known. */
     private final SequencedMap<Integer, Change> changes = new LinkedHashMap<>();
@@ -36,7 +34,8 @@ final class Gossip {
     private final Map<Integer, NavigableMap<Long, Set<Link>>> awaited = new HashMap<>();
     private long last;
 
-    Gossip(Seals seals, Board board, int links) {
+    Gossip(Seals seals, Board board, int links, int fewClaims) {
+        this.fewClaims = fewClaims;
         this.seals = seals;
         this.board = board;
         leisureMs = Math.min(LEISURE_MS_PER_LINK * links, LONGEST_LEISURE_MS);
@@ -75,7 +74,7 @@ final class Gossip {
 
     void tellBoard(Link link, Consumer<Claim> claims) {
         Consumer<Integer> tellPage = origin -> {
-            if (link.follows(origin) || !board.hasOpenClaims(origin) || board.openClaims() <= FEW_CLAIMS) {
+            if (link.follows(origin) || !board.hasOpenClaims(origin) || board.openClaims() <= fewClaims) {
                 Long from = link.skipped.remove(origin);
                 board.read(origin, from == null ? link.boardTold : from, claims, link.closings::add);
                 Change seal = changes.get(origin);

@@ -27,11 +27,10 @@ final class Launcher {
 
     private record Flight(List<Claim> wills, int deliveries, long launchedAtMs) {}
 
-    private static final int WINDOW_DELIVERIES = 2_000;
     /** Once a seal has taken this long, more in flight would only lengthen every queue. */
     private static final long CONGESTED_MS = 2_000;
 
-    private static final int CONGESTED_WINDOW_DELIVERIES = 400;
+    private static final int CONGESTED_SHRINKAGE = 5;
     private static final int MAX_PARTS_OF_OTHERS = 8;
     private static final String COMMITTED = "committed";
     private static final String LAUNCHED = "launched";
@@ -40,11 +39,13 @@ final class Launcher {
     private final Batch batch;
     private final int self;
     private final Debts debts;
+    private final int window;
     private final NavigableMap<Long, Flight> flights = new TreeMap<>();
     private int deliveries;
     private long nowMs;
 
-    Launcher(Batch batch, int self, Debts debts) {
+    Launcher(Batch batch, int self, Debts debts, int window) {
+        this.window = window;
         this.batch = batch;
         this.self = self;
         this.debts = debts;
@@ -92,7 +93,7 @@ final class Launcher {
     boolean hasRoom() {
         boolean isCongested =
                 !flights.isEmpty() && nowMs - flights.firstEntry().getValue().launchedAtMs() > CONGESTED_MS;
-        return deliveries < (isCongested ? CONGESTED_WINDOW_DELIVERIES : WINDOW_DELIVERIES);
+        return (long) deliveries * (isCongested ? CONGESTED_SHRINKAGE : 1) < window;
     }
 
     /** The stamp up to which all own transactions are now sealed. */

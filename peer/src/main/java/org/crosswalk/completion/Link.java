@@ -70,12 +70,12 @@ final class Link {
     long takenOnConnection;
     boolean awaitsNews;
 
-    Link(String name, boolean isLeaf, int self, Batch batch) {
+    Link(String name, boolean isLeaf, int self, Batch batch, Limits limits) {
         this.name = name;
         this.isLeaf = isLeaf;
         this.batch = batch;
         id = Ids.of(name);
-        outbox = new Outbox(batch, self, id);
+        outbox = new Outbox(batch, self, id, limits.untakenBytes());
         takenCounter = "taken " + id;
         followed.addAll(List.of(self, id));
         batch.forEach(

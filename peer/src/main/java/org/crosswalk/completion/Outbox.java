@@ -22,9 +22,8 @@ final class Outbox {
 
     private record InFlight(long sequence, int bytes) {}
 
-    private static final int WINDOW_BYTES = 256 * 1024;
-
     private final Batch batch;
+    private final int windowBytes;
     private final int self;
     private final int neighbour;
     private final String lastCounter;
@@ -38,7 +37,8 @@ final class Outbox {
     private long taken;
     private long backlogEnd;
 
-    Outbox(Batch batch, int self, int neighbour) {
+    Outbox(Batch batch, int self, int neighbour, int windowBytes) {
+        this.windowBytes = windowBytes;
         this.batch = batch;
         this.self = self;
         this.neighbour = neighbour;
@@ -144,7 +144,7 @@ final class Outbox {
     }
 
     boolean canSend() {
-        return sent < last() && inFlightBytes < WINDOW_BYTES;
+        return sent < last() && inFlightBytes < windowBytes;
     }
 
     void send(List<Frame.Numbered> frame) {

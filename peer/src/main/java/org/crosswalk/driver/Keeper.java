@@ -13,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.crosswalk.completion.Limits;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
@@ -151,7 +152,12 @@ public final class Keeper {
                     credentials.hasRunBefore(),
                     new SecureRandom().nextLong());
             opened = new Instance(
-                    network.peer(name), new Engine(network, identity, store), store, data.tables(), links, meters);
+                    network.peer(name),
+                    new Engine(network, identity, store, Limits.USUAL),
+                    store,
+                    data.tables(),
+                    links,
+                    meters);
         } catch (IOException | RuntimeException e) {
             store.close();
             throw e;

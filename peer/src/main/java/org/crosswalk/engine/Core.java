@@ -8,6 +8,7 @@ import org.crosswalk.admission.Holds;
 import org.crosswalk.admission.Tables;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Gatekeeper;
+import org.crosswalk.completion.Limits;
 import org.crosswalk.completion.Waiting;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Policy;
@@ -39,7 +40,7 @@ final class Core {
     final Steps steps;
     final Recovery recovery;
 
-    Core(Catalogue catalogue, byte[] networkKey, Recovery.Start start, Store store) {
+    Core(Catalogue catalogue, byte[] networkKey, Recovery.Start start, Store store, Limits limits) {
         String self = start.name();
         batch = new Batch(store);
         Policy policy = new Policy(catalogue, self);
@@ -50,7 +51,7 @@ final class Core {
         holds = new Holds(catalogue, batch);
         Waiting waiting = new Waiting(batch, holds);
         gatekeeper = new Gatekeeper(self, parts, exchange.sightings(), waiting);
-        completion = new Completion(self, parts, exchange, gatekeeper);
+        completion = new Completion(self, parts, exchange, gatekeeper, limits);
         tables = new Tables(catalogue, self, batch, rows);
         admission = new Admission(parts, tables, holds, waiting::has);
         log = new Log(self, parts, tables, admission, start.nonce());

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.crosswalk.completion.Limits;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Transaction;
@@ -40,6 +41,7 @@ public final class Engine {
     private final Identity identity;
     private final Catalogue catalogue;
     private final Store store;
+    private final Limits limits;
     private Core core;
     /** How often it has started over since it was opened. */
     private long session;
@@ -53,7 +55,8 @@ public final class Engine {
     private boolean hasTurned;
     private long startMs;
 
-    public Engine(Network network, Identity identity, Store store) {
+    public Engine(Network network, Identity identity, Store store, Limits limits) {
+        this.limits = limits;
         self = identity.name();
         this.identity = identity;
         this.store = store;
@@ -229,6 +232,6 @@ public final class Engine {
         long nonce = new SplittableRandom(identity.nonce() + session).nextLong();
         Recovery.Start start = new Recovery.Start(self, identity.peerKey(), identity.hasRunBefore(), nonce, session);
         Reset.prepare(store, catalogue.network(), start, isOldCopy);
-        return new Core(catalogue, identity.networkKey(), start, store);
+        return new Core(catalogue, identity.networkKey(), start, store, limits);
     }
 }

@@ -77,7 +77,7 @@ public final class Host {
                 name, networkKey, peerKey, hasRun, schedule.random().nextLong());
         Engine engine;
         try {
-            engine = new Engine(network, identity, disk);
+            engine = new Engine(network, identity, disk, timing.limits());
         } catch (MemoryStore.Full _) {
             failed();
             return;

@@ -1,6 +1,7 @@
 package org.crosswalk.lab.sim;
 
 import java.util.random.RandomGenerator;
+import org.crosswalk.completion.Limits;
 
 /**
  * The longest that each kind of delay may last. Each actual delay is drawn anew.
@@ -9,13 +10,33 @@ import java.util.random.RandomGenerator;
  * @param frameMs the way of one frame; each direction of each connection draws a limit of its own below this
  * @param dialMs until two neighbours that could talk have a connection
  * @param giveUpMs until a connection that has gone silent is closed
+ * @param limits how the engines cut up their work
  */
-public record Timing(int turnMs, int syncMs, int frameMs, int dialMs, int giveUpMs) {
-    public static final Timing USUAL = new Timing(2, 10, 40, 500, 8_000);
+public record Timing(int turnMs, int syncMs, int frameMs, int dialMs, int giveUpMs, Limits limits) {
+    public static final Timing USUAL = new Timing(2, 10, 40, 500, 8_000, Limits.USUAL);
 
     /** Disks and networks from instant to sluggish, so that either may overtake the other. */
     public static Timing drawn(RandomGenerator random) {
+        return drawn(random, 0);
+    }
+
+    /** The same, where every peer still hears of an outage that leaves this many claims open. */
+    public static Timing drawn(RandomGenerator random, int fewClaims) {
         return new Timing(
-                1 << random.nextInt(5), 1 << random.nextInt(7), 1 << random.nextInt(9), 1 << random.nextInt(11), 8_000);
+                1 << random.nextInt(5),
+                1 << random.nextInt(7),
+                1 << random.nextInt(9),
+                1 << random.nextInt(11),
+                8_000,
+                random.nextBoolean() ? Limits.USUAL : tiny(random, fewClaims));
+    }
+
+    private static Limits tiny(RandomGenerator random, int fewClaims) {
+        return new Limits(
+                1 << random.nextInt(4),
+                1 << random.nextInt(6),
+                1 << random.nextInt(8),
+                1 << random.nextInt(16),
+                fewClaims + random.nextInt(3));
     }
 }
