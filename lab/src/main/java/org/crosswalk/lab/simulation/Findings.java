@@ -8,7 +8,7 @@ import org.crosswalk.lab.simulation.script.Case;
 
 /** Sums up the verdicts of many seeds. */
 final class Findings {
-    private static final int SEEDS_NAMED = 8;
+    private static final int SEEDS_NAMED = 20;
 
     private final int examplesOfEachKind;
     private final Map<String, Long> tally = new TreeMap<>();
