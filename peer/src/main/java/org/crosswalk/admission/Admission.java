@@ -16,12 +16,14 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.protocol.Explanation;
+import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
+import org.jspecify.annotations.Nullable;
 
 /** Turns what has become complete into one atomic change of the tables that breaks no constraint. */
 public final class Admission {
-    /** The transactions whose effects a step shows, and what it changes. */
-    public record Result(SortedSet<Stamp> transactions, List<Step.Change> changes) {}
+    /** The transactions whose effects a step shows, what it changes, and whose holds it lifts. */
+    public record Result(SortedSet<Stamp> transactions, List<Step.Change> changes, Set<Stamp> lifted) {}
 
     private final Exchange.Parts parts;
     private final Holds holds;
@@ -72,7 +74,13 @@ public final class Admission {
                 shown.addAll(changes.containsKey(row) || what.carriers().size() > 1 ? what.carriers() : Set.of()));
         shown.removeIf(
                 stamp -> verdict.holds().containsKey(stamp) && !parts.policy().isOwn(stamp));
-        return new Result(shown, new ArrayList<>(changes.values()));
+        return new Result(shown, new ArrayList<>(changes.values()), wereHeld);
+    }
+
+    /** Why the edits of an own transaction are held; null if they are not. */
+    public Outcome.@Nullable Refused holdOnEdits(Stamp transaction) {
+        Holds.Reason reason = holds.get(transaction);
+        return reason != null && reason.direct() ? new Outcome.Refused(reason.code(), reason.message()) : null;
     }
 
     /** The row as clients see it, with the entries behind it. */

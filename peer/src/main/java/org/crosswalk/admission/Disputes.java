@@ -69,6 +69,8 @@ final class Disputes {
         }
         batch.count(WATCHES, dispute.watches().size());
         if (room < 0) {
+            BloomFilter<Long> full = watched;
+            batch.onUndo(() -> watched = full);
             watched = filter();
         }
     }

@@ -99,7 +99,8 @@ public final class Holds {
         return reason != null && (unit.isDirect() ? reason.direct() : reason.derived());
     }
 
-    private @Nullable Reason get(Stamp stamp) {
+    @Nullable
+    Reason get(Stamp stamp) {
         byte[] value = count() == 0 ? null : batch.get(key(stamp));
         return value == null ? null : read(value);
     }

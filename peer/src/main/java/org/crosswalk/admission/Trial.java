@@ -1,9 +1,11 @@
 package org.crosswalk.admission;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
@@ -19,7 +22,7 @@ import org.crosswalk.exchange.Stamp;
 
 /**
  * Decides from scratch what to hold, around some rows. First every fault holds whom it blames, all at once, until there
- * is none. Then each held unit appeals, in order of standing. The result depends on the histories alone.
+ * is none. Then each held unit appeals, in order of standing, and only own edits may displace others. The result depends on the histories alone.
  */
 final class Trial {
     /** What every trial works with. A transaction that waits for a peer is hidden like a held one, but has no appeal. */
@@ -42,17 +45,7 @@ final class Trial {
 
     /** Returns each row that it has looked at, as that is to show. */
     Map<RowId, View> run(Set<RowId> rows) {
-        for (List<Fault> faults = inspect(rows); !faults.isEmpty(); ) {
-            Set<RowId> changed = new LinkedHashSet<>();
-            for (Fault fault : faults) {
-                changed.addAll(fault.involved());
-                accuse(fault.blamed(), List.of(fault));
-                if (held.putIfAbsent(fault.blamed(), fault) == null) {
-                    changed.addAll(rowsOf(fault.blamed().stamp()));
-                }
-            }
-            faults = inspect(changed);
-        }
+        holdBlamed(inspect(rows), UnaryOperator.identity());
         boolean hasLifted = !held.isEmpty();
         while (hasLifted) {
             hasLifted = false;
@@ -123,20 +116,50 @@ final class Trial {
         Fault fault = faults.stream()
                 .min(Comparator.comparing(each -> each.violation().reason()))
                 .orElseThrow();
-        // What an own transaction derives was hidden with its edits, so it may never have been blamed itself.
-        Unit derived = new Unit(unit.stamp(), false);
-        if (unit.isDirect() && held.putIfAbsent(derived, fault) == null) {
-            faults = inspect(rows);
-            if (faults.isEmpty()) {
-                accuse(derived, List.of(fault));
-                return true;
-            }
-            accuse(unit, faults);
-            held.remove(derived);
+        if (unit.isDirect() && displaces(unit, faults, rows)) {
+            return true;
         }
         held.put(unit, fault);
         scene.refresh(rows);
         return false;
+    }
+
+    /** An own edit has been acknowledged, so it shows if holding anything but other own edits makes room for it. */
+    private boolean displaces(Unit unit, List<Fault> faults, Set<RowId> rows) {
+        Set<Unit> before = new HashSet<>(held.keySet());
+        // What it derives was hidden with its edits, so that may never have been blamed itself.
+        Unit derived = new Unit(unit.stamp(), false);
+        List<Fault> left = holdBlamed(faults, blamed -> blamed.isDirect() ? derived : blamed);
+        if (!left.isEmpty()) {
+            accuse(unit, left);
+            for (Unit displaced : List.copyOf(Sets.difference(held.keySet(), before))) {
+                held.remove(displaced);
+                rows.addAll(rowsOf(displaced.stamp()));
+            }
+        }
+        return left.isEmpty();
+    }
+
+    /** Holds whom the faults blame, or the unit that stands in for them, until that holds no more. Returns the faults that are left. */
+    private List<Fault> holdBlamed(List<Fault> first, UnaryOperator<Unit> standIn) {
+        List<Fault> faults = first;
+        while (!faults.isEmpty()) {
+            int count = held.size();
+            Set<RowId> changed = new LinkedHashSet<>();
+            for (Fault fault : faults) {
+                Unit unit = standIn.apply(fault.blamed());
+                changed.addAll(fault.involved());
+                accuse(unit, List.of(fault));
+                if (held.putIfAbsent(unit, fault) == null) {
+                    changed.addAll(rowsOf(unit.stamp()));
+                }
+            }
+            if (held.size() == count) {
+                break;
+            }
+            faults = inspect(changed);
+        }
+        return faults;
     }
 
     private void accuse(Unit unit, List<Fault> faults) {

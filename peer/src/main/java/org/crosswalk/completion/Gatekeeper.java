@@ -78,9 +78,13 @@ public final class Gatekeeper {
         obstacles.forEachTransaction(this::pend);
     }
 
-    /** Notes what an own transaction has put behind other gates, and opens the rest at once. */
-    public Opening commit(Stamp transaction, Set<Exchange.Arrival> arrivals) {
+    /** Notes what an own transaction has put behind other gates. */
+    public void commit(Stamp transaction, Set<Exchange.Arrival> arrivals) {
         arrive(transaction, arrivals, List.of(), null);
+    }
+
+    /** Opens the rest of it at once. This changes only the rows. */
+    public Opening openOwn(Stamp transaction, Set<Exchange.Arrival> arrivals) {
         Map<RowId, Rows.Opened> opened = new LinkedHashMap<>();
         arrivals.forEach(arrival -> open(arrival.row(), transaction, opened));
         return new Opening(opened, List.of());

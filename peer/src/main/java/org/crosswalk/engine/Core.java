@@ -16,6 +16,7 @@ import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Log;
+import org.crosswalk.log.Rehearsal;
 import org.crosswalk.log.Transaction;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
@@ -61,20 +62,28 @@ final class Core {
         batch.commit();
     }
 
-    /** Shows an own transaction that has just been logged, and sends it on its way. */
-    void apply(Transaction own, List<Step> shown) {
+    /** Admits an own transaction. Only if it is then published does it become a step, and go on its way. */
+    Rehearsal.Run rehearse(Transaction own, List<Step> shown) {
         Exchange.Result result = exchange.commit(own.stamp(), own.byRow());
-        completion.commit(own.stamp(), result.outgoing());
-        show(gatekeeper.commit(own.stamp(), result.arrivals()), shown);
+        Gatekeeper.Opening opening = gatekeeper.openOwn(own.stamp(), result.arrivals());
+        Admission.Result admitted = admission.admit(opening.rows(), opening.released());
+        return new Rehearsal.Run(admitted.lifted(), () -> {
+            completion.commit(own.stamp(), result.outgoing());
+            gatekeeper.commit(own.stamp(), result.arrivals());
+            addStep(admitted, opening, shown);
+        });
     }
 
     void show(Gatekeeper.@Nullable Opening opening, List<Step> shown) {
         if (opening != null && (!opening.rows().isEmpty() || !opening.released().isEmpty())) {
-            Admission.Result result = admission.admit(opening.rows(), opening.released());
-            if (!result.changes().isEmpty()) {
-                nameWhatWasRepaired(result, opening);
-                shown.add(steps.add(result));
-            }
+            addStep(admission.admit(opening.rows(), opening.released()), opening, shown);
+        }
+    }
+
+    private void addStep(Admission.Result result, Gatekeeper.Opening opening, List<Step> shown) {
+        if (!result.changes().isEmpty()) {
+            nameWhatWasRepaired(result, opening);
+            shown.add(steps.add(result));
         }
     }
 

@@ -218,7 +218,7 @@ public final class Engine {
     private Outcome commit(Submission next, long wallMs, List<Step> shown) {
         return core.recovery.isRecovering()
                 ? new Outcome.Unavailable("recovering", self + " is recovering its data")
-                : core.log.commit(next.id(), next.edits(), wallMs, own -> core.apply(own, shown));
+                : core.log.commit(next.id(), next.edits(), wallMs, own -> core.rehearse(own, shown));
     }
 
     private void startOver() {

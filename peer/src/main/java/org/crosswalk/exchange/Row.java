@@ -60,14 +60,17 @@ public final class Row {
 
     /** Whether every advert of this row that is still alive rests on the existence of the other, and was derived by the test's mappings. */
     public boolean restsOn(Row other, Predicate<Integer> isLocal) {
-        return adverts.stream()
+        List<Advert> alive = adverts.stream()
                 .filter(advert -> advert.entry.column() == Relation.EXISTS
                         && news.stream().noneMatch(item -> advert.restsOn(item.token())))
-                .allMatch(advert -> !advert.route.isEmpty()
-                        && isLocal.test(advert.route.getLast())
-                        && other.passes.stream()
-                                .anyMatch(pass ->
-                                        pass.entry().column() == Relation.EXISTS && advert.restsOn(pass.token)));
+                .toList();
+        return !alive.isEmpty()
+                && alive.stream()
+                        .allMatch(advert -> !advert.route.isEmpty()
+                                && isLocal.test(advert.route.getLast())
+                                && other.passes.stream()
+                                        .anyMatch(pass -> pass.entry().column() == Relation.EXISTS
+                                                && advert.restsOn(pass.token)));
     }
 
     /** A transaction whose gate is open has ended something here after one whose gate is not had inserted or deleted the row. */

@@ -137,6 +137,12 @@ public final class Rows {
         changed = new HashMap<>();
     }
 
+    /** Drops all changes since the last save. */
+    public void forget() {
+        changed = new HashMap<>();
+        cached.clear();
+    }
+
     private @Nullable Row inMemory(RowId id) {
         Row row = cached.get(id);
         return row != null ? row : changed.get(id);

@@ -65,6 +65,7 @@ public final class Sightings {
     void noteSubject(Value subject) {
         if (!subject.equals(lastSubject)) {
             lastSubject = subject;
+            batch.onUndo(() -> lastSubject = Value.NULL);
             noteScout(tag(subject));
         }
     }

@@ -22,6 +22,7 @@ final class Stops {
 
     void add(int mapping) {
         if (mappings.add(mapping)) {
+            batch.onUndo(() -> mappings.remove(mapping));
             batch.put(Space.STOPPED.key().fixed32(mapping), Batch.NOTHING);
         }
     }

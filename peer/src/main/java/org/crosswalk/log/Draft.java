@@ -10,6 +10,7 @@ import org.crosswalk.exchange.Candidate;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +28,36 @@ final class Draft {
     /** The columns that were given a value. The others of an inserted row have their default. */
     final BitSet written = new BitSet();
 
+    /** An edit has named the row, and not just a foreign key's action. */
+    boolean isNamed;
+
     Draft(Relation relation, @Nullable List<Value> before) {
         this.relation = relation;
         this.before = before;
         after = before;
+    }
+
+    /**
+     * The columns, existence among them, in which the row as it has come to show departs from what was written. A placeholder
+     * may be replaced, and take its row to another key; and a NULL in a new row leaves room for any value.
+     */
+    List<Integer> spoilt(@Nullable List<Value> shown) {
+        List<Value> row = after;
+        if (row == null || shown == null) {
+            boolean isSpoilt = row == null
+                    ? shown != null
+                    : isNamed && relation.keyOf(row).stream().noneMatch(Names::isBindable);
+            return isSpoilt ? List.of(Relation.EXISTS) : List.of();
+        }
+        return written.stream()
+                .filter(column -> !row.get(column).equals(shown.get(column)))
+                .filter(column -> row.get(column).isReal() || (clears(column) && before != null))
+                .boxed()
+                .toList();
+    }
+
+    boolean clears(int column) {
+        return after != null && column != Relation.EXISTS && after.get(column) instanceof Value.Null;
     }
 
     /** The entries that the transaction logs for this row, given what its author could see there. */

@@ -35,6 +35,7 @@ final class Editor {
     private final Map<RowId, RowId> rekeyed = new HashMap<>();
 
     private final Queue<Change> unfollowed = new ArrayDeque<>();
+    private boolean isFollowing;
 
     @SuppressWarnings("NullAway") // The overlay calls back only once the editor is complete.
     Editor(Tables tables) {
@@ -43,12 +44,14 @@ final class Editor {
     }
 
     void apply(Relation relation, Edit edit) {
+        isFollowing = false;
         switch (edit) {
             case Edit.Insert insert -> insert(relation, insert.cells());
             case Edit.Upsert upsert -> upsert(relation, upsert.cells());
             case Edit.Update update -> update(row(relation, update.key()), update.cells());
             case Edit.Delete delete -> delete(row(relation, delete.key()));
         }
+        isFollowing = true;
         while (!unfollowed.isEmpty()) {
             Change change = unfollowed.remove();
             tables.toChildren(change.relation()).forEach(reference -> act(reference, change));
@@ -154,6 +157,7 @@ final class Editor {
     private Draft set(RowId row, @Nullable List<Value> values) {
         Draft draft = drafts.computeIfAbsent(row, _ -> new Draft(tables.relation(row), tables.get(row)));
         draft.after = values;
+        draft.isNamed |= !isFollowing;
         overlay.note(row, values);
         return draft;
     }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Tables;
@@ -79,31 +78,35 @@ public final class Log {
         batch.setCounter(CLOCK, Math.max(clock(), clock));
     }
 
-    /** Checks a transaction against the visible tables and, if it is sound and new, logs it and hands it to {@code apply}. */
-    public Outcome commit(@Nullable String id, List<Edit> edits, long wallMs, Consumer<Transaction> apply) {
+    /** Checks a transaction against the visible tables and, if it is sound and new, runs it on the stage and logs it. */
+    public Outcome commit(@Nullable String id, List<Edit> edits, long wallMs, Rehearsal.Stage stage) {
         byte[] earlier = id == null ? null : batch.get(Space.REQUEST.key().text(id));
         if (earlier != null) {
             return committed(Stamp.read(new Decoder(earlier)));
         }
-        Editor editor = new Editor(tables);
+        Transaction transaction;
         try {
-            edits.forEach(edit ->
-                    editor.apply(parts.catalogue().relation(self, edit.table().name()), edit));
-            editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor.overlay));
+            transaction = apply(edits, wallMs, stage);
         } catch (RefusedException e) {
             return e.outcome();
         }
+        Encoder out = Widths.write(transaction, parts.catalogue(), transaction.write(new Encoder()));
+        add(transaction.stamp(), id, (id == null ? out : out.text(id)).toBytes());
+        return committed(transaction.stamp());
+    }
+
+    private Transaction apply(List<Edit> edits, long wallMs, Rehearsal.Stage stage) {
+        Editor editor = new Editor(tables);
+        edits.forEach(edit ->
+                editor.apply(parts.catalogue().relation(self, edit.table().name()), edit));
+        editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor.overlay));
         Stamp stamp = draw(wallMs);
         List<Transaction.Write> writes = new ArrayList<>();
         editor.drafts.forEach((row, draft) ->
                 writes.add(new Transaction.Write(row, draft.entries(stamp, admission.inspect(row), parts.policy()))));
         editor.bindings.forEach((placeholder, value) -> writes.add(new Transaction.Write(
                 RowId.alias(placeholder), List.of(Entry.own(0, Entry.Kind.VALUE, value, stamp, false)))));
-        Transaction transaction = new Transaction(stamp, writes);
-        Encoder out = Widths.write(transaction, parts.catalogue(), transaction.write(new Encoder()));
-        add(stamp, id, (id == null ? out : out.text(id)).toBytes());
-        apply.accept(transaction);
-        return committed(stamp);
+        return new Rehearsal(parts, tables, admission, stage).apply(new Transaction(stamp, writes), editor.drafts);
     }
 
     /** Takes back a page that a neighbour has kept. Returns null if the log has it already. */

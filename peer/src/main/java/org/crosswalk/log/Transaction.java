@@ -3,6 +3,7 @@ package org.crosswalk.log;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Reader;
 import org.crosswalk.exchange.RowId;
@@ -24,6 +25,21 @@ public record Transaction(Stamp stamp, List<Write> writes) {
         Map<RowId, List<Entry>> byRow = new LinkedHashMap<>();
         writes.forEach(write -> byRow.put(write.row(), write.entries()));
         return byRow;
+    }
+
+    /** The same with more entries in some of its rows. */
+    Transaction with(Map<RowId, List<Entry>> more) {
+        return new Transaction(
+                stamp,
+                writes.stream()
+                        .map(write -> new Write(
+                                write.row(),
+                                Stream.concat(
+                                                write.entries().stream(),
+                                                more.getOrDefault(write.row(), List.of()).stream())
+                                        .distinct()
+                                        .toList()))
+                        .toList());
     }
 
     public Encoder write(Encoder out) {

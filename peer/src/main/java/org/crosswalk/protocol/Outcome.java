@@ -4,7 +4,7 @@ package org.crosswalk.protocol;
 public sealed interface Outcome {
     record Committed(String transaction, String stamp) implements Outcome {}
 
-    /** Nothing changed. The code is a constraint's reason, {@code duplicate_key} or {@code missing_row}. */
+    /** Nothing changed. The code is the reason of a hold, {@code duplicate_key} or {@code missing_row}. */
     record Refused(String code, String message) implements Outcome {}
 
     /** Nothing changed, and the same request may succeed later. */

@@ -2,8 +2,10 @@ package org.crosswalk.recovery;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Gatekeeper;
+import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Sweep;
 import org.crosswalk.log.Log;
@@ -136,7 +138,12 @@ final class Rebuild {
                 ? replay.isDone() && salvaged.isReplayed()
                 : stage() == Stage.RESENDING || stage() == Stage.RETRACTING;
         boolean isDue = isAllIn && !sweep.isDone() && !gatekeeper.hasDue();
-        return isDue ? gatekeeper.commit(Stamp.sealedRepair(self), sweep.next()) : null;
+        if (!isDue) {
+            return null;
+        }
+        Set<Exchange.Arrival> swept = sweep.next();
+        gatekeeper.commit(Stamp.sealedRepair(self), swept);
+        return gatekeeper.openOwn(Stamp.sealedRepair(self), swept);
     }
 
     private void gather(long wallMs) {

@@ -1,5 +1,7 @@
 package org.crosswalk.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,6 +23,8 @@ public final class Batch {
     private final NavigableMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
     private final Map<String, Long> counters = new HashMap<>();
     private final Set<String> changedCounters = new HashSet<>();
+    /** How to take back each change since the mark, if there is one. */
+    private @Nullable List<Runnable> undoing;
 
     public Batch(Store store) {
         this.store = store;
@@ -40,7 +44,7 @@ public final class Batch {
     }
 
     public void put(Encoder key, byte[] value) {
-        writes.put(key.toBytes(), value);
+        write(key.toBytes(), value);
     }
 
     public void delete(Encoder key) {
@@ -48,7 +52,7 @@ public final class Batch {
     }
 
     public void delete(byte[] key) {
-        writes.put(key, DELETED);
+        write(key, DELETED);
     }
 
     public long counter(String name) {
@@ -59,7 +63,9 @@ public final class Batch {
     }
 
     public void setCounter(String name, long value) {
-        if (counter(name) != value) {
+        long before = counter(name);
+        if (before != value) {
+            onUndo(() -> counters.put(name, before));
             counters.put(name, value);
             changedCounters.add(name);
         }
@@ -89,6 +95,28 @@ public final class Batch {
         merge.visitWrittenUpTo(to);
     }
 
+    /** Begins changes that may be taken back. They end with {@link #keep} or {@link #undo}. */
+    public void mark() {
+        undoing = new ArrayList<>();
+    }
+
+    /** Whoever mirrors in memory what a local transaction writes must say how to take that back too. */
+    public void onUndo(Runnable action) {
+        if (undoing != null) {
+            undoing.add(action);
+        }
+    }
+
+    public void keep() {
+        undoing = null;
+    }
+
+    public void undo() {
+        List<Runnable> actions = requireNonNull(undoing);
+        undoing = null;
+        actions.reversed().forEach(Runnable::run);
+    }
+
     public void commit() {
         changedCounters.forEach(name -> put(Space.COUNTER.key().text(name), new Encoder().number(counter(name))));
         changedCounters.clear();
@@ -98,6 +126,11 @@ public final class Batch {
             store.write(all);
             writes.clear();
         }
+    }
+
+    private void write(byte[] key, byte[] value) {
+        byte[] before = writes.put(key, value);
+        onUndo(() -> writes.compute(key, (_, _) -> before));
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -4,16 +4,14 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Finds one peer's held set: it holds whatever is blamed, and then lifts whatever can be lifted. */
 record Holds(Site site) {
     Meaning settle() {
         Set<Unit> blamed = new LinkedHashSet<>();
-        boolean grew;
-        do {
-            grew = blamed.addAll(faults(blamed).blamed());
-        } while (grew);
+        holdBlamed(blamed, UnaryOperator.identity());
 
         boolean lifted;
         do {
@@ -22,12 +20,11 @@ record Holds(Site site) {
                     blamed.stream().sorted(Unit.byStanding(site::generalRank)).toList()) {
                 Set<Unit> others = new LinkedHashSet<>(blamed);
                 others.remove(unit);
+                if (unit.part() == Unit.Part.DIRECT) {
+                    Unit derived = new Unit(unit.stamp(), Unit.Part.DERIVED);
+                    holdBlamed(others, other -> other.part() == Unit.Part.DIRECT ? derived : other);
+                }
                 if (!held(others).contains(unit) && faults(others).blamed().isEmpty()) {
-                    blamed.remove(unit);
-                    lifted = true;
-                } else if (unit.part() == Unit.Part.DIRECT
-                        && others.add(new Unit(unit.stamp(), Unit.Part.DERIVED))
-                        && faults(others).blamed().isEmpty()) {
                     blamed = others;
                     lifted = true;
                 }
@@ -37,6 +34,13 @@ record Holds(Site site) {
         Set<String> ids = new TreeSet<>();
         held(blamed).forEach(unit -> ids.add(Reference.id(site.catalogue(), unit.stamp())));
         return new Meaning(faults(blamed).tables(), ids);
+    }
+
+    private void holdBlamed(Set<Unit> blamed, UnaryOperator<Unit> standIn) {
+        boolean grew;
+        do {
+            grew = blamed.addAll(faults(blamed).blamed().stream().map(standIn).toList());
+        } while (grew);
     }
 
     private Faults faults(Set<Unit> blamed) {

@@ -1,0 +1,97 @@
+package org.crosswalk.log;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.admission.Admission;
+import org.crosswalk.admission.Inspection;
+import org.crosswalk.admission.Tables;
+import org.crosswalk.admission.Violation;
+import org.crosswalk.exchange.Candidate;
+import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.protocol.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees to it that an acknowledged edit shows. Drafts cannot foresee what bindings, mappings and holds will make of a
+ * transaction, so it is really run and admitted, and taken back if the tables are not then as it was written.
+ */
+public record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Stage stage) {
+    /** Runs a transaction at this peer. It may change nothing but the rows and the batch. */
+    public interface Stage {
+        Run run(Transaction transaction);
+    }
+
+    /**
+     * @param lifted the transactions whose holds it has lifted
+     * @param publish tells clients and neighbours of it, which cannot be taken back
+     */
+    public record Run(Set<Stamp> lifted, Runnable publish) {}
+
+    /** Returns the transaction as it has been applied, which may override more than the given one. */
+    Transaction apply(Transaction drafted, Map<RowId, Draft> drafts) {
+        parts.rows().save();
+        for (Transaction transaction = drafted; ; ) {
+            parts.batch().mark();
+            parts.batch().onUndo(parts.rows()::forget);
+            Run run = stage.run(transaction);
+            Transaction amended;
+            try {
+                amended = amend(transaction, drafts, run.lifted());
+            } catch (RefusedException e) {
+                parts.batch().undo();
+                throw e;
+            }
+            if (amended == null) {
+                parts.batch().keep();
+                run.publish().run();
+                return transaction;
+            }
+            parts.batch().undo();
+            transaction = amended;
+        }
+    }
+
+    /** Null if its edits show. Else the same with markers for what has come up in their place, as when two rows merge. */
+    private @Nullable Transaction amend(Transaction transaction, Map<RowId, Draft> drafts, Set<Stamp> lifted) {
+        Outcome.Refused hold = admission.holdOnEdits(transaction.stamp());
+        if (hold != null) {
+            throw new RefusedException(hold.code(), hold.message());
+        }
+        Map<RowId, List<Entry>> markers = new LinkedHashMap<>();
+        drafts.forEach((row, draft) -> {
+            List<Integer> spoilt = draft.spoilt(tables.get(row));
+            if (!spoilt.isEmpty()) {
+                Inspection shown = admission.inspect(row);
+                // What was held could not be seen, so it is not overridden.
+                if (lifted.stream().noneMatch(shown::isChangedBy)) {
+                    markers.put(row, overriding(row, draft, spoilt, shown, transaction.stamp()));
+                }
+            }
+        });
+        if (markers.isEmpty()) {
+            return null;
+        }
+        Transaction amended = transaction.with(markers);
+        return amended.equals(transaction) ? null : amended;
+    }
+
+    private List<Entry> overriding(RowId row, Draft draft, List<Integer> columns, Inspection shown, Stamp stamp) {
+        if (tables.get(row) == null) {
+            throw new RefusedException(
+                    "missing_row",
+                    Violation.describe(draft.relation, draft.relation.table().key(), row.key())
+                            + " would be gone, since the same transaction takes away what it is derived from");
+        }
+        return shown.seen().stream()
+                .map(Candidate::entry)
+                .filter(entry -> columns.contains(entry.column()))
+                .filter(entry -> !entry.source().equals(stamp) || draft.clears(entry.column()))
+                .map(entry -> entry.endedBy(stamp, false))
+                .toList();
+    }
+}
