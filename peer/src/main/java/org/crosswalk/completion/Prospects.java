@@ -11,7 +11,6 @@ import org.crosswalk.exchange.Sightings;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
-import org.crosswalk.plan.Spill;
 import org.crosswalk.plan.Subject;
 import org.crosswalk.plan.Way;
 import org.crosswalk.plan.Ways;
@@ -27,7 +26,7 @@ final class Prospects {
     private final Supplier<Ways> ways;
 
     private final Map<Start, List<Way>> starts = new HashMap<>();
-    private final Map<String, Map<Integer, List<Integer>>> parentPositions = new HashMap<>();
+    private final Map<Relation, List<Integer>> parentPositions = new HashMap<>();
     private final Map<Value, Integer> tagsOfConstants = new HashMap<>();
 
     Prospects(Catalogue catalogue, Supplier<Ways> ways, Sightings sightings) {
@@ -65,9 +64,7 @@ final class Prospects {
     /** Whether it leaves alone all that this peer has about other subjects. Origins that share a parent may upset each other. */
     private boolean isNarrow(Claim claim, Claim.Part part, Relation table) {
         Scope scope = Gate.scopeOf(part.edit());
-        List<Integer> parents = parentPositions
-                .computeIfAbsent(table.peer(), peer -> Spill.parentPositions(catalogue, peer))
-                .getOrDefault(table.id(), List.of());
+        List<Integer> parents = parentPositions.computeIfAbsent(table, ways.get()::parentPositions);
         if (scope == Scope.WIDE || (parents.isEmpty() && part.ends() && sightings.isMixed(Names.NO_TAG))) {
             return false;
         }

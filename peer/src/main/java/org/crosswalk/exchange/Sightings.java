@@ -3,6 +3,7 @@ package org.crosswalk.exchange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
@@ -12,6 +13,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a peer has seen that tells it whether a stuck row can concern it: the subjects that scouts have come for, and whose
@@ -34,6 +36,9 @@ public final class Sightings {
     /** Saves a hash and a read for most rows. */
     private final Map<Value, Integer> noted = new HashMap<>();
 
+    /** The rows of a stuck sheet ask about the same course, and each is asked about again and again. */
+    private final Map<Long, Optional<byte[]>> lately = new HashMap<>();
+
     private Value lastSubject = Value.NULL;
 
     Sightings(Batch batch, Names names, Map<Integer, List<Integer>> parentPositions) {
@@ -47,12 +52,12 @@ public final class Sightings {
     }
 
     public boolean hasScout(int tag) {
-        return batch.get(key(SUBJECT, tag)) != null;
+        return read(SUBJECT, tag) != null;
     }
 
     /** Whether the rows here that name this parent come from several origins. {@link Names#NO_TAG} asks about any parent. */
     public boolean isMixed(int tag) {
-        return tag == Names.NO_TAG ? batch.get(key(ANY_MIXED, tag)) != null : originOf(tag) == SEVERAL;
+        return tag == Names.NO_TAG ? read(ANY_MIXED, tag) != null : originOf(tag) == SEVERAL;
     }
 
     /** Whether a row here that names this parent may come from another origin than this. */
@@ -71,7 +76,7 @@ public final class Sightings {
     }
 
     void noteScout(int tag) {
-        batch.put(key(SUBJECT, tag), Batch.NOTHING);
+        write(SUBJECT, tag, Batch.NOTHING);
     }
 
     /** Returns whether that was not known. */
@@ -109,16 +114,36 @@ public final class Sightings {
         int tag = tag(parent);
         long known = originOf(tag);
         if (known != origin && known != SEVERAL) {
-            batch.put(key(PARENT, tag), new Encoder().fixed64(known == NOBODY ? origin : SEVERAL));
+            write(
+                    PARENT,
+                    tag,
+                    new Encoder().fixed64(known == NOBODY ? origin : SEVERAL).toBytes());
             if (known != NOBODY) {
-                batch.put(key(ANY_MIXED, Names.NO_TAG), Batch.NOTHING);
+                write(ANY_MIXED, Names.NO_TAG, Batch.NOTHING);
             }
         }
     }
 
     private long originOf(int tag) {
-        byte[] value = batch.get(key(PARENT, tag));
+        byte[] value = read(PARENT, tag);
         return value == null ? NOBODY : new Decoder(value).fixed64();
+    }
+
+    private byte @Nullable [] read(int kind, int tag) {
+        if (lately.size() > MAX_REMEMBERED) {
+            lately.clear();
+        }
+        return lately.computeIfAbsent(name(kind, tag), _ -> Optional.ofNullable(batch.get(key(kind, tag))))
+                .orElse(null);
+    }
+
+    private void write(int kind, int tag, byte[] value) {
+        lately.remove(name(kind, tag));
+        batch.put(key(kind, tag), value);
+    }
+
+    private static long name(int kind, int tag) {
+        return (long) Names.subjectOf(tag) << Byte.SIZE | kind;
     }
 
     private static Encoder key(int kind, int tag) {

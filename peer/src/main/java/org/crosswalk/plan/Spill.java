@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.plan.Flows.Column;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the rows of a table that is routed by subject can say about others.
@@ -59,29 +61,29 @@ public record Spill(int subject, List<Integer> columns) {
         Map<Integer, List<Integer>> found = new HashMap<>();
         for (Mapping mapping : catalogue.network().mappings()) {
             Guard guard = mapping.target().equals(peer) ? Guard.of(mapping, catalogue) : null;
-            List<Integer> ofParents = guard == null
-                    ? List.of()
-                    : guard.body().atoms().stream()
-                            .filter(guard::isShared)
-                            .flatMap(Body.Atom::slots)
-                            .toList();
-            if (guard == null || ofParents.isEmpty()) {
-                continue;
-            }
-            for (Head head : Heads.of(mapping, guard.body(), catalogue, Inventor.Key::term)) {
-                List<Integer> known = found.getOrDefault(head.relation().id(), List.of());
-                found.put(
+            for (Head head :
+                    guard == null ? List.<Head>of() : Heads.of(mapping, guard.body(), catalogue, Inventor.Key::term)) {
+                found.merge(
                         head.relation().id(),
-                        IntStream.range(0, head.key().size())
-                                .filter(i -> known.contains(i)
-                                        || (head.ifPlaceholder().isEmpty()
-                                                && head.key().get(i).slots().stream()
-                                                        .anyMatch(ofParents::contains)))
-                                .boxed()
+                        parentPositions(guard, head).boxed().toList(),
+                        (some, more) -> Stream.concat(some.stream(), more.stream())
+                                .distinct()
+                                .sorted()
                                 .toList());
             }
         }
         return found;
+    }
+
+    static IntStream parentPositions(@Nullable Guard guard, Head head) {
+        List<Integer> ofParents = guard == null || !head.ifPlaceholder().isEmpty()
+                ? List.of()
+                : guard.body().atoms().stream()
+                        .filter(guard::isShared)
+                        .flatMap(Body.Atom::slots)
+                        .toList();
+        return IntStream.range(0, head.key().size())
+                .filter(i -> head.key().get(i).slots().stream().anyMatch(ofParents::contains));
     }
 
     private static void addSources(Catalogue catalogue, Mapping mapping, Body body, Map<Column, List<Column>> sources) {

@@ -60,6 +60,15 @@ public final class Ways {
                 .toList();
     }
 
+    /** The positions in a table's key at which other peers' mappings name a shared parent. */
+    public List<Integer> parentPositions(Relation table) {
+        return writers.getOrDefault(table, List.of()).stream()
+                .flatMapToInt(step -> Spill.parentPositions(step.guard(), step.head()))
+                .distinct()
+                .boxed()
+                .toList();
+    }
+
     /** The tables from which one step leads to this one. */
     public List<Relation> feeders(Relation table) {
         return Stream.concat(
