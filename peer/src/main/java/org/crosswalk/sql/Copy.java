@@ -25,23 +25,33 @@ final class Copy implements AutoCloseable {
     /** The step of a copy that matches no step. */
     static final long UNFINISHED = -1;
 
+    private static final long LOG_BYTES = 8 << 20;
+
     private final Connection connection;
+    private final Checksums checksums;
+    private final Path log;
     private final Map<String, PreparedStatement> puts = new HashMap<>();
     private final Map<String, PreparedStatement> removes = new HashMap<>();
 
-    Copy(Path file) throws SQLException {
+    private long checkpointAtBytes = LOG_BYTES;
+
+    Copy(Path file, Checksums checksums) throws SQLException {
+        this.checksums = checksums;
+        log = file.resolveSibling(file.getFileName() + "-wal");
         SQLiteConfig config = new SQLiteConfig();
+        config.setPageSize(Checksums.PAGE_BYTES);
         config.setJournalMode(SQLiteConfig.JournalMode.WAL);
         // With a write-ahead log this syncs only at checkpoints. A power cut loses commits, but tears none.
         config.setSynchronous(SQLiteConfig.SynchronousMode.NORMAL);
-        config.setJournalSizeLimit(8 << 20);
+        config.setJournalSizeLimit((int) LOG_BYTES);
         config.setGetGeneratedKeys(false);
-        connection = Sqlite.open(file, config, "wal_autocheckpoint = 2000", "cache_size = -2048");
+        // The checksums must follow each checkpoint, so SQLite makes none by itself.
+        connection = Sqlite.open(file, config, "wal_autocheckpoint = 0", "cache_size = -2048");
     }
 
     /** Removes the file for good: one that came back after a power cut could pass for current. */
     static void delete(Path file) throws IOException {
-        for (String suffix : List.of("", "-wal", "-shm")) {
+        for (String suffix : List.of("", "-wal", "-shm", Checksums.SUFFIX)) {
             Files.deleteIfExists(file.resolveSibling(file.getFileName() + suffix));
         }
         try (FileChannel folder = FileChannel.open(file.toAbsolutePath().getParent())) {
@@ -68,8 +78,8 @@ final class Copy implements AutoCloseable {
         }
     }
 
-    void createTables(Peer peer, long series) throws SQLException {
-        begin();
+    void createTables(Peer peer, long series) throws SQLException, IOException {
+        connection.setAutoCommit(false);
         for (Table table : peer.tables().values()) {
             Sqlite.execute(connection, Layout.createTable(table));
         }
@@ -80,6 +90,7 @@ final class Copy implements AutoCloseable {
             statement.executeUpdate();
         }
         commit(UNFINISHED);
+        checkpoint();
     }
 
     void createIndexes(Table table) throws SQLException {
@@ -88,7 +99,9 @@ final class Copy implements AutoCloseable {
         }
     }
 
-    void begin() throws SQLException {
+    void begin() throws SQLException, IOException {
+        // A damaged page that was changed would get a checksum with the damage in it.
+        checksums.requireSound();
         connection.setAutoCommit(false);
     }
 
@@ -110,22 +123,43 @@ final class Copy implements AutoCloseable {
         }
     }
 
-    void commit(long step) throws SQLException {
+    void commit(long step) throws SQLException, IOException {
         Sqlite.execute(connection, "UPDATE progress SET step = " + step);
         connection.setAutoCommit(true);
+        if (Files.size(log) > checkpointAtBytes) {
+            checkpoint();
+        }
     }
 
     /** Whether every commit is now on the disk, which a query on an older snapshot can prevent. */
-    boolean checkpoint() throws SQLException {
+    boolean checkpoint() throws SQLException, IOException {
+        boolean isComplete = checksums.follow(() -> checkpoint("PASSIVE"));
+        if (isComplete) {
+            // If a log that was moved stayed, damage to it would make SQLite lay its first half over the newer file.
+            Sqlite.execute(connection, "PRAGMA busy_timeout = 0");
+            checkpoint("TRUNCATE");
+            Sqlite.execute(connection, "PRAGMA busy_timeout = 3000");
+        }
+        checkpointAtBytes = isComplete ? LOG_BYTES : Files.size(log) + LOG_BYTES;
+        return isComplete;
+    }
+
+    private boolean checkpoint(String mode) throws SQLException {
         try (Statement statement = connection.createStatement();
-                ResultSet row = statement.executeQuery("PRAGMA wal_checkpoint(PASSIVE)")) {
+                ResultSet row = statement.executeQuery("PRAGMA wal_checkpoint(" + mode + ")")) {
             return row.next() && row.getInt("busy") == 0 && row.getInt("log") == row.getInt("checkpointed");
         }
     }
 
     /** Rolls back what is not committed. */
     @Override
-    public void close() throws SQLException {
-        connection.close();
+    public void close() throws SQLException, IOException {
+        try (connection) {
+            if (!connection.getAutoCommit()) {
+                Sqlite.execute(connection, "ROLLBACK");
+            }
+            // Otherwise closing would make one that the checksums miss.
+            checkpoint();
+        }
     }
 }

@@ -104,13 +104,17 @@ final class Follower implements Runnable {
             if (e instanceof SQLException failure && Sqlite.isDamage(failure)) {
                 applied = Copy.UNFINISHED;
                 backlog.reached(applied);
+                if (!work.damaged()) {
+                    backlog.reportDamage();
+                    return;
+                }
             }
             backlog.failed(e instanceof SQLException failure ? Sqlite.reason(failure) : String.valueOf(e.getMessage()));
         }
     }
 
     /** Returns false if a step that it needs is no longer kept. */
-    private boolean catchUp(Backlog.Work work) throws SQLException {
+    private boolean catchUp(Backlog.Work work) throws SQLException, IOException {
         long inMemoryAfter = work.upTo() - work.steps().size();
         while (applied < inMemoryAfter) {
             int limit = (int) Math.min(PAGE_STEPS, inMemoryAfter - applied);
@@ -127,7 +131,7 @@ final class Follower implements Runnable {
         return true;
     }
 
-    private void apply(List<Step> steps) throws SQLException {
+    private void apply(List<Step> steps) throws SQLException, IOException {
         copy().begin();
         for (Step step : steps) {
             copy().write(step.changes());
@@ -135,7 +139,7 @@ final class Follower implements Runnable {
         commit(steps.getLast().number());
     }
 
-    private void commit(long step) throws SQLException {
+    private void commit(long step) throws SQLException, IOException {
         long shown = step >= wholeFrom ? step : Copy.UNFINISHED;
         copy().commit(shown);
         applied = step;
@@ -147,13 +151,13 @@ final class Follower implements Runnable {
         readers.pause();
         try {
             discard();
+            copy().createTables(peer, series);
         } finally {
             readers.resume();
         }
         boolean empty = startsEmpty;
         startsEmpty = false;
         long from = empty ? 0 : feed.lastStep();
-        copy().createTables(peer, series);
         for (Table table : peer.tables().values()) {
             if (!empty) {
                 load(table);
@@ -165,7 +169,7 @@ final class Follower implements Runnable {
         commit(from);
     }
 
-    private void load(Table table) throws SQLException {
+    private void load(Table table) throws SQLException, IOException {
         List<Step.Change> page = feed.rows(table, null, PAGE_ROWS);
         while (!page.isEmpty()) {
             copy().begin();
@@ -177,7 +181,7 @@ final class Follower implements Runnable {
 
     private Copy copy() throws SQLException {
         if (copy == null) {
-            copy = new Copy(file);
+            copy = new Copy(file, readers.checksums);
         }
         return copy;
     }
@@ -189,12 +193,12 @@ final class Follower implements Runnable {
     }
 
     private void closeCopy() {
-        try {
+        try (Checksums _ = readers.checksums) {
             readers.closeIdle();
             if (copy != null) {
                 copy.close();
             }
-        } catch (SQLException e) {
+        } catch (SQLException | IOException e) {
             warn("the copy of the tables could not be closed", e);
         }
         copy = null;

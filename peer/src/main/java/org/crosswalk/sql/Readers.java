@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class Readers {
     private static final int MAX_RUNNING = 4;
 
+    final Checksums checksums;
+
     private final Semaphore turns = new Semaphore(MAX_RUNNING, true);
     private final AtomicReference<@Nullable Reader> idle = new AtomicReference<>();
     private final Path file;
@@ -22,6 +24,7 @@ final class Readers {
     Readers(Path file, Peer peer) {
         this.file = file;
         this.peer = peer;
+        checksums = new Checksums(file);
     }
 
     void run(List<String> statements, long step, Deadline deadline, Results results)
@@ -31,6 +34,7 @@ final class Readers {
         }
         Reader reader = idle.getAndSet(null);
         try {
+            checksums.requireSound();
             reader = reader == null ? new Reader(file, peer) : reader;
             reader.run(statements, step, deadline, results);
             reader = idle.getAndSet(reader);

@@ -1,6 +1,7 @@
 package org.crosswalk.sql;
 
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -66,6 +67,7 @@ public final class Tables implements AutoCloseable {
             throw new QueryException(QueryException.Reason.UNAVAILABLE, "the peer is stopping");
         } catch (SQLException e) {
             if (Sqlite.isDamage(e)) {
+                System.getLogger(Tables.class.getName()).log(Level.WARNING, e.getMessage() + "; it will be rebuilt");
                 backlog.reportDamage();
                 throw QueryException.catchingUp();
             }
