@@ -21,7 +21,17 @@ passed on: a deleted row stayed. The simulator found it in one of 600 seeds. Eac
 
 **A repair is never claimed.** Otherwise one absent peer would hold the repair at all the others, and until then the recovered
 peer's deletes would have no effect there. Instead neighbours claim whatever they send to a recovering peer, and nobody closes a
-claim on its links until it is ready. The price is the limit in [the manual](../docs/operations.md#recovery).
+claim on its links until it is ready. That alone showed transactions in parts: the claim on the way *to* the recovered peer was
+closed while the rest, now in the repair, was stuck further on. Three remedies were weighed:
+
+| option | why not, or why |
+|---|---|
+| Stay in recovery until the repair has reached everybody | One absent campus anywhere downstream would keep the peer at 503 |
+| Claim repairs, and let such a claim hold whatever had waited | It cannot say which transactions it is about, so it would hold them all |
+| **Send what a claimed or unsealed transaction did under its own stamp** | It is then claimed, row by row, wherever it gets stuck, as it would have been the first time. Such a transaction also waits for the repair, which takes back the old rows |
+
+**An old copy may meet the wrong neighbour first.** The simulator had one show the echo of half of its own forgotten transaction.
+An own stamp that the log lacks now starts a recovery, and `restore` marks the store so that any neighbour does.
 
 **A gathering peer sends nothing.** With half of its inputs it would pass on values that the other half beats. But two neighbours
 that both gather would wait for each other, so those two do exchange, and count up hop by hop until the count spans the network.

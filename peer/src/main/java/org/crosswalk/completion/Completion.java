@@ -119,6 +119,9 @@ public final class Completion {
         for (Frame.Numbered numbered : frame.messages()) {
             Message message = Message.read(numbered.message());
             customs.check(message, link);
+            if (message.wave().carrier().origin() == self) {
+                escort.cameHome(message.wave().carrier());
+            }
             Escort.Errand errand = message.errand().length == 0
                     ? null
                     : escort.read(neighbour, message.wave().carrier(), message.errand());
@@ -154,6 +157,24 @@ public final class Completion {
     /** Queues a part of an own repair. */
     public void spread(Stamp repair, Map<String, List<Delivery>> outgoing) {
         letters(new Message.Wave(repair, 1), outgoing).forEach(this::send);
+    }
+
+    /** Queues a transaction's share of an own repair. It counts as relayed, so that no launch is resumed from it. */
+    public void relay(Stamp transaction, Map<String, List<Delivery>> outgoing) {
+        letters(new Message.Wave(transaction, 2), outgoing).forEach(this::send);
+    }
+
+    /** The transactions with an open claim on one of this peer's links. */
+    public Set<Stamp> claimedHere() {
+        Set<Stamp> claimed = new HashSet<>();
+        board.readAll(
+                claim -> {
+                    if (claim.sender() == self || claim.addressee() == self) {
+                        claimed.add(claim.carrier());
+                    }
+                },
+                _ -> {});
+        return claimed;
     }
 
     /** Queues an errand for a neighbour's {@link Escort}. */

@@ -18,6 +18,9 @@ public interface Escort {
     /** Sends a logged transaction along with a message of it. */
     void accompany(String neighbour, Stamp own);
 
+    /** Tells of a message that has come under one of this peer's own stamps. */
+    void cameHome(Stamp own);
+
     /** Decodes an errand, and throws if it is malformed. */
     Errand read(String neighbour, Stamp carrier, byte[] errand);
 }

@@ -1,5 +1,8 @@
 package org.crosswalk.completion;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -60,6 +63,9 @@ public final class Gatekeeper {
 
     /** The seals that are stored. They go no further than what has been judged, so a restart can tell what that is. */
     private final Seals judged = new Seals();
+
+    /** The repairs that are pending, and the transactions that wait for each. */
+    private final Map<Stamp, Set<Stamp>> repairs = new HashMap<>();
 
     private long nowMs;
 
@@ -215,7 +221,9 @@ public final class Gatekeeper {
         Parcels.Contents contents = parcels.open(transaction, serials);
         List<Claim> claims = obstacles.of(transaction);
         Obstacles.Block block = obstacles.block(claims, contents.edits());
-        Stamp ahead = parts.policy().isStrict(transaction) ? waiting.first(transaction.origin()) : null;
+        Stamp ahead = parts.policy().isStrict(transaction) && !transaction.isRepair()
+                ? waiting.first(transaction.origin())
+                : null;
         RowId row =
                 contents.rows().stream().findFirst().orElse(block == null ? null : RowId.of(block.table(), List.of()));
         Catalogue catalogue = parts.catalogue();
@@ -228,6 +236,13 @@ public final class Gatekeeper {
             waiting.add(transaction, message, row);
             return null;
         }
+        Stamp repair = entry == null || entry.isLate ? null : repairAhead(transaction, hasWaited, contents.rows());
+        if (row != null && repair != null) {
+            requireNonNull(repairs.get(repair)).add(transaction);
+            waiting.add(transaction, "a part of it comes again from " + catalogue.peer(repair.origin()), row);
+            return null;
+        }
+        requireNonNullElse(repairs.remove(transaction), Set.<Stamp>of()).forEach(this::pend);
         claims.forEach(obstacles::remove);
         parcels.remove(transaction, serials);
         waiting.remove(transaction);
@@ -236,6 +251,20 @@ public final class Gatekeeper {
             pend(next);
         }
         return contents.rows();
+    }
+
+    /** A repair that has brought a part which was stuck or lost, and that is not yet shown. */
+    private @Nullable Stamp repairAhead(Stamp transaction, boolean hasWaited, Set<RowId> rows) {
+        return repairs.isEmpty() || transaction.isRepair()
+                ? null
+                : rows.stream()
+                        .flatMap(parts.rows()::closedGates)
+                        .filter(gate -> gate.carrier().equals(transaction))
+                        .flatMap(gate -> gate.needs().stream())
+                        .filter(need ->
+                                repairs.containsKey(need) && (hasWaited || need.origin() == transaction.origin()))
+                        .findAny()
+                        .orElse(null);
     }
 
     private void open(RowId row, Stamp transaction, Map<RowId, Rows.Opened> opened) {
@@ -272,6 +301,9 @@ public final class Gatekeeper {
         Pending entry = pending.computeIfAbsent(transaction.origin(), _ -> new TreeMap<>())
                 .computeIfAbsent(transaction, _ -> new Pending());
         entry.isLate = wasShown;
+        if (transaction.isRepair() && !wasShown) {
+            repairs.computeIfAbsent(transaction, _ -> new LinkedHashSet<>());
+        }
         entry.lastNewsMs = nowMs;
         sealed(transaction.origin());
         return entry;

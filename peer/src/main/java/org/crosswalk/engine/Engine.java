@@ -51,6 +51,9 @@ public final class Engine {
     private final Queue<Runnable> events = new ArrayDeque<>();
 
     private final Map<String, Long> connections = new HashMap<>();
+    /** The connections as of the event that is being acted on. */
+    private final Map<String, Long> announced = new HashMap<>();
+
     private boolean isOffline;
     private boolean hasTurned;
     private long startMs;
@@ -73,12 +76,18 @@ public final class Engine {
     /** A new connection, with a number never used before, replaces any older one to this neighbour. */
     public void connected(String neighbour, long connection) {
         connections.put(neighbour, connection);
-        events.add(() -> core.recovery.connected(neighbour, connection));
+        events.add(() -> {
+            announced.put(neighbour, connection);
+            core.recovery.connected(neighbour, connection);
+        });
     }
 
     public void disconnected(String neighbour, long connection) {
         if (connections.remove(neighbour, connection)) {
-            events.add(() -> core.recovery.disconnected(neighbour));
+            events.add(() -> {
+                announced.remove(neighbour);
+                core.recovery.disconnected(neighbour);
+            });
         }
     }
 
@@ -225,7 +234,7 @@ public final class Engine {
         core.batch.commit();
         session++;
         core = open(true);
-        connections.forEach(core.recovery::connected);
+        announced.forEach(core.recovery::connected);
     }
 
     private Core open(boolean isOldCopy) {

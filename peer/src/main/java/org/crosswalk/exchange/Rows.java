@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
 import org.crosswalk.store.Batch;
@@ -77,6 +78,15 @@ public final class Rows {
 
     /** What was opened in a row: the transactions whose effects it is, and those that it names. */
     public record Opened(Set<Stamp> carriers, Set<Stamp> named) {}
+
+    /** The gates of a row that are not open. */
+    public Stream<Gate> closedGates(RowId id) {
+        Row row = get(id);
+        return Stream.concat(
+                        row.adverts.stream().map(Advert::gate),
+                        row.news.stream().map(News::gate))
+                .filter(gate -> !gate.visible());
+    }
 
     /** Opens those gates of a row that the test lets through. */
     public Opened open(RowId id, Predicate<Gate> mayOpen) {

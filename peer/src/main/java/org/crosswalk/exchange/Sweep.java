@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
@@ -43,11 +42,7 @@ public final class Sweep {
             }
         }
         for (Row row : found) {
-            Stream.concat(
-                            row.adverts.stream().map(Advert::gate),
-                            row.news.stream().map(News::gate))
-                    .filter(gate -> !gate.visible())
-                    .forEach(gate -> arrivals.add(new Exchange.Arrival(row.id, gate)));
+            rows.closedGates(row.id).forEach(gate -> arrivals.add(new Exchange.Arrival(row.id, gate)));
         }
         return arrivals;
     }

@@ -157,7 +157,7 @@ final class Rebuild {
     }
 
     private void resend() {
-        if (!resending.next(
+        if (!resending.nextAfterLoss(
                 self,
                 neighbours.stream()
                         .filter(neighbour -> !neighbour.is(Fact.IS_FELLOW))

@@ -62,6 +62,10 @@ public final class Recovery {
     private final Rebuild rebuild;
     private final Escort escort = new Deposits();
     private boolean mustSync = true;
+
+    /** An own transaction that the log lacks has come home. */
+    private boolean hasForgotten;
+
     private long activity;
 
     public Recovery(Start start, Parts parts) {
@@ -78,7 +82,7 @@ public final class Recovery {
         Vault vault = new Vault(start.peerKey(), start.nonce());
         depositor = new Depositor(batch, log, vault, neighbours.values());
         Replay replay = new Replay(batch, log, parts.exchange(), depositor);
-        Resending resending = new Resending(batch, parts.exchange().resender(), completion);
+        Resending resending = new Resending(parts);
         errands = new Errands(parts.exchange(), vault, replay);
         supply = new Supply(batch, Ids.of(start.name()), depositor, resending, completion);
         revision = new Revision(parts, neighbours.values(), resending);
@@ -114,6 +118,9 @@ public final class Recovery {
         Envelope envelope = Envelope.read(in);
         LongSupplier rest = in.hasMore() ? completion.read(name, in, escort) : () -> 0;
         return current -> {
+            if (current.hasForgotten) {
+                return false;
+            }
             if (envelope.session() == current.start.session()) {
                 take(neighbour(name), envelope, rest);
             }
@@ -216,7 +223,7 @@ public final class Recovery {
             lineage.forgive(hello.seen());
             neighbour.port.leapPast(hello.taken());
             changed();
-        } else if (!lineage.hasHad(hello.seen())) {
+        } else if (!lineage.hasHad(hello.seen()) || Reset.isRestored(batch)) {
             return false;
         }
         session.heard = hello;
@@ -340,6 +347,12 @@ public final class Recovery {
         @Override
         public void accompany(String name, Stamp own) {
             depositor.accompany(requireNonNull(neighbour(name).open()), own.clock());
+        }
+
+        /** The neighbour that brings it may not have heard from this peer since the copy was made. */
+        @Override
+        public void cameHome(Stamp own) {
+            hasForgotten |= !isRecovering() && !own.isRepair() && log.find(own.clock()) == null;
         }
 
         @Override

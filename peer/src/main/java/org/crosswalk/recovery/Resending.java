@@ -6,14 +6,18 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.crosswalk.completion.Completion;
+import org.crosswalk.exchange.Carriers;
 import org.crosswalk.exchange.Resender;
 import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
+import org.jspecify.annotations.Nullable;
 
 /** Sends some neighbours everything again, a chunk at a time, and goes on after a restart where it had got to. */
 final class Resending {
@@ -21,10 +25,16 @@ final class Resending {
     private final Resender resender;
     private final Completion completion;
 
-    Resending(Batch batch, Resender resender, Completion completion) {
-        this.batch = batch;
-        this.resender = resender;
-        this.completion = completion;
+    private final Seals seals;
+
+    /** What was claimed when the current repair began. A later claim is on a message that takes its usual course. */
+    private @Nullable Set<Stamp> claimed;
+
+    Resending(Recovery.Parts parts) {
+        batch = parts.shared().batch();
+        resender = parts.exchange().resender();
+        completion = parts.completion();
+        seals = parts.shared().seals();
     }
 
     /** Notes the tokens that this start draws as ones that no retraction may take back. */
@@ -39,6 +49,21 @@ final class Resending {
 
     /** Returns whether there was anything left. */
     boolean next(int job, Collection<Neighbour> neighbours, Stamp repair) {
+        return next(job, neighbours, repair, _ -> false);
+    }
+
+    /**
+     * The same for a peer that has dropped messages. A repair is never claimed, so the transactions that they may have been
+     * of travel under their own stamps, and are claimed wherever they get stuck.
+     */
+    boolean nextAfterLoss(int job, Collection<Neighbour> neighbours, Stamp repair) {
+        Set<Stamp> stuck = claimed == null ? completion.claimedHere() : claimed;
+        boolean hasMore = next(job, neighbours, repair, stamp -> !seals.has(stamp) || stuck.contains(stamp));
+        claimed = hasMore ? stuck : null;
+        return hasMore;
+    }
+
+    private boolean next(int job, Collection<Neighbour> neighbours, Stamp repair, Predicate<Stamp> isInFlight) {
         Set<String> names = new HashSet<>();
         neighbours.forEach(neighbour -> names.add(neighbour.name));
         byte[] reached = batch.get(key(job));
@@ -46,7 +71,9 @@ final class Resending {
         RowId last = chunk.last();
         if (last != null) {
             batch.put(key(job), last.write(new Encoder()));
+            var inFlight = Carriers.extract(chunk.outgoing(), isInFlight, seals);
             completion.spread(repair, chunk.outgoing());
+            inFlight.forEach(completion::relay);
         }
         return last != null;
     }

@@ -25,11 +25,29 @@ public final class Reset {
     /** The stage that follows the reset which is under way. */
     private static final String NEXT_STAGE = KEPT + "resetting";
 
+    /** A reset clears it. */
+    private static final String RESTORED = "restored";
+
     private static final Set<Space> KEPT_SPACES =
             Set.of(Space.LOG, Space.REQUEST, Space.DEPOSIT, Space.DEFINITION, Space.SALVAGE, Space.SIGHTING);
     private static final int KEYS_PER_WRITE = 20_000;
 
     private Reset() {}
+
+    /**
+     * Makes a store that has come from a backup start over when it meets its first neighbour. That one may not know of a
+     * later state, and bring half of a transaction whose other half went to the lost disk.
+     */
+    public static void markRestored(Store store) {
+        Batch batch = new Batch(store);
+        batch.setCounter(RESTORED, 1);
+        batch.commit();
+        store.sync();
+    }
+
+    static boolean isRestored(Batch batch) {
+        return batch.counter(RESTORED) != 0;
+    }
 
     /**
      * Readies a store for opening. Nothing that was opened on it before may be used afterwards.
@@ -45,7 +63,7 @@ public final class Reset {
         if (old != null && isRevised) {
             old.requireReadableBy(network.peer(start.name()));
         }
-        if (isOldCopy || (start.hasRunBefore() && Lineage.isBlank(batch))) {
+        if (isOldCopy || (start.hasRunBefore() && Lineage.isBlank(batch)) || (isRevised && isRestored(batch))) {
             batch.setCounter(NEXT_STAGE, Stage.GATHERING.code());
         } else if (old != null && isRevised && batch.counter(NEXT_STAGE) == 0) {
             beginRevision(store, batch, old, Ids.of(start.name()));

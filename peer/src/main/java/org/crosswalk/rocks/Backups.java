@@ -20,6 +20,7 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.recovery.Reset;
 
 /** A backup is a zip file of a data folder's label and a copy of its store. The tables are made again from those. */
 public final class Backups {
@@ -66,6 +67,7 @@ public final class Backups {
                 unpack(backup, Files.createDirectory(draft));
                 try (RocksStore store = RocksStore.open(draft)) {
                     store.verify();
+                    Reset.markRestored(store);
                 }
                 Files.move(draft, data.store(), ATOMIC_MOVE);
                 PrivateFiles.sync(folder);

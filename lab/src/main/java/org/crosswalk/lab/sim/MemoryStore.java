@@ -22,7 +22,7 @@ public final class MemoryStore implements Store {
     private final Deque<List<Write>> undo = new ArrayDeque<>();
 
     private long batches;
-    private boolean full;
+    private long room = Long.MAX_VALUE;
 
     /** What a write to a full disk throws. */
     public static final class Full extends RuntimeException {
@@ -55,9 +55,10 @@ public final class MemoryStore implements Store {
 
     @Override
     public void write(List<Write> writes) {
-        if (full) {
+        if (room == 0) {
             throw new Full();
         }
+        room--;
         List<Write> inverse = new ArrayList<>(writes.size());
         for (Write write : writes) {
             inverse.add(apply(write));
@@ -91,8 +92,9 @@ public final class MemoryStore implements Store {
         undo.clear();
     }
 
-    public void setFull(boolean full) {
-        this.full = full;
+    /** Sets how many more batches fit. */
+    public void setRoom(long batches) {
+        room = batches;
     }
 
     public MemoryStore copy() {

@@ -11,11 +11,13 @@ import org.crosswalk.lab.simulation.check.Attempt;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Harm;
 import org.crosswalk.network.Network;
+import org.crosswalk.recovery.Reset;
 import org.jspecify.annotations.Nullable;
 
 /** Begins faults, and ends each when its time is up. One that cannot happen just then is skipped. */
 final class Saboteur {
     private static final int FLAPS = 6;
+    private static final int MOST_ROOM = 8;
 
     private final Network network;
     private final Cluster cluster;
@@ -41,6 +43,13 @@ final class Saboteur {
             case PAUSE -> during(fault, host::pause, ifUp(host, host::resume));
             case KILL -> during(fault, host::kill, host::start);
             case CUT_POWER -> during(fault, host::cutPower, host::start);
+            case FILL_DISK -> {
+                MemoryStore disk = host.disk();
+                during(fault, () -> disk.setRoom(cluster.nowMs() % MOST_ROOM), () -> {
+                    disk.setRoom(Long.MAX_VALUE);
+                    host.start();
+                });
+            }
             case WIPE -> replaceDisk(fault, new MemoryStore());
             case RESTORE -> {
                 List<MemoryStore> kept = backups.getOrDefault(host.name(), List.of());
@@ -48,7 +57,12 @@ final class Saboteur {
                 boolean isAsked = attempts.stream()
                         .anyMatch(attempt -> attempt.peer().equals(host.name()) && !attempt.isAnswered());
                 if (!kept.isEmpty() && !isAsked) {
-                    replaceDisk(fault, kept.get(kept.size() / 2));
+                    MemoryStore copy = kept.get(kept.size() / 2).copy();
+                    // Half of them come by the restore command, and half as a snapshot of the disk would.
+                    if (kept.size() % 2 == 0) {
+                        Reset.markRestored(copy);
+                    }
+                    replaceDisk(fault, copy);
                 }
             }
             case CUT, CUT_ONE_WAY, FLAP, HANG_UP -> harmLink(fault);

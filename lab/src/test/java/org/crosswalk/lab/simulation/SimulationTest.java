@@ -40,7 +40,7 @@ class SimulationTest {
     void lostDisksAreRecovered() {
         Set<Feature> allowed =
                 Set.of(Feature.CYCLES, Feature.MARKS, Feature.CONCURRENCY, Feature.CUTS, Feature.CRASHES);
-        requirePasses(50, new Menu(allowed, Set.of(Feature.WIPES, Feature.RESTORES)), Set.of());
+        requirePasses(50, new Menu(allowed, Set.of(Feature.WIPES, Feature.RESTORES, Feature.FULL_DISKS)), Set.of());
     }
 
     /** Whether an excepted seed runs out of time first depends on the machine. It may not fail in any other way, or pass. */

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 public final class Dice {
     private static final int LONG_CASE_EVERY = 16;
     private static final int CAMPUSES_EVERY = 8;
+    private static final int FULL_DISK_EVERY = 8;
 
     private final SplittableRandom random;
     private final Set<Feature> features;
@@ -27,6 +28,7 @@ public final class Dice {
                 .filter(feature -> switch (feature) {
                     case HOT_ROWS -> seed % LONG_CASE_EVERY == 13;
                     case CAMPUSES -> seed % CAMPUSES_EVERY == 7;
+                    case FULL_DISKS -> seed % FULL_DISK_EVERY == 1;
                     default -> dice.chance(percent);
                 })
                 .filter(menu.allowed()::contains)

@@ -12,7 +12,9 @@ public enum Harm {
     CUT_POWER(Feature.CRASHES),
     WIPE(Feature.WIPES),
     /** Puts back the disk as it was at an earlier quiet phase. */
-    RESTORE(Feature.RESTORES);
+    RESTORE(Feature.RESTORES),
+    /** A few more writes fit, and then all fail. */
+    FILL_DISK(Feature.FULL_DISKS);
 
     private final Feature feature;
 
