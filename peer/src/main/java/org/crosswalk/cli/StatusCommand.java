@@ -26,21 +26,26 @@ final class StatusCommand implements Callable<Integer> {
         rows.add(List.of("peer", "state", "links", "backlog", "held", "placeholders", "on one disk", "notes"));
         for (String peer : network.read().peers().keySet()) {
             Status status = sweep.statuses().get(peer);
-            rows.add(status != null ? row(status) : List.of(peer, sweep.busy().contains(peer) ? "busy" : "no answer"));
+            String problem = sweep.problems().getOrDefault(peer, "");
+            String silence = sweep.busy().contains(peer) ? "busy" : "no answer";
+            rows.add(status != null ? row(status, problem) : List.of(peer, silence, "", "", "", "", "", problem));
         }
         Columns.print(rows, spec.commandLine().getOut());
-        boolean allReady = sweep.silent().isEmpty()
+        boolean allReady = sweep.problems().isEmpty()
                 && sweep.statuses().values().stream()
                         .allMatch(status -> status.state().equals("ready"));
         return allReady ? 0 : 1;
     }
 
-    private static List<String> row(Status status) {
+    private static List<String> row(Status status, String problem) {
         List<String> down = status.links().stream()
                 .filter(link -> !link.connected())
                 .map(Status.Link::peer)
                 .toList();
         List<String> notes = new ArrayList<>();
+        if (!problem.isEmpty() && !status.state().equals("recovering")) {
+            notes.add(problem);
+        }
         note(notes, "waits for", status.waitingFor());
         note(notes, "older definition at", status.behind());
         note(notes, "newer definition at", status.ahead());

@@ -109,12 +109,23 @@ public final class PeerClient {
     /** Whether the peer's process responds and knows the token, whatever its state and however busy its engine. */
     public boolean answers() {
         try {
-            get("/v1/health");
+            problem();
             return true;
-        } catch (ApiException e) {
-            return e.status() != 401 && !e.code().isEmpty();
         } catch (IOException _) {
             return false;
+        }
+    }
+
+    /** Why the peer takes no edits, or nothing if it does. It throws unless the peer {@link #answers}. */
+    public String problem() throws IOException {
+        try {
+            get("/v1/health");
+            return "";
+        } catch (ApiException e) {
+            if (e.status() == 401 || e.code().isEmpty()) {
+                throw e;
+            }
+            return String.valueOf(e.getMessage());
         }
     }
 

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -16,14 +16,20 @@ import java.util.concurrent.Future;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.protocol.Status;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The status of all the peers of a network, asked at once.
  *
  * @param busy those that answer, but whose engine was too busy to give its status in time
  * @param silent those that do not answer
+ * @param problems why a peer takes no edits, or could not be asked
  */
-public record Sweep(SortedMap<String, Status> statuses, SortedSet<String> busy, SortedSet<String> silent) {
+public record Sweep(
+        SortedMap<String, Status> statuses,
+        SortedSet<String> busy,
+        SortedSet<String> silent,
+        SortedMap<String, String> problems) {
     private static final Duration CALL_LIMIT = Duration.ofSeconds(3);
 
     /** Something to do for one peer. */
@@ -31,15 +37,21 @@ public record Sweep(SortedMap<String, Status> statuses, SortedSet<String> busy, 
         T run(String peer) throws InterruptedException;
     }
 
-    private record Reading(boolean answers, Optional<Status> status) {}
+    private record Reading(boolean answers, @Nullable Status status, String problem) {}
 
     public static Sweep of(Path networkFolder, Network network) throws InterruptedException {
-        Sweep sweep = new Sweep(new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
+        Sweep sweep = new Sweep(new TreeMap<>(), new TreeSet<>(), new TreeSet<>(), new TreeMap<>());
         each(network.peers().keySet(), name -> read(networkFolder, network.peer(name)))
-                .forEach((name, reading) -> reading.status()
-                        .ifPresentOrElse(
-                                status -> sweep.statuses.put(name, status),
-                                () -> (reading.answers() ? sweep.busy : sweep.silent).add(name)));
+                .forEach((name, reading) -> {
+                    if (reading.status() != null) {
+                        sweep.statuses.put(name, reading.status());
+                    } else {
+                        (reading.answers() ? sweep.busy : sweep.silent).add(name);
+                    }
+                    if (!reading.problem().isEmpty()) {
+                        sweep.problems.put(name, reading.problem());
+                    }
+                });
         return sweep;
     }
 
@@ -62,10 +74,11 @@ public record Sweep(SortedMap<String, Status> statuses, SortedSet<String> busy, 
         boolean answers = false;
         try {
             PeerClient client = PeerClient.of(networkFolder, peer).withTimeout(CALL_LIMIT);
-            answers = client.answers();
-            return new Reading(answers, answers ? Optional.of(client.status()) : Optional.empty());
-        } catch (IOException _) {
-            return new Reading(answers, Optional.empty());
+            String problem = client.problem();
+            answers = true;
+            return new Reading(true, client.status(), problem);
+        } catch (IOException e) {
+            return new Reading(answers, null, answers ? "" : Objects.requireNonNullElse(e.getMessage(), e.toString()));
         }
     }
 }

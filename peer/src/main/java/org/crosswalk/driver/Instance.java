@@ -102,6 +102,7 @@ public final class Instance {
                 throw new UnavailableException("store_failed", "the store is closed");
             }
         }
+        store.verify();
         store.copyTo(folder);
     }
 

@@ -40,6 +40,7 @@ public final class Keeper {
     private volatile Instance instance;
     private volatile @Nullable UnavailableException failure;
     private volatile boolean diskFull;
+    private boolean isDamaged;
 
     /** Returns once the first turn is on disk. Someone then has to call {@link #watch} again and again. */
     public Keeper(Network network, String name, Credentials credentials, DataFolder data, Links links)
@@ -78,9 +79,16 @@ public final class Keeper {
         return diskFull ? CompletableFuture.failedFuture(noRoom()) : instance.submit(id, edits);
     }
 
-    /** Copies the running store into a new folder on the same disk. */
+    /** Checks the running store, and copies it into a new folder on the same disk. */
     public void copyStore(Path folder) {
-        instance.copyStore(folder);
+        try {
+            instance.copyStore(folder);
+        } catch (StoreException e) {
+            if (e.isDamage()) {
+                failures.add(e);
+            }
+            throw new UnavailableException("store_failed", String.valueOf(e.getMessage()));
+        }
     }
 
     /** Waits up to a second for a failure, and then does what is due. */
@@ -102,7 +110,7 @@ public final class Keeper {
             failures.clear();
         } else if (failure == null) {
             instance.forgetOldSteps();
-        } else if (!diskFull) {
+        } else if (!diskFull && !isDamaged) {
             reopen();
         }
     }
@@ -130,6 +138,7 @@ public final class Keeper {
     }
 
     private UnavailableException report(Throwable problem) {
+        isDamaged |= problem instanceof StoreException ofStore && ofStore.isDamage();
         boolean ofTheDisk = problem instanceof StoreException || problem instanceof IOException;
         String message = ofTheDisk ? String.valueOf(problem.getMessage()) : "the engine failed: " + problem;
         UnavailableException before = failure;

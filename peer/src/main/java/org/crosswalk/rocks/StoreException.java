@@ -7,8 +7,20 @@ import org.rocksdb.Status;
 public final class StoreException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    private final boolean isDamage;
+
     StoreException(String message, Exception cause) {
+        this(message, cause, false);
+    }
+
+    private StoreException(String message, Exception cause, boolean isDamage) {
         super(message, cause);
+        this.isDamage = isDamage;
+    }
+
+    /** Opening the store again would succeed, and mend nothing. */
+    public boolean isDamage() {
+        return isDamage;
     }
 
     static StoreException of(RocksDBException cause) {
@@ -23,6 +35,7 @@ public final class StoreException extends RuntimeException {
                 "the store is damaged (" + cause.getMessage()
                         + "). Stop the peer, move its data folder away and start it again,"
                         + " on a backup if there is one; it then recovers from its neighbours",
-                cause);
+                cause,
+                true);
     }
 }

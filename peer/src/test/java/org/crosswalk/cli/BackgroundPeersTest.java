@@ -2,19 +2,17 @@ package org.crosswalk.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.crosswalk.cli.Site.run;
+import static org.crosswalk.cli.Site.system;
 import static org.crosswalk.process.TestNetwork.await;
 import static org.crosswalk.process.TestNetwork.insertStudents;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
 import org.crosswalk.client.ApiException;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.credentials.PrivateFiles;
@@ -31,11 +29,13 @@ class BackgroundPeersTest {
     private TestNetwork network;
     private Path net;
     private Path data;
+    private Site site;
 
     @BeforeEach
     void define(@TempDir Path folder) throws IOException {
         net = folder.resolve("a network");
         data = folder.resolve("its data");
+        site = new Site(net, data);
         network = new TestNetwork(net).campus("north").campus("south").students("north", "south");
     }
 
@@ -47,19 +47,19 @@ class BackgroundPeersTest {
     @Test
     void upStartsOnlyWhatIsNotRunningAndWaitNamesAFrozenPeer() throws Exception {
         assertThat(run(0, "up", net, "--data", data, "--only", "north")).contains("1 started");
-        client("north").commit(insertStudents(1, 3));
+        site.client("north").commit(insertStudents(1, 3));
         assertThat(run(0, "wait", net, "--timeout", 100)).contains("Not answering: south");
         assertThat(run(1, "status", net)).containsPattern("north +ready +0/1").containsPattern("south +no answer");
 
-        system("kill", "-KILL", pid("north"));
-        await("north is gone", () -> !client("north").answers());
+        system("kill", "-KILL", site.pid("north"));
+        await("north is gone", () -> !site.client("north").answers());
         assertThat(run(0, "up", net, "--data", data)).contains("2 started");
         assertThat(run(0, "up", net, "--data", data)).contains("0 started, 2 already running");
         assertThat(run(0, "wait", net, "--timeout", 100)).contains("2 of 2");
-        assertThat(students("south")).isEqualTo(3);
+        assertThat(site.students("south")).isEqualTo(3);
         assertThat(run(0, "held", net, "south")).contains("holds nothing");
 
-        system("kill", "-STOP", pid("south"));
+        system("kill", "-STOP", site.pid("south"));
         assertThat(run(0, "wait", net, "--timeout", 100)).contains("Not answering: south");
         assertThat(run(0, "down", "--data", data)).contains("2 stopped");
         assertThat(data.resolve("south.pid")).doesNotExist();
@@ -88,7 +88,7 @@ class BackgroundPeersTest {
     void aPeerRestoredFromABackupShowsWhatItHadThen() throws Exception {
         restoreNorthWithTwoOfFourStudents();
         run(0, "up", net, "--data", data, "--only", "north");
-        assertThat(students("north")).isEqualTo(2);
+        assertThat(site.students("north")).isEqualTo(2);
     }
 
     @Test
@@ -96,15 +96,15 @@ class BackgroundPeersTest {
         restoreNorthWithTwoOfFourStudents();
         run(0, "up", net, "--data", data);
         run(0, "wait", net, "--timeout", 100);
-        assertThat(students("north")).isEqualTo(4);
+        assertThat(site.students("north")).isEqualTo(4);
     }
 
     private void restoreNorthWithTwoOfFourStudents() throws Exception {
         Path backup = net.resolveSibling("north.zip");
         run(0, "up", net, "--data", data);
-        client("north").commit(insertStudents(1, 2));
+        site.client("north").commit(insertStudents(1, 2));
         run(0, "backup", net, "north", backup);
-        client("north").commit(insertStudents(3, 2));
+        site.client("north").commit(insertStudents(3, 2));
         run(0, "wait", net, "--timeout", 100);
         assertThat(run(1, "restore", backup, "--data", data.resolve("north"))).contains("in use");
         run(0, "down", "--data", data);
@@ -117,53 +117,20 @@ class BackgroundPeersTest {
     void aPeerWhoseWritesFailStillAnswersQueriesAndRecoversByItself() throws Exception {
         assumeTrue(Files.exists(Path.of("/usr/bin/prlimit")), "limiting a running process's files needs Linux");
         run(0, "up", net, "--data", data, "--only", "north");
-        PeerClient north = client("north");
+        PeerClient north = site.client("north");
         north.commit(insertStudents(1, 2));
-        assertThat(students("north")).isEqualTo(2);
+        assertThat(site.students("north")).isEqualTo(2);
 
-        system("prlimit", "--pid", pid("north"), "--fsize=1:");
+        system("prlimit", "--pid", site.pid("north"), "--fsize=1:");
         assertThatThrownBy(() -> north.commit(insertStudents(3, 2)))
                 .isInstanceOfSatisfying(
                         ApiException.class, error -> assertThat(error.status()).isEqualTo(503));
         assertThat(north.status().state()).isEqualTo("failed");
-        assertThat(students("north")).isEqualTo(2);
+        assertThat(site.students("north")).isEqualTo(2);
 
-        system("prlimit", "--pid", pid("north"), "--fsize=unlimited:");
+        system("prlimit", "--pid", site.pid("north"), "--fsize=unlimited:");
         await("north is ready", () -> north.status().state().equals("ready"));
         north.commit(insertStudents(3, 2));
-        assertThat(students("north")).isEqualTo(4);
-    }
-
-    private PeerClient client(String peer) throws IOException {
-        return PeerClient.of(net, network.read().peer(peer));
-    }
-
-    private int students(String peer) throws IOException {
-        return client(peer)
-                .query(List.of("SELECT count(*) FROM student"))
-                .at("/0/rows/0/0")
-                .asInt();
-    }
-
-    private String pid(String peer) throws IOException {
-        return Files.readString(data.resolve(peer + ".pid")).strip();
-    }
-
-    private static void system(String... command) throws Exception {
-        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
-    }
-
-    /** Returns all that the command printed. */
-    private static String run(int exitCode, Object... arguments) {
-        StringWriter text = new StringWriter();
-        PrintWriter out = new PrintWriter(text, true);
-        int actual = Main.commandLine()
-                .setOut(out)
-                .setErr(out)
-                .execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
-        assertThat(actual)
-                .as("the exit code of %s, which printed %s", arguments[0], text)
-                .isEqualTo(exitCode);
-        return text.toString();
+        assertThat(site.students("north")).isEqualTo(4);
     }
 }

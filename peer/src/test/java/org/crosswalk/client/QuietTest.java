@@ -97,7 +97,7 @@ class QuietTest {
     }
 
     private static Sweep sweep(Status... statuses) {
-        Sweep sweep = new Sweep(new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
+        Sweep sweep = new Sweep(new TreeMap<>(), new TreeSet<>(), new TreeSet<>(), new TreeMap<>());
         for (Status status : statuses) {
             sweep.statuses().put(status.peer(), status);
         }
