@@ -49,6 +49,10 @@ public final class Row {
         return shown;
     }
 
+    public List<Integer> toldTo() {
+        return toldTo;
+    }
+
     public List<Advert> adverts() {
         return adverts;
     }

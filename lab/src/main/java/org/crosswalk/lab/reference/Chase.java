@@ -18,13 +18,9 @@ import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Rule;
-import org.crosswalk.value.Value;
 
 /** Runs transactions one at a time, each in phases, over the rows of all peers. */
 final class Chase {
-    /** One peer has sent another an entry that names this placeholder. */
-    record Told(String from, String to, Value placeholder) {}
-
     /** What all chases of one network share. {@code onTry} throws when the work has become too much. */
     record Setting(Catalogue catalogue, Names names, Map<String, Plan> plans, Firings firings, Runnable onTry) {}
 

@@ -20,7 +20,7 @@ import org.crosswalk.plan.Plan;
 public final class Reference {
     private final Catalogue catalogue;
     private final Chase.Setting setting;
-    private final Map<Set<Chase.Told>, Chase> beginnings = new HashMap<>();
+    private final Map<Set<Told>, Chase> beginnings = new HashMap<>();
     private long triesLeft;
 
     /** {@code mostTries} is how often all histories together may try a row, an entry or an alias. A million take about a second. */
@@ -39,12 +39,17 @@ public final class Reference {
      * @throws TooLargeException if the chase takes too many tries
      */
     public Map<String, Meaning> of(Collection<Transaction> transactions) {
+        return of(transactions, Set.of());
+    }
+
+    /** The same, given that these placeholders have been sent, whether or not this history sends them. */
+    public Map<String, Meaning> of(Collection<Transaction> transactions, Set<Told> given) {
         List<Transaction> inOrder = transactions.stream()
                 .sorted(Comparator.comparing(Transaction::stamp))
                 .toList();
         // A neighbour that is ever sent a placeholder hears of its alias at all times, so history is run until no more
         // are.
-        Set<Chase.Told> told = new LinkedHashSet<>();
+        Set<Told> told = new LinkedHashSet<>(given);
         Chase chase;
         do {
             chase = beginnings.computeIfAbsent(ImmutableSet.copyOf(told), known -> new Chase(setting, known));

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.crosswalk.lab.reference.TooLargeException;
 import org.crosswalk.lab.simulation.check.Attempt;
+import org.crosswalk.lab.simulation.check.OrderMattersException;
 import org.crosswalk.lab.simulation.check.Violation;
 import org.crosswalk.lab.simulation.script.Case;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +26,17 @@ record Verdict(
         Case played, List<Attempt> attempts, @Nullable Throwable failure, boolean hasGivenUp, Map<String, Long> tally) {
     /** Why the case is neither a pass nor a failure; empty if it is one of them. */
     Optional<String> undecided() {
-        return failure instanceof TooLargeException
-                ? Optional.of("are too large for the reference")
-                : Optional.of("trip the breaker, and break no checker").filter(_ -> failure == null && hasGivenUp);
+        return switch (failure) {
+            case TooLargeException _ -> Optional.of("are too large for the reference");
+            case OrderMattersException _ -> Optional.of("depend on which placeholders happened to be sent");
+            case null -> Optional.of("trip the breaker, and break no checker").filter(_ -> hasGivenUp);
+            default -> Optional.empty();
+        };
     }
 
     /** The checker that objected, or where the engine threw. Shrinking keeps to one kind. Empty if nothing failed. */
     String kind() {
-        if (failure == null || failure instanceof TooLargeException) {
+        if (failure == null || undecided().isPresent()) {
             return "";
         } else if (failure instanceof Violation violation) {
             return violation.checker() + (hasGivenUp ? " after the breaker" : "");

@@ -13,16 +13,26 @@ record PeersConverge(Scene scene) implements Checker {
     public void settled(long workMs) {
         List<Transaction> logs = scene.logs();
         for (Host host : scene.cluster().hosts()) {
-            Meaning expected = scene.meaning(logs, host.name());
-            String difference = Difference.between(expected, host.tables());
-            Map<String, String> held = new TreeMap<>();
-            Scene.holds(host.engine()).forEach(hold -> held.put(hold.transaction(), hold.reason()));
-            if (!held.keySet().equals(expected.held())) {
-                difference += "\n  held: expected %s, actual %s".formatted(expected.held(), held);
-            }
+            String difference = difference(scene.meaning(logs, host.name()), host);
             if (!difference.isEmpty()) {
+                boolean isRightAsSent = scene.meaningsAsSent(logs).entrySet().stream()
+                        .allMatch(peer -> difference(
+                                        peer.getValue(), scene.cluster().host(peer.getKey()))
+                                .isEmpty());
+                if (isRightAsSent) {
+                    throw new OrderMattersException();
+                }
                 throw new Violation(this, host.name() + " differs from the reference:" + difference);
             }
         }
+    }
+
+    private static String difference(Meaning expected, Host host) {
+        String difference = Difference.between(expected, host.tables());
+        Map<String, String> held = new TreeMap<>();
+        Scene.holds(host.engine()).forEach(hold -> held.put(hold.transaction(), hold.reason()));
+        return held.keySet().equals(expected.held())
+                ? difference
+                : difference + "\n  held: expected %s, actual %s".formatted(expected.held(), held);
     }
 }
