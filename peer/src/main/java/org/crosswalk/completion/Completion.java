@@ -70,7 +70,7 @@ public final class Completion {
         Network network = parts.catalogue().network();
         for (String neighbour : network.neighbours(name)) {
             Link link = new Link(neighbour, Link.isLeaf(network, neighbour), self, parts.batch(), limits);
-            link.stalledSinceMs = START_GRACE_MS;
+            link.changedAtMs = START_GRACE_MS;
             links.put(link.id, link);
             rota.add(link);
             for (Outbox.Unsettled message : link.outbox.unsettled.values()) {
@@ -93,7 +93,7 @@ public final class Completion {
     public void connected(String neighbour) {
         if (connections == 0) {
             // It was this peer that was away, so the others get their time to answer.
-            links.values().forEach(link -> link.stalledSinceMs = Math.max(link.stalledSinceMs, nowMs));
+            links.values().forEach(link -> link.changedAtMs = Math.max(link.changedAtMs, nowMs));
         }
         Link link = link(neighbour);
         connections += link.isConnected ? 0 : 1;
@@ -105,7 +105,7 @@ public final class Completion {
         Link link = link(neighbour);
         connections -= link.isConnected ? 1 : 0;
         link.isConnected = false;
-        link.stalledSinceMs = nowMs;
+        link.changedAtMs = nowMs;
         link.toAcknowledge.clear();
         activity++;
     }
@@ -281,9 +281,7 @@ public final class Completion {
 
     private void receive(Link link, Frame frame) {
         link.heardAtMs = nowMs;
-        if (link.outbox.noteTaken(frame.taken())) {
-            link.stalledSinceMs = nowMs;
-        }
+        link.outbox.noteTaken(frame.taken());
         frame.claims().forEach(this::publish);
         frame.closings().forEach(this::publish);
         frame.seals().forEach(this::seal);
@@ -340,9 +338,7 @@ public final class Completion {
 
     private Claim send(Launcher.Letter letter) {
         Link link = requireNonNull(links.get(letter.neighbour()));
-        if (link.isConnected && link.outbox.isAllTaken()) {
-            link.stalledSinceMs = nowMs;
-        }
+
         Set<Stamp> named = new HashSet<>();
         for (Delivery delivery : letter.message().deliveries()) {
             delivery.forEachGate(gate -> named.addAll(gate.needs()));
@@ -353,7 +349,7 @@ public final class Completion {
         named.forEach(transaction -> gossip.await(link, transaction));
         debts.sent(letter.message().wave());
         changed();
-        return link.outbox.add(letter.message(), letter.bytes()).claim();
+        return link.outbox.add(letter.message(), letter.bytes(), nowMs).claim();
     }
 
     /** A repair changes nothing that is not claimed anyway, so it is waited for while that is possible, and never holds anybody up. */

@@ -37,6 +37,7 @@ final class Debts {
             acknowledge(link, sequence);
         } else {
             debt.owed.add(new Owed(link, sequence));
+            link.owed.add(sequence);
         }
     }
 
@@ -46,6 +47,7 @@ final class Debts {
 
     /** An absent neighbour will send the message again, and be answered then. */
     private static void acknowledge(Link link, long sequence) {
+        link.owed.remove(sequence);
         if (link.isConnected) {
             link.toAcknowledge.add(sequence);
         }

@@ -22,10 +22,8 @@ final class Link {
 
     /** How long a lost connection has to come back before it counts as an absence. */
     static final long GRACE_MS = 1_000;
-    /** How long a neighbour may have messages to take in, and say nothing. A frozen one loses its connection much sooner. */
-    private static final long SILENCE_MS = 20_000;
-    /** How long it may say that it is busy, or leave what it has taken in unacknowledged. */
-    private static final long PATIENCE_MS = 60_000;
+    /** How long a connected neighbour may leave a message untaken, or say nothing while it owes an acknowledgement. */
+    private static final long PATIENCE_MS = 4_000;
 
     private static final int RECEIPT_DELIVERIES = 100;
 
@@ -36,6 +34,9 @@ final class Link {
 
     final Outbox outbox;
     final Queue<Inbound> inbox = new ArrayDeque<>();
+    /** The messages that have been taken in on this connection, and wait for others to be acknowledged. */
+    final Set<Long> owed = new HashSet<>();
+
     final List<Long> toAcknowledge = new ArrayList<>();
     private final Batch batch;
     private final String takenCounter;
@@ -45,8 +46,8 @@ final class Link {
     boolean isOwed;
     boolean isMuted;
     boolean isConnected;
-    /** Since when it has been cut off or, if it is connected, has had messages to take and taken none. */
-    long stalledSinceMs;
+    /** When it was last connected or cut off. */
+    long changedAtMs;
 
     long heardAtMs;
     long claimedAtMs;
@@ -115,7 +116,7 @@ final class Link {
 
     void connect(long nowMs) {
         isConnected = true;
-        stalledSinceMs = nowMs;
+        changedAtMs = nowMs;
         heardAtMs = nowMs;
         claimedAtMs = nowMs;
         boardTold = 0;
@@ -125,6 +126,7 @@ final class Link {
         takenOnConnection = 0;
         awaitsNews = true;
         skipped.clear();
+        owed.clear();
         closings.clear();
         outbox.rewind();
     }
@@ -148,11 +150,11 @@ final class Link {
     boolean owesReceipt(long nowMs) {
         return untoldDeliveries >= RECEIPT_DELIVERIES
                 || (untoldDeliveries > 0 && nowMs - untoldSinceMs >= GRACE_MS / 2)
-                || (!inbox.isEmpty() && nowMs - toldAtMs >= GRACE_MS);
+                || (!(inbox.isEmpty() && owed.isEmpty()) && nowMs - toldAtMs >= GRACE_MS);
     }
 
     boolean isAbsent(long nowMs) {
-        return !isConnected && nowMs - stalledSinceMs >= GRACE_MS;
+        return !isConnected && nowMs - changedAtMs >= GRACE_MS;
     }
 
     /** Whether to stop waiting for its acknowledgements. Being wrong about this costs time, and nothing else. */
@@ -160,13 +162,11 @@ final class Link {
         if (!isConnected) {
             return isAbsent(nowMs);
         }
-        if (outbox.isCatchingUp()) {
+        if (outbox.isBehind()) {
             // New messages queue behind its backlog, however briskly it works through that.
             return nowMs - claimedAtMs >= GRACE_MS;
         }
-        // A claim is work for every peer, so claiming against a neighbour that is merely busy would feed the overload.
-        return outbox.isAllTaken()
-                ? nowMs - heardAtMs >= PATIENCE_MS
-                : nowMs - Math.max(heardAtMs, stalledSinceMs) >= SILENCE_MS || nowMs - stalledSinceMs >= PATIENCE_MS;
+        return nowMs - Math.max(changedAtMs, Math.min(outbox.oldestUntakenMs(), Math.max(heardAtMs, outbox.oldestMs())))
+                >= PATIENCE_MS;
     }
 }

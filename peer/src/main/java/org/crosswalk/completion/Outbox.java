@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * acknowledged or claimed, and only the unsettled are in memory, so a long absence costs none.
  */
 final class Outbox {
-    record Unsettled(Message.Wave wave, Claim claim) {}
+    record Unsettled(Message.Wave wave, Claim claim, long queuedAtMs) {}
 
     private record InFlight(long sequence, int bytes) {}
 
@@ -35,7 +36,6 @@ final class Outbox {
     private long first;
     private long sent;
     private long taken;
-    private long backlogEnd;
 
     Outbox(Batch batch, int self, int neighbour, int windowBytes) {
         this.windowBytes = windowBytes;
@@ -47,7 +47,7 @@ final class Outbox {
         sizeCounter = "outbox size " + neighbour;
         batch.scan(prefix(), key(batch.counter(claimedCounter) + 1), (key, bytes) -> {
             Message message = Message.read(bytes);
-            note(sequence(key), message.wave(), Claim.partsOf(message));
+            note(sequence(key), message, 0);
             return true;
         });
     }
@@ -64,11 +64,11 @@ final class Outbox {
         return batch.counter(sizeCounter);
     }
 
-    Unsettled add(Message message, byte[] bytes) {
+    Unsettled add(Message message, byte[] bytes, long nowMs) {
         long sequence = batch.count(lastCounter, 1);
         batch.count(sizeCounter, 1);
         batch.put(key(sequence), bytes);
-        return note(sequence, message.wave(), Claim.partsOf(message));
+        return note(sequence, message, nowMs);
     }
 
     /** Returns the message if that settles it. */
@@ -116,31 +116,33 @@ final class Outbox {
         inFlightBytes = 0;
         sent = first() - 1;
         taken = sent;
-        backlogEnd = batch.counter(claimedCounter);
     }
 
-    /** Returns whether the neighbour has got further. */
-    boolean noteTaken(long sequence) {
+    void noteTaken(long sequence) {
         while (!inFlight.isEmpty() && inFlight.element().sequence() <= sequence) {
             inFlightBytes -= inFlight.remove().bytes();
         }
-        boolean isProgress = sequence > taken;
+
         taken = inFlight.isEmpty() ? sent : Math.max(taken, sequence);
-        return isProgress;
     }
 
-    boolean isAllTaken() {
-        return taken >= last();
+    /** When the first unsettled message was queued. */
+    long oldestMs() {
+        return queuedAtMs(unsettled.firstEntry());
+    }
+
+    /** The same among those that the neighbour has not taken in. */
+    long oldestUntakenMs() {
+        return queuedAtMs(unsettled.higherEntry(taken));
+    }
+
+    private static long queuedAtMs(Map.@Nullable Entry<Long, Unsettled> message) {
+        return message == null ? Long.MAX_VALUE : message.getValue().queuedAtMs();
     }
 
     /** Whether the neighbour has yet to take in messages that were claimed. */
     boolean isBehind() {
         return taken < batch.counter(claimedCounter);
-    }
-
-    /** Whether it has yet to take in what was claimed while it was away. */
-    boolean isCatchingUp() {
-        return taken < backlogEnd;
     }
 
     boolean canSend() {
@@ -173,10 +175,11 @@ final class Outbox {
         return next[0];
     }
 
-    private Unsettled note(long sequence, Message.Wave wave, List<Claim.Part> parts) {
-        Unsettled message = new Unsettled(wave, new Claim(self, neighbour, sequence, wave.carrier(), parts));
-        unsettled.put(sequence, message);
-        return message;
+    private Unsettled note(long sequence, Message message, long nowMs) {
+        Claim claim = new Claim(self, neighbour, sequence, message.wave().carrier(), Claim.partsOf(message));
+        Unsettled noted = new Unsettled(message.wave(), claim, nowMs);
+        unsettled.put(sequence, noted);
+        return noted;
     }
 
     private Encoder prefix() {

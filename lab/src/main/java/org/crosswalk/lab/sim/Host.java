@@ -28,6 +28,7 @@ public final class Host {
     private boolean hasRun;
     private boolean offline;
     private long skewMs;
+    private long lagMs;
 
     Host(Network network, String name, byte[] networkKey, Schedule schedule, Timing timing, Observer observer) {
         this.network = network;
@@ -130,6 +131,15 @@ public final class Host {
     public void resume() {
         running().resume();
         links.values().forEach(Link::dialSoon);
+    }
+
+    /** Makes each of its turns reach its neighbours and readers this much later, as an overloaded machine does. */
+    public void lag(long lagMs) {
+        this.lagMs = lagMs;
+    }
+
+    long lagMs() {
+        return lagMs;
     }
 
     /** It is durable only after a turn and a sync, so let some time pass before relying on that. */

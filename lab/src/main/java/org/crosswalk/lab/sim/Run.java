@@ -121,9 +121,8 @@ final class Run {
         nextTurnMs = Long.MAX_VALUE;
         Ready ready = engine.turn(steadyOriginMs + schedule.nowMs(), host.wallMs());
         turns.add(new Turn(ready, host.disk().batches(), host.reader().turned(engine, ready.steps())));
-        if (ready.mustSync()) {
-            syncedAtMs = Math.max(syncedAtMs, schedule.within(timing.syncMs()));
-        }
+        long doneAtMs = ready.mustSync() ? schedule.within(timing.syncMs()) : schedule.nowMs();
+        syncedAtMs = Math.max(syncedAtMs, doneAtMs + host.lagMs());
         schedule.at(syncedAtMs, () -> act(() -> carryOut(turns.remove())));
         if (ready.wakeAtMs() != Long.MAX_VALUE) {
             long wakeAtMs = Math.max(ready.wakeAtMs(), steadyOriginMs) - steadyOriginMs;

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Begins faults, and ends each when its time is up. One that cannot happen just then is skipped. */
 final class Saboteur {
     private static final int FLAPS = 6;
+    private static final long LONGEST_LAG_MS = 7_000;
     private static final int MOST_ROOM = 8;
 
     private final Network network;
@@ -41,6 +42,7 @@ final class Saboteur {
         switch (fault.harm()) {
             case OFFLINE -> during(fault, () -> host.setOffline(true), ifUp(host, () -> host.setOffline(false)));
             case PAUSE -> during(fault, host::pause, ifUp(host, host::resume));
+            case LAG -> during(fault, () -> host.lag(Math.min(fault.durationMs(), LONGEST_LAG_MS)), () -> host.lag(0));
             case KILL -> during(fault, host::kill, host::start);
             case CUT_POWER -> during(fault, host::cutPower, host::start);
             case FILL_DISK -> {

@@ -8,6 +8,8 @@ public enum Harm {
     FLAP(Feature.CUTS),
     HANG_UP(Feature.CUTS),
     PAUSE(Feature.PAUSES),
+    /** The peer goes on working, but all that it does comes seconds late. */
+    LAG(Feature.PAUSES),
     KILL(Feature.CRASHES),
     CUT_POWER(Feature.CRASHES),
     WIPE(Feature.WIPES),

@@ -1,0 +1,89 @@
+package org.crosswalk.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.network.Network;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.Test;
+
+/** Home sends its grades to a troubled peer and to a well one. A stranger shares only a catalogue with the well one. */
+class BystanderTest implements Observer {
+    private final Network network = network();
+    private final Cluster cluster = new Cluster(network, 1, Timing.USUAL, this);
+    private int grades;
+    private long toldStranger;
+
+    @Override
+    public void sent(String from, String to, byte[] frame) {
+        toldStranger += to.equals("stranger") ? frame.length : 0;
+    }
+
+    @Test
+    void aSlowPeerHoldsNobodyElseUp() {
+        cluster.startAll();
+        cluster.runUntilQuiet();
+        cluster.host("troubled").lag(15_000);
+        for (int second = 0; second < 100; second++) {
+            enter(1);
+            cluster.runFor(1_000);
+            assertThat(gradesAt("well")).isGreaterThan(grades - 7);
+        }
+        assertThat(gradesAt("troubled")).isBetween(1, grades - 10);
+        cluster.host("troubled").lag(0);
+        cluster.runFor(40_000);
+        assertThat(gradesAt("troubled")).isEqualTo(grades);
+    }
+
+    @Test
+    void whatAnOutageCostsAStrangerDoesNotGrowWithTheEdits() {
+        cluster.startAll();
+        cluster.host("troubled").setOffline(true);
+        enter(200);
+        cluster.runUntilQuiet();
+        long atFirst = toldStranger;
+        enter(1_000);
+        cluster.runUntilQuiet();
+
+        assertThat(gradesAt("well")).isEqualTo(grades);
+        assertThat(toldStranger - atFirst).isLessThan(grades);
+        cluster.host("troubled").setOffline(false);
+        cluster.runUntilQuiet();
+        assertThat(gradesAt("troubled")).isEqualTo(grades);
+    }
+
+    private void enter(int count) {
+        for (int i = 0; i < count; i++) {
+            var grade = new Edit.Insert(network.peer("home").tables().get("grade"), Map.of(0, new Value.Int(++grades)));
+            cluster.commit("home", null, List.of(grade));
+        }
+    }
+
+    private int gradesAt(String peer) {
+        return cluster.host(peer).tables().rows("grade").size();
+    }
+
+    private static Network network() {
+        Map<String, String> files = new TreeMap<>();
+        int port = 7_000;
+        for (String peer : List.of("home", "troubled", "well", "stranger")) {
+            files.put(
+                    "peers/" + peer + "/schema.sql",
+                    "CREATE TABLE grade (id INTEGER PRIMARY KEY); CREATE TABLE course (id INTEGER PRIMARY KEY);");
+            files.put(
+                    "peers/" + peer + "/peer.toml",
+                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(++port, ++port));
+        }
+        files.put("mappings/all.map", """
+            mapping a: home.grade(id: i) -> troubled.grade(id: i).
+            mapping b: home.grade(id: i) -> well.grade(id: i).
+            mapping c: troubled.grade(id: i) -> well.grade(id: i).
+            mapping d: stranger.course(id: i) -> well.course(id: i).
+            """);
+        return NetworkReader.read(files);
+    }
+}
