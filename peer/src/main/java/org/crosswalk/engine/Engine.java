@@ -130,6 +130,11 @@ public final class Engine {
         core.batch.setCounter(OFFLINE, isOffline ? 1 : 0);
         List<Step> shown = new ArrayList<>();
         List<Ready.Answer> answers = new ArrayList<>();
+        if (!submissions.isEmpty() && core.gatekeeper.hasDue()) {
+            // What an edit derives from a sealed transaction has no gate, and must not show before the rest of that.
+            mustSync = true;
+            core.show(core.gatekeeper.next(), shown);
+        }
         for (int edits = 0; !submissions.isEmpty() && edits < EDITS_PER_TURN; ) {
             Submission next = submissions.remove();
             answers.add(new Ready.Answer(next.request(), commit(next, wallMs, shown)));
