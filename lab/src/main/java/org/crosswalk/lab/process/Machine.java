@@ -124,7 +124,7 @@ public final class Machine {
     }
 
     /** Inside a Maven build the script would start a second build, so there the same classes are run without it. */
-    private static List<String> launcher() {
+    public static List<String> launcher() {
         String checkout = System.getProperty("crosswalk.home");
         if (checkout != null) {
             return List.of(Path.of(checkout, "bin", "crosswalk").toString());

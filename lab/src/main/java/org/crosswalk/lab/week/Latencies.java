@@ -5,14 +5,14 @@ import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
 /** A histogram of waits, in which a wait that never ended is longer than any other. */
-final class Latencies {
+public final class Latencies {
     static final long NEVER = Long.MAX_VALUE;
 
     private static final long LONGEST_MICROS = TimeUnit.DAYS.toMicros(1);
 
     private final Histogram micros = new Histogram(LONGEST_MICROS, 3);
 
-    void record(long nanos, long times) {
+    public void record(long nanos, long times) {
         micros.recordValueWithCount(Math.clamp(TimeUnit.NANOSECONDS.toMicros(nanos), 0, LONGEST_MICROS), times);
     }
 
@@ -20,7 +20,7 @@ final class Latencies {
         return micros.getTotalCount();
     }
 
-    double percentileMs(double percentile) {
+    public double percentileMs(double percentile) {
         long value = micros.getValueAtPercentile(percentile);
         return value >= LONGEST_MICROS ? Double.POSITIVE_INFINITY : value / 1000.0;
     }

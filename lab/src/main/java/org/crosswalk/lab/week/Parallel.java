@@ -11,19 +11,19 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Runs jobs that mostly wait for peers. */
-final class Parallel {
-    interface Job {
+public final class Parallel {
+    public interface Job {
         void run() throws IOException, InterruptedException;
     }
 
     private final List<Job> jobs = new ArrayList<>();
 
-    void add(Job job) {
+    public void add(Job job) {
         jobs.add(job);
     }
 
     /** Runs so many at a time, and gives up on the rest when one fails. */
-    void run(int atOnce) throws IOException, InterruptedException {
+    public void run(int atOnce) throws IOException, InterruptedException {
         ExecutorService threads =
                 Executors.newFixedThreadPool(atOnce, Thread.ofVirtual().factory());
         try {
