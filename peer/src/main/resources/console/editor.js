@@ -5,7 +5,7 @@ import {isPlaceholder, keyText, parse, text} from './values.js';
 
 const HINTS = {DATE: '2025-06-30', TIMESTAMP: '2025-06-30T14:05:00'};
 
-/** `existing` has the `row` and its `key`, or is null for a new row. */
+/** `existing` has the `row` and its `key`, or is null for a new row. `done` gets the transaction, if there was one. */
 export function editRow(table, existing, done) {
   const fields = table.columns.map(column => field(column, existing?.row[column.name]));
   const outcome = html('div');
@@ -17,13 +17,14 @@ export function editRow(table, existing, done) {
     controls.disabled = true;
     try {
       const edit = makeEdit();
+      let answer;
       if (edit) {
         const spelling = JSON.stringify(edit);
         if (!ids.has(spelling)) ids.set(spelling, crypto.randomUUID());
-        await call('POST', '/v1/transactions', {id: ids.get(spelling), edits: [{table: table.name, ...edit}]});
+        answer = await call('POST', '/v1/transactions', {id: ids.get(spelling), edits: [{table: table.name, ...edit}]});
       }
       dialog.close();
-      done();
+      done(answer?.transaction);
     } catch (error) {
       outcome.replaceChildren(problem(error.message));
     }

@@ -5,16 +5,6 @@ import {keyText, whyLink} from './values.js';
 
 const PAGE_HOLDS = 50;
 
-const LIFTED_WHEN = {
-  foreign_key: 'the missing parent arrives, or the rows that need the old one go',
-  unique: 'one of the rows that claim the value changes or goes',
-  not_null: 'its origin gives the value',
-  check: 'its origin corrects the value',
-  type: 'its origin corrects the value',
-  row_held: 'the transaction that inserts the row is shown',
-  waiting_for_peer: 'that peer is back',
-};
-
 export function holdsView(_, refresh) {
   const cursors = [];
 
@@ -32,7 +22,7 @@ export function holdsView(_, refresh) {
         tag(hold.reason.replaceAll('_', ' '), 'held'),
         html('a', {href: whyLink(hold.table, hold.key)}, `${hold.table}: ${keyText(hold.key)}`),
         hold.message,
-        LIFTED_WHEN[hold.reason],
+        hold.lifts_when,
       ])),
       html('div', {class: 'bar', 'data-next': next},
         button('Previous', () => turn(() => cursors.pop()), {disabled: !cursors.length}),

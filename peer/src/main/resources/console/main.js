@@ -1,5 +1,6 @@
 // Signs in, shows the view that the address names, and keeps it fresh.
 import {get, hasToken, setToken} from './api.js';
+import {conflictsView} from './conflicts.js';
 import {button, form, html, note, problem} from './dom.js';
 import {holdsView} from './holds.js';
 import {networkView} from './network.js';
@@ -11,7 +12,7 @@ import {whyView} from './why.js';
 const POLL_MS = 1000;
 
 /** A view is a heading and controls that stay, and a `load` that gives the part that changes with the data. */
-const VIEWS = {table: rowsView, why: whyView, holds: holdsView, network: networkView};
+const VIEWS = {table: rowsView, why: whyView, holds: holdsView, conflicts: conflictsView, network: networkView};
 
 function signIn(message) {
   setToken('');
@@ -51,6 +52,7 @@ function run(network) {
     network.tables.map(table => html('a', {href: tableLink(table.name)}, table.name)),
     html('h2', {}, 'Exchange'),
     html('a', {href: '#holds'}, 'Holds', held),
+    html('a', {href: '#conflicts'}, 'Conflicts'),
     html('a', {href: '#network'}, 'Network'),
     button('Sign out', signOut));
   document.title = `${network.peer} · Crosswalk`;

@@ -2,7 +2,8 @@
 import {query, why} from './api.js';
 import {button, form, grid, html, note} from './dom.js';
 import {editRow} from './editor.js';
-import {isNumeric, show, whyLink} from './values.js';
+import {undoButton} from './undo.js';
+import {isBeaten, isNumeric, show, whyLink} from './values.js';
 
 const PAGE_ROWS = 25;
 
@@ -13,6 +14,16 @@ export function rowsView(network, refresh, name) {
   const filter = html('input', {type: 'search', 'aria-label': 'Condition in SQL', placeholder: example(table)});
   let condition = '';
   let offset = 0;
+  const notice = html('div', {class: 'bar', role: 'status'});
+
+  function saved(transaction) {
+    const undone = undo => {
+      notice.replaceChildren(note(`Undone in ${undo}.`));
+      refresh();
+    };
+    if (transaction) notice.replaceChildren(note(`Committed as ${transaction}.`), undoButton({transaction}, undone));
+    refresh();
+  }
 
   function turnTo(row) {
     offset = row;
@@ -28,7 +39,7 @@ export function rowsView(network, refresh, name) {
     const where = condition && `WHERE ${condition}`;
     const found = await query(`SELECT * FROM ${quoted(name)} ${where}
       ORDER BY ${table.key.map(quoted)} LIMIT ${PAGE_ROWS + 1} OFFSET ${offset}`);
-    const rows = await Promise.all(found.slice(0, PAGE_ROWS).map(cells => line(table, cells, refresh)));
+    const rows = await Promise.all(found.slice(0, PAGE_ROWS).map(cells => line(table, cells, saved)));
     return [
       grid([...table.columns.map(column => heading(table, column)), ''], rows),
       html('div', {class: 'bar'},
@@ -40,8 +51,8 @@ export function rowsView(network, refresh, name) {
   }
 
   const head = form({class: 'bar'}, search, html('h1', {}, name), filter, html('button', {}, 'Filter'),
-    button('Add a row', () => editRow(table, null, refresh), {class: 'primary'}));
-  return {head, load};
+    button('Add a row', () => editRow(table, null, saved), {class: 'primary'}));
+  return {head: html('div', {}, head, notice), load};
 }
 
 const example = table => `A condition, such as ${table.columns.at(-1).name} IS NOT NULL`;
@@ -51,7 +62,7 @@ function heading(table, column) {
   return html('div', {class: isNumeric(column) && 'number'}, column.name, html('small', {}, kind));
 }
 
-async function line(table, cells, refresh) {
+async function line(table, cells, saved) {
   const row = Object.fromEntries(table.columns.map((column, i) => [column.name, cells[i]]));
   const key = Object.fromEntries(table.key.map(name => [name, row[name]]));
   const explanation = await why(table.name, key);
@@ -62,14 +73,14 @@ async function line(table, cells, refresh) {
     ...table.columns.map(column => cell(row[column.name], column, sources(column.name))),
     html('td', {class: 'actions'},
       html('a', {href: whyLink(table.name, key)}, 'Why?'),
-      button('Edit', () => editRow(table, {row, key}, refresh))),
+      button('Edit', () => editRow(table, {row, key}, saved))),
   ];
 }
 
 function cell(value, column, sources) {
   const winner = sources.find(source => source.state === 'shown');
   const derived = winner?.route.length > 0;
-  const contested = sources.some(source => source.state === 'lost' || source.state === 'overridden');
+  const contested = sources.some(isBeaten);
   return html('td', {
     class: [derived && 'derived', contested && 'contested', isNumeric(column) && 'number'].filter(Boolean).join(' '),
     title: winner && `Entered at ${winner.origin} in ${winner.transaction}${contested ? '; another value lost' : ''}`,

@@ -10,6 +10,7 @@ export function statusBar(peer) {
   const element = html('header', {}, html('strong', {}, peer), summary, progress, refusal,
     html('label', {}, toggle, 'Work offline'));
   let mostBehind = 0;
+  let isReturning = false;
   let switchedAt = 0;
 
   async function setOffline() {
@@ -24,12 +25,15 @@ export function statusBar(peer) {
     const live = status.links.filter(link => link.connected);
     const behind = backlog(live);
     mostBehind = behind && Math.max(mostBehind, behind);
-    progress.hidden = !behind;
-    progress.value = behind && 1 - behind / mostBehind;
+    isReturning = status.offline || (isReturning && !(live.length && status.idle));
+    progress.hidden = !behind && !(isReturning && live.length);
+    // Only the sender knows how much is still to come, so for that the bar just moves.
+    if (behind) progress.value = 1 - behind / mostBehind;
+    else progress.removeAttribute('value');
     // A status that was asked for just before the switch moved must not move it back.
     if (!toggle.disabled && performance.now() - switchedAt > 500) toggle.checked = status.offline;
     element.className = status.state !== 'ready' ? 'trouble' : status.offline ? 'offline' : '';
-    summary.textContent = describe(status, live, behind);
+    summary.textContent = describe(status, live, behind, isReturning);
   }
 
   function fail(message) {
@@ -42,11 +46,12 @@ export function statusBar(peer) {
 
 const backlog = links => links.reduce((sum, link) => sum + link.backlog, 0);
 
-function describe(status, live, behind) {
+function describe(status, live, behind, isReturning) {
   if (status.state === 'recovering') return `Recovering its data from ${status.waiting_for.join(', ') || 'its neighbours'}`;
   if (status.state !== 'ready') return status.problem ?? status.state;
   if (status.offline) return `Offline · backlog ${backlog(status.links).toLocaleString('en')}`;
   const links = `${live.length} of ${count(status.links.length, 'link')} up`;
   if (behind) return `${links} · catching up, ${behind.toLocaleString('en')} to go`;
+  if (isReturning && live.length) return `${links} · catching up on what it missed`;
   return `${links} · ${status.idle ? 'nothing left to do' : 'at work'}`;
 }

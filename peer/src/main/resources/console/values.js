@@ -5,6 +5,8 @@ export const isPlaceholder = value => value?.placeholder !== undefined;
 
 export const isNumeric = column => /^(INTEGER|REAL|DECIMAL)/.test(column.type);
 
+export const isBeaten = source => source.state === 'lost' || source.state === 'overridden';
+
 export function text(value) {
   if (value === null) return 'NULL';
   return isPlaceholder(value) ? `?${value.placeholder.slice(0, 8)}` : value.rawJSON ?? String(value);

@@ -2,16 +2,26 @@
 import {parseJson, why} from './api.js';
 import {count, grid, html, note, tag} from './dom.js';
 import {arrow, box, BOX, drawing} from './graph.js';
+import {reason} from './undo.js';
 import {keyText, show, tableLink} from './values.js';
 
 const COLUMN = 310;
 const LINE = 76;
 
 /** From the strongest. A route is drawn in the strongest state of what it brought. */
-const STATES = ['shown', 'agrees', 'arriving', 'held', 'overridden', 'lost'];
+const STATES = ['shown', 'agrees', 'arriving', 'held', 'hidden', 'overridden', 'lost', 'filled', 'removed'];
 
-export function whyView(network, _, table, keyJson) {
+export function whyView(network, refresh, table, keyJson) {
   const key = parseJson(keyJson);
+
+  const line = (column, value, source) => [
+    column,
+    value,
+    tag(source.state),
+    [source.transaction, html('small', {title: `Stamp ${source.stamp}`}, new Date(source.time).toLocaleString())],
+    source.route.join(' → ') || 'entered here',
+    reason(network.peer, {table, key}, source, refresh),
+  ];
 
   async function load() {
     const {row, existence, cells} = await why(table, key);
@@ -21,7 +31,7 @@ export function whyView(network, _, table, keyJson) {
       !row && note('This peer does not show the row.'),
       sources.length > 0 && [
         html('div', {class: 'drawing'}, graph(network, table, sources, valued)),
-        grid(['Column', 'Value', 'State', 'Entered in', 'Through'], [
+        grid(['Column', 'Value', 'State', 'Entered in', 'Through', 'Why'], [
           ...existence.map((source, i) => line(i ? '' : html('em', {}, 'the row itself'), '', source)),
           ...valued.flatMap(cell => cell.sources.map((source, i) => line(i ? '' : cell.column, show(source.value), source))),
         ]),
@@ -31,14 +41,6 @@ export function whyView(network, _, table, keyJson) {
 
   return {head: html('h1', {}, html('a', {href: tableLink(table)}, table), `: ${keyText(key)}`), load};
 }
-
-const line = (column, value, source) => [
-  column,
-  value,
-  tag(source.state),
-  html('span', {title: `Stamp ${source.stamp}`}, source.transaction),
-  source.route.join(' → ') || 'entered here',
-];
 
 /** A tree with the row at its root: routes that end in the same mappings share those boxes. */
 function tree(network, sources, cells) {

@@ -16,14 +16,16 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.protocol.Explanation;
+import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what has become complete into one atomic change of the tables that breaks no constraint. */
 public final class Admission {
-    /** The transactions whose effects a step shows, what it changes, and whose holds it lifts. */
-    public record Result(SortedSet<Stamp> transactions, List<Step.Change> changes, Set<Stamp> lifted) {}
+    /** The transactions whose effects a step shows, what it changes, and whose holds it lifts or begins. */
+    public record Result(
+            SortedSet<Stamp> transactions, List<Step.Change> changes, Set<Stamp> lifted, List<Stamp> newlyHeld) {}
 
     private final Exchange.Parts parts;
     private final Holds holds;
@@ -64,6 +66,9 @@ public final class Admission {
         Verdict verdict = Verdict.of(trial, parts.catalogue(), parts.policy());
         wereHeld.removeAll(verdict.holds().keySet());
         wereHeld.forEach(holds::remove);
+        List<Stamp> newlyHeld = verdict.holds().keySet().stream()
+                .filter(stamp -> holds.get(stamp) == null)
+                .toList();
         verdict.holds().forEach(holds::put);
         verdict.disputes().forEach(disputes::add);
         Map<RowId, Step.Change> changes = court.tables().show(views);
@@ -74,13 +79,17 @@ public final class Admission {
                 shown.addAll(changes.containsKey(row) || what.carriers().size() > 1 ? what.carriers() : Set.of()));
         shown.removeIf(
                 stamp -> verdict.holds().containsKey(stamp) && !parts.policy().isOwn(stamp));
-        return new Result(shown, new ArrayList<>(changes.values()), wereHeld);
+        return new Result(shown, new ArrayList<>(changes.values()), wereHeld, newlyHeld);
     }
 
     /** Why the edits of an own transaction are held; null if they are not. */
     public Outcome.@Nullable Refused holdOnEdits(Stamp transaction) {
         Holds.Reason reason = holds.get(transaction);
         return reason != null && reason.direct() ? new Outcome.Refused(reason.code(), reason.message()) : null;
+    }
+
+    public @Nullable Hold holdOn(Stamp transaction) {
+        return holds.find(transaction);
     }
 
     /** The row as clients see it, with the entries behind it. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Advert;
+import org.crosswalk.exchange.Candidate;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.Row;
@@ -47,7 +48,8 @@ record Explainer(View view, Row row, Catalogue catalogue, Policy policy, Holds h
         for (Spell spell : view.history.spells()) {
             Fate fate = spell.column() == column ? fate(spell) : null;
             if (fate != null) {
-                sources.put(spell.entry(), source(spell.candidate().lastAdvert(), fate));
+                sources.put(
+                        spell.entry(), source(spell.entry(), spell.candidate().lastAdvert(), fate));
             }
         }
         for (Advert advert : row.adverts()) {
@@ -55,11 +57,49 @@ record Explainer(View view, Row row, Catalogue catalogue, Policy policy, Holds h
                     && !advert.entry().isMarker()
                     && !advert.gate().visible()) {
                 Fate fate = held(Stream.concat(Stream.of(advert.gate().carrier()), advert.gate().needs().stream()));
-                sources.putIfAbsent(advert.entry(), source(advert, fate));
+                sources.putIfAbsent(advert.entry(), source(advert.entry(), advert, fate));
             }
+        }
+        if (column == EXISTS && view.values() == null) {
+            addStagedDeletes(sources);
         }
         sources.keySet().removeIf(entry -> entry.value() instanceof Value.Null);
         return List.copyOf(sources.values());
+    }
+
+    /**
+     * A delete under a placeholder cuts the existence before it gets to this row. Only the marker comes, and the cells that
+     * the mappings still give.
+     */
+    private void addStagedDeletes(Map<Entry, Explanation.Source> sources) {
+        Spell cell = view.history.spells().stream()
+                .filter(spell -> view.isOn(spell)
+                        && !spell.entry().patch()
+                        && !spell.candidate().isEnteredHere())
+                .findFirst()
+                .orElse(null);
+        List<Advert> markers = row.adverts().stream()
+                .filter(advert ->
+                        advert.entry().column() == EXISTS && advert.entry().isMarker())
+                .filter(advert -> policy.isOwn(advert.entry().source())
+                        && !advert.witness().isEmpty())
+                .toList();
+        for (Advert advert : markers) {
+            Entry marker = advert.entry();
+            if (cell != null
+                    && marker.kind() != Entry.Kind.UNDO
+                    && markers.stream().noneMatch(undo -> undo.entry().target().equals(marker.source()))) {
+                Entry cut = Entry.own(EXISTS, Entry.Kind.VALUE, Entry.TRUE, marker.target(), false);
+                String editor = name(marker.source());
+                sources.keySet().removeIf(entry -> entry.source().equals(marker.target()));
+                sources.put(
+                        cut,
+                        source(
+                                cut,
+                                cell.candidate().lastAdvert(),
+                                new Fate(State.OVERRIDDEN, editor, editor + " deleted it")));
+            }
+        }
     }
 
     /** Null for a spell that is simply over. */
@@ -71,23 +111,29 @@ record Explainer(View view, Row row, Catalogue catalogue, Policy policy, Holds h
             }
             return shown.entry().value().equals(spell.entry().value())
                     ? new Fate(State.AGREES, null, null)
-                    : new Fate(State.LOST, name(shown.entry().source()), whyBetter(shown.entry(), spell.entry()));
+                    : new Fate(
+                            isStopgap(spell.entry()) ? State.FILLED : State.LOST,
+                            name(shown.entry().source()),
+                            whyBetter(shown.entry(), spell.entry()));
         }
         Unit end = spell.end();
         if (end == null) {
             return held(Stream.of(spell.start().stamp(), spell.source().stamp()));
         }
+        Candidate candidate = spell.candidate();
+        boolean isRow = spell.column() == EXISTS;
+        if (!candidate.overriders().isEmpty() && !candidate.isEnteredHere() && (!isRow || candidate.stillArrives())) {
+            String editor = name(candidate.overriders().getFirst());
+            State state = isStopgap(spell.entry()) ? State.FILLED : State.OVERRIDDEN;
+            return new Fate(state, editor, editor + (isRow ? " deleted it" : " replaced it"));
+        }
         String by = name(end.stamp());
-        if (spell.column() == EXISTS && view.values() == null) {
-            String how = end.isDirect() ? " deleted it" : " deleted or changed what it was made from";
-            return new Fate(State.REMOVED, by, by + how);
-        }
-        List<Stamp> overriders = spell.candidate().overriders();
-        if (overriders.isEmpty() || spell.candidate().isEnteredHere()) {
-            return null;
-        }
-        String editor = name(overriders.getFirst());
-        return new Fate(State.OVERRIDDEN, editor, editor + " replaced it");
+        String how = end.isDirect() ? " deleted it" : " deleted or changed what it was made from";
+        return isRow && view.values() == null ? new Fate(State.REMOVED, by, by + how) : null;
+    }
+
+    private static boolean isStopgap(Entry entry) {
+        return entry.value() instanceof Value.Placeholder || entry.kind() == Entry.Kind.DEFAULT;
     }
 
     /** The fate of what does not show until all these transactions do. */
@@ -103,7 +149,7 @@ record Explainer(View view, Row row, Catalogue catalogue, Policy policy, Holds h
 
     /** The first step of {@link Policy}'s order that tells the two apart. */
     private String whyBetter(Entry winner, Entry loser) {
-        if (!loser.value().isReal() && loser.kind() != Entry.Kind.FAILED) {
+        if (loser.value() instanceof Value.Placeholder) {
             return winner.value().isReal() ? "a real value beats a placeholder" : "one placeholder stands for both";
         }
         if (loser.kind() == Entry.Kind.DEFAULT && winner.kind() != Entry.Kind.DEFAULT) {
@@ -117,8 +163,7 @@ record Explainer(View view, Row row, Catalogue catalogue, Policy policy, Holds h
                         .formatted(catalogue.peer(policy.self()), origin(winner), higher, origin(loser), lower);
     }
 
-    private Explanation.Source source(Advert advert, Fate fate) {
-        Entry entry = advert.entry();
+    private Explanation.Source source(Entry entry, Advert advert, Fate fate) {
         return new Explanation.Source(
                 entry.value(),
                 origin(entry),

@@ -47,9 +47,7 @@ record History(
                         candidate,
                         new Unit(source, policy.isOwn(source)),
                         new Unit(start, policy.isOwn(start) && start.equals(source) && candidate.isEnteredHere()),
-                        end.equals(Stamp.LAST)
-                                ? null
-                                : new Unit(end, candidate.overriders().contains(end))));
+                        end.equals(Stamp.LAST) ? null : new Unit(end, candidate.wasOverriddenBy(end))));
             }
         }
         Stamp arriving = Stamp.LAST;

@@ -33,7 +33,8 @@ final class ArrivedCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Map<String, Place> places = Whereabouts.of(network.folder, network.read(), transaction);
+        Map<String, Place> places =
+                Whereabouts.of(network.folder, network.read(), network.originOf(transaction), transaction);
         List<List<String>> rows = new ArrayList<>(List.of(List.of("registry", "state", "")));
         places.entrySet().stream()
                 .filter(place -> place.getValue().state() != State.UNCONCERNED)

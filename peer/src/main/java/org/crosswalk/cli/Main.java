@@ -31,6 +31,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             WhyCommand.class,
             ArrivedCommand.class,
             HeldCommand.class,
+            UndoCommand.class,
             OfflineCommand.class,
             OnlineCommand.class,
             BackupCommand.class,

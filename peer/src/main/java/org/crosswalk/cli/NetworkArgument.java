@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,15 @@ final class NetworkArgument {
     /** Fails with a message for the user if there is none of this name. */
     Peer peer(String name) {
         return read().peer(name);
+    }
+
+    /** The peer that committed the transaction with this id. */
+    String originOf(String transaction) {
+        if (Stamp.named(transaction, read()) == null) {
+            throw new IllegalArgumentException("'" + transaction
+                    + "' is not the id of a transaction of this network, which is a peer's name, a colon and a number");
+        }
+        return transaction.substring(0, transaction.indexOf(':'));
     }
 
     PeerClient client(String name) throws IOException {

@@ -6,15 +6,12 @@ import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import org.crosswalk.json.Json;
-import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
-import org.crosswalk.value.Value;
 
 /**
  * A peer's tables, read and edited through its API in values instead of JSON.
@@ -73,32 +70,9 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
         out.writeStringField("id", id);
         out.writeArrayFieldStart("edits");
         for (Edit edit : edits) {
-            out.writeStartObject();
-            out.writeStringField("table", edit.table().name());
-            switch (edit) {
-                case Edit.Insert(Table table, Map<Integer, Value> cells) -> {
-                    out.writeStringField("op", "insert");
-                    ValueJson.writeCells(out, "row", table, cells);
-                }
-                case Edit.Upsert(Table table, Map<Integer, Value> cells) -> {
-                    out.writeStringField("op", "upsert");
-                    ValueJson.writeCells(out, "row", table, cells);
-                }
-                case Edit.Update(Table table, List<Value> key, Map<Integer, Value> cells) -> {
-                    writeKey(out, "update", table, key);
-                    ValueJson.writeCells(out, "set", table, cells);
-                }
-                case Edit.Delete(Table table, List<Value> key) -> writeKey(out, "delete", table, key);
-            }
-            out.writeEndObject();
+            EditJson.write(out, edit);
         }
         out.writeEndArray();
         out.writeEndObject();
-    }
-
-    private static void writeKey(JsonGenerator out, String op, Table table, List<Value> key) throws IOException {
-        out.writeStringField("op", op);
-        out.writeFieldName("key");
-        ValueJson.writeKey(out, table, key);
     }
 }

@@ -9,7 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
@@ -49,7 +48,7 @@ public record Trail(String transaction, List<Hop> hops) {
         for (Map.Entry<Way, Set<String>> entry : ways.entrySet()) {
             Way way = entry.getKey();
             String witness = String.join(".", entry.getValue());
-            SortedMap<String, Hop> hops =
+            Map<String, Hop> hops =
                     Sweep.each(way.route(), mapping -> ask(folder, network, mapping, way.transaction(), witness));
             trails.add(new Trail(
                     way.transaction(),

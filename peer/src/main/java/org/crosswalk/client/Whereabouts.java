@@ -38,7 +38,7 @@ public final class Whereabouts {
     public record Place(State state, String detail) {}
 
     /** Either a receipt, or the failure to get one. */
-    record Reply(JsonNode receipt, @Nullable IOException failure) {
+    private record Reply(JsonNode receipt, @Nullable IOException failure) {
         String state() {
             return receipt.path("state").asText();
         }
@@ -47,13 +47,8 @@ public final class Whereabouts {
     private Whereabouts() {}
 
     /** Throws if its origin says that there is no such transaction. */
-    public static SortedMap<String, Place> of(Path folder, Network network, String transaction)
+    public static SortedMap<String, Place> of(Path folder, Network network, String origin, String transaction)
             throws IOException, InterruptedException {
-        String origin = transaction.replaceFirst("(?s):.*", "");
-        if (origin.equals(transaction) || !network.peers().containsKey(origin)) {
-            throw new IOException("'" + transaction + "' is not the id of a transaction of this network, which is"
-                    + " a peer's name, a colon and a number");
-        }
         SortedMap<String, Reply> replies = Sweep.each(network.peers().keySet(), peer -> {
             try {
                 return new Reply(PeerClient.reach(folder, network.peer(peer)).receipt(transaction), null);
@@ -61,16 +56,13 @@ public final class Whereabouts {
                 return new Reply(MissingNode.getInstance(), e);
             }
         });
-        for (Reply reply : replies.values()) {
-            if (reply.failure() instanceof ApiException refusal
-                    && (refusal.status() == 400 || (refusal.status() == 404 && reply.equals(replies.get(origin))))) {
-                throw refusal;
-            }
+        if (requireNonNull(replies.get(origin)).failure() instanceof ApiException refusal && refusal.status() == 404) {
+            throw refusal;
         }
         return of(network, origin, replies);
     }
 
-    static SortedMap<String, Place> of(Network network, String origin, SortedMap<String, Reply> replies) {
+    private static SortedMap<String, Place> of(Network network, String origin, SortedMap<String, Reply> replies) {
         Map<String, Set<String>> senders = new TreeMap<>(Map.of(origin, new TreeSet<>()));
         replies.forEach((peer, reply) -> reply.receipt()
                 .path("passes_to")
@@ -120,6 +112,10 @@ public final class Whereabouts {
                         State.HOLDS,
                         hold.path("message").asText() + "; it lifts when "
                                 + hold.path("lifts_when").asText());
+            case "unaffected" ->
+                senders == null
+                        ? new Place(State.UNCONCERNED, "")
+                        : new Place(State.IS_TO_GET, "what came " + from + " needs another transaction, or is an echo");
             default -> new Place(senders != null ? State.IS_TO_GET : isOpen ? State.MAY_GET : State.UNCONCERNED, from);
         };
     }

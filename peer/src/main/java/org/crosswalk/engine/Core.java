@@ -67,7 +67,7 @@ final class Core {
         Exchange.Result result = exchange.commit(own.stamp(), own.byRow());
         Gatekeeper.Opening opening = gatekeeper.openOwn(own.stamp(), result.arrivals());
         Admission.Result admitted = admission.admit(opening.rows(), opening.released());
-        return new Rehearsal.Run(admitted.lifted(), () -> {
+        return new Rehearsal.Run(admitted.lifted(), admitted.newlyHeld(), () -> {
             completion.commit(own.stamp(), result.outgoing());
             gatekeeper.commit(own.stamp(), result.arrivals());
             addStep(admitted, opening, shown);

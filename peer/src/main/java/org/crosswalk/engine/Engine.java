@@ -9,7 +9,9 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.crosswalk.completion.Limits;
+import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Transaction;
@@ -187,6 +189,13 @@ public final class Engine {
         return core.admission.explain(RowId.of(catalogue.relation(self, table.name()), key), Set.of());
     }
 
+    /** The same for the next rows that a table has or had, in the store's order. */
+    public List<Explanation> whyEach(Table table, @Nullable List<Value> afterKey, int limit) {
+        return page(table, afterKey, limit, _ -> true).stream()
+                .map(row -> core.admission.explain(row.id(), Set.of()))
+                .toList();
+    }
+
     /** It is good until the next turn. */
     public Inquiry inquire(Stamp transaction) {
         return new Inquiry(core, transaction, transaction.origin() == Ids.of(self));
@@ -218,11 +227,17 @@ public final class Engine {
 
     /** A page of a table's visible rows, in the store's order, for rebuilding a copy of it. */
     public List<Step.Change> rows(Table table, @Nullable List<Value> afterKey, int limit) {
-        List<Step.Change> page = new ArrayList<>();
+        return page(table, afterKey, limit, row -> row.shown() != null).stream()
+                .map(row -> new Step.Change(table, row.id().key(), row.shown()))
+                .toList();
+    }
+
+    private List<Row> page(Table table, @Nullable List<Value> afterKey, int limit, Predicate<Row> isWanted) {
+        List<Row> page = new ArrayList<>();
         core.rows.scan(
                 catalogue.relation(self, table.name()), List.of(), afterKey == null ? List.of() : afterKey, row -> {
-                    if (row.shown() != null && !row.id().key().equals(afterKey)) {
-                        page.add(new Step.Change(table, row.id().key(), row.shown()));
+                    if (isWanted.test(row) && !row.id().key().equals(afterKey)) {
+                        page.add(row);
                     }
                     return page.size() < limit;
                 });

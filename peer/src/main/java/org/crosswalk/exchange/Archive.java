@@ -113,8 +113,12 @@ final class Archive {
                 .filter(news -> isSettled(news.gate()))
                 .forEach(news -> closed.merge(news.token(), news.at(), Time::min));
         Map<Cell, Time> overridden = new HashMap<>();
+        Set<Cell> undone = new HashSet<>();
         row.adverts.stream()
-                .filter(this::isOverride)
+                .filter(advert -> advert.entry.kind() == Entry.Kind.UNDO)
+                .forEach(undo -> undone.add(new Cell(undo.entry.column(), undo.entry.target())));
+        row.adverts.stream()
+                .filter(marker -> isOverride(marker) && !undone.contains(cell(marker)))
                 .forEach(marker -> overridden.merge(
                         new Cell(marker.entry.column(), marker.entry.target()), marker.born, Time::min));
         Map<Advert, Time> ends = new HashMap<>();

@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** One entry of a row, with all the adverts that bring it and the times that follow from them. */
 public final class Candidate {
@@ -15,8 +16,8 @@ public final class Candidate {
     Lifetime outdone = Lifetime.NONE;
     /** When it is live and no echo of a better entry. */
     Lifetime standing = Lifetime.NONE;
-    /** The own transactions whose markers cut it. */
-    List<Stamp> overriders = List.of();
+    /** The own transactions whose markers have cut it, and for each whether that lasts or was undone. */
+    Map<Stamp, Boolean> overriders = Map.of();
 
     Lifetime carries = Lifetime.NONE;
     Lifetime joins = Lifetime.NONE;
@@ -33,8 +34,13 @@ public final class Candidate {
         return standing;
     }
 
+    /** The own transactions whose markers still cut it. */
     public List<Stamp> overriders() {
-        return overriders;
+        return overriders.keySet().stream().filter(overriders::get).toList();
+    }
+
+    public boolean wasOverriddenBy(Stamp transaction) {
+        return overriders.containsKey(transaction);
     }
 
     /** The advert of the shortest way by which it last came. */
@@ -50,6 +56,11 @@ public final class Candidate {
                     : best;
         }
         return adverts.get(best);
+    }
+
+    /** Whether a derivation of it lasts, cut or not. */
+    public boolean stillArrives() {
+        return lives.stream().anyMatch(life -> life.end(0).equals(Time.NEVER));
     }
 
     public boolean isEnteredHere() {

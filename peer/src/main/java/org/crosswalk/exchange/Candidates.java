@@ -3,6 +3,7 @@ package org.crosswalk.exchange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -79,6 +80,11 @@ public final class Candidates {
             Target target = new Target(candidate.entry.column(), candidate.entry.source());
             targets.computeIfAbsent(target, _ -> new ArrayList<>(1)).add(candidate);
         }
+        Map<Target, Time> undone = new HashMap<>();
+        candidates.stream()
+                .filter(undo -> undo.entry.kind() == Entry.Kind.UNDO && policy.isOwn(undo.entry.source()))
+                .forEach(undo ->
+                        undone.merge(new Target(undo.entry.column(), undo.entry.target()), actsFrom(undo), Time::min));
         for (Candidate marker : candidates) {
             Stamp editor = marker.entry.source();
             List<Candidate> named = marker.entry.isMarker()
@@ -87,12 +93,10 @@ public final class Candidates {
             if (named.isEmpty()) {
                 continue;
             }
-            // A derived marker may rest on the very entry that it cuts, so it cannot act in its own phase.
-            boolean isLogged = marker.adverts.getFirst().witness.length == 0;
-            Lifetime cut = Lifetime.of(
-                    isLogged ? marker.live.start(0) : marker.live.start(0).next(), Time.NEVER);
+            Time end = undone.getOrDefault(new Target(marker.entry.column(), editor), Time.NEVER);
+            Lifetime cut = Lifetime.of(actsFrom(marker), end);
             if (policy.isOwn(editor)) {
-                named.forEach(candidate -> override(candidate, editor, cut));
+                named.forEach(candidate -> override(candidate, editor, cut, end.equals(Time.NEVER)));
             } else if (policy.isOwn(marker.entry.target()) && policy.acceptsDeletes(row.owner(), editor)) {
                 for (Candidate own : marker.entry.column() == Relation.EXISTS ? cuttable : List.<Candidate>of()) {
                     if (policy.isOwn(own.entry.source()) && own.entry.source().isBefore(editor)) {
@@ -104,10 +108,16 @@ public final class Candidates {
         }
     }
 
-    private static void override(Candidate candidate, Stamp editor, Lifetime cut) {
+    /** A derived marker may rest on the very entry that it cuts, so it cannot act in its own phase. */
+    private static Time actsFrom(Candidate marker) {
+        boolean isLogged = marker.adverts.getFirst().witness.length == 0;
+        return isLogged ? marker.live.start(0) : marker.live.start(0).next();
+    }
+
+    private static void override(Candidate candidate, Stamp editor, Lifetime cut, boolean lasts) {
         candidate.live = candidate.live.minus(cut);
-        candidate.overriders = new ArrayList<>(candidate.overriders);
-        candidate.overriders.add(editor);
+        candidate.overriders = new LinkedHashMap<>(candidate.overriders);
+        candidate.overriders.put(editor, lasts);
     }
 
     private static void stand(List<Candidate> contest) {

@@ -38,7 +38,17 @@ public record Entry(
         /** A marker: a local edit overrides the target's entries in this cell. It stays at this peer. */
         REJECT,
         /** A marker that also travels, with the value that it ends, to ask the target's origin to drop that value. */
-        ERASE
+        ERASE,
+        /** A marker that also ends the cuts that its target made in this cell. It stays at this peer. */
+        UNDO;
+
+        public boolean isMarker() {
+            return this == ERASE || staysHere();
+        }
+
+        public boolean staysHere() {
+            return this == REJECT || this == UNDO;
+        }
     }
 
     /** An entry as a local edit makes it. A default counts as converted, so that a real value gets ahead of it. */
@@ -61,8 +71,14 @@ public record Entry(
                 Rule.Sharing.NONE);
     }
 
+    /** The marker by which the local transaction {@code editor} takes this own entry back. It goes to the row that a marker went to. */
+    public Entry undoneBy(Stamp editor) {
+        return new Entry(
+                column, Kind.UNDO, isMarker() ? value : Value.NULL, editor, source, 0, 0, true, Rule.Sharing.NONE);
+    }
+
     public boolean isMarker() {
-        return kind == Kind.REJECT || kind == Kind.ERASE;
+        return kind.isMarker();
     }
 
     /** Whether it asks this peer to drop a row that it entered. */
@@ -72,7 +88,7 @@ public record Entry(
 
     /** From which transaction on a row's history bears on this entry, if it is born in the given one at this peer. */
     Stamp needsHistoryFrom(Stamp born, int peer) {
-        return erasesRowOf(peer) ? target : born;
+        return kind == Kind.UNDO || erasesRowOf(peer) ? target : born;
     }
 
     boolean agreesWith(Entry other) {

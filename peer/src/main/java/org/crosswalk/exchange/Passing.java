@@ -37,7 +37,7 @@ final class Passing {
             Lifetime ready =
                     isTable && entry.conversions() + entry.depth() > 0 ? candidate.live.settled() : candidate.live;
             Lifetime free = ready.startingOutside(candidate.outdone.after());
-            candidate.carries = entry.kind() == Entry.Kind.REJECT ? Lifetime.NONE : free;
+            candidate.carries = entry.kind().staysHere() ? Lifetime.NONE : free;
             candidate.joins = entry.isMarker() ? Lifetime.NONE : free;
             for (int i = 0; i < force.size(); i++) {
                 Entry better = contest.get(i).entry;

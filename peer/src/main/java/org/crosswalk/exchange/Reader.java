@@ -29,7 +29,7 @@ public final class Reader {
         int conversions = in.integer();
         int depth = in.integer();
         Stamp source = stamp();
-        Stamp target = kind == Entry.Kind.REJECT || kind == Entry.Kind.ERASE ? stamp() : Stamp.FIRST;
+        Stamp target = kind.isMarker() ? stamp() : Stamp.FIRST;
         return new Entry(
                 column, kind, value, source, target, conversions, depth, (flags & 32) != 0, SHARINGS[flags >> 3 & 3]);
     }

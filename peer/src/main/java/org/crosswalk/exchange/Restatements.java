@@ -34,7 +34,9 @@ final class Restatements {
     /** Takes note of an edit, and returns its scope. */
     Scope note(RowId row, List<Entry> entries) {
         Spill spill = row.kind() == RowId.Kind.ALIAS ? null : spills.get().get(catalogue.relation(row.owner()));
-        if (spill == null || (!spill.columns().isEmpty() && !repeats(row, entries, spill))) {
+        // An undo brings back values that its entries do not name.
+        boolean isUndo = entries.stream().anyMatch(entry -> entry.kind() == Entry.Kind.UNDO);
+        if (spill == null || isUndo || (!spill.columns().isEmpty() && !repeats(row, entries, spill))) {
             return Scope.WIDE;
         }
         boolean touchesParent = entries.stream()

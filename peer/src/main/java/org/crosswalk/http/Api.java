@@ -47,6 +47,7 @@ public final class Api {
                 new Route("GET", "/v1/changes", READ, state.whenReady(new ChangesEndpoint(peer, keeper))),
                 new Route("GET", "/v1/held", READ, state.whenReady(state::held)),
                 new Route("GET", "/v1/why", READ, state.whenReady(state::why)),
+                new Route("GET", "/v1/conflicts", READ, state.whenReady(state::conflicts)),
                 new Route("GET", "/v1/premises", READ, state.whenReady(inquiry::premises)),
                 new Route("GET", "/v1/receipt", READ, state.whenReady(inquiry::receipt)),
                 new Route("GET", "/v1/network", READ, new NetworkEndpoint(network, peer)),

@@ -1,5 +1,7 @@
 package org.crosswalk.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
@@ -13,10 +15,11 @@ import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one edit of a transaction. Its fields may come in any order. */
 final class EditReader {
-    private static final String OPS = "insert, upsert, update or delete";
+    private static final String OPS = "insert, upsert, update, delete or undo";
 
     private EditReader() {}
 
@@ -27,12 +30,14 @@ final class EditReader {
         }
         String op = null;
         Table table = null;
+        String transaction = null;
         Map<String, Map<Integer, Value>> parts = new HashMap<>();
         Map<String, TokenBuffer> beforeTable = new HashMap<>();
         for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
             in.nextToken();
             switch (field) {
                 case "op" -> op = text(in, field);
+                case "transaction" -> transaction = text(in, field);
                 case "table" -> table = RowReader.table(peer, text(in, field));
                 case "row", "key", "set" -> {
                     if (table == null) {
@@ -44,6 +49,12 @@ final class EditReader {
                 default -> throw new MalformedException("unknown field '" + field + "'");
             }
         }
+        if ("undo".equals(op) != (transaction != null)) {
+            throw new MalformedException("'transaction' and the op undo go together");
+        }
+        if (transaction != null && table == null && beforeTable.isEmpty()) {
+            return new Edit.Undo(transaction, null, List.of());
+        }
         if (op == null || table == null) {
             throw new MalformedException(op == null ? "'op' is missing; it is " + OPS : "'table' is missing");
         }
@@ -52,7 +63,7 @@ final class EditReader {
                 parts.put(part.getKey(), RowReader.cells(again, table));
             }
         }
-        return edit(op, table, parts);
+        return edit(op, table, transaction, parts);
     }
 
     static String text(JsonParser in, String field) throws IOException {
@@ -62,11 +73,12 @@ final class EditReader {
         return in.getText();
     }
 
-    private static Edit edit(String op, Table table, Map<String, Map<Integer, Value>> parts) {
+    private static Edit edit(
+            String op, Table table, @Nullable String transaction, Map<String, Map<Integer, Value>> parts) {
         List<String> expected = switch (op) {
             case "insert", "upsert" -> List.of("row");
             case "update" -> List.of("key", "set");
-            case "delete" -> List.of("key");
+            case "delete", "undo" -> List.of("key");
             default -> throw new MalformedException("unknown op '" + op + "'; it is " + OPS);
         };
         if (!parts.keySet().equals(Set.copyOf(expected))) {
@@ -79,6 +91,7 @@ final class EditReader {
             case "insert" -> new Edit.Insert(table, row(table, first));
             case "upsert" -> new Edit.Upsert(table, row(table, first));
             case "update" -> new Edit.Update(table, RowReader.key(table, first), changes(table, last));
+            case "undo" -> new Edit.Undo(requireNonNull(transaction), table, RowReader.key(table, first));
             default -> new Edit.Delete(table, RowReader.key(table, first));
         };
     }

@@ -13,11 +13,19 @@ final class Explanations {
 
     static void premises(JsonGenerator out, List<Explanation> rows) throws IOException {
         out.writeStartObject();
-        out.writeArrayFieldStart("rows");
-        for (Explanation row : rows) {
-            why(out, row);
+        rows(out, rows);
+        out.writeEndObject();
+    }
+
+    static void conflicts(JsonGenerator out, List<Explanation> searched, boolean more) throws IOException {
+        out.writeStartObject();
+        rows(out, searched.stream().filter(Explanation::isContested).toList());
+        out.writeNumberField("searched", searched.size());
+        if (more) {
+            out.writeFieldName("next");
+            ValueJson.writeKey(
+                    out, searched.getLast().table(), searched.getLast().key());
         }
-        out.writeEndArray();
         out.writeEndObject();
     }
 
@@ -35,6 +43,14 @@ final class Explanations {
         }
         out.writeEndArray();
         out.writeEndObject();
+    }
+
+    private static void rows(JsonGenerator out, List<Explanation> rows) throws IOException {
+        out.writeArrayFieldStart("rows");
+        for (Explanation row : rows) {
+            why(out, row);
+        }
+        out.writeEndArray();
     }
 
     private static void sources(JsonGenerator out, String field, List<Explanation.Source> sources) throws IOException {

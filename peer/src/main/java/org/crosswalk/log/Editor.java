@@ -43,7 +43,7 @@ final class Editor {
         overlay = new Overlay(tables, this::get);
     }
 
-    void apply(Relation relation, Edit edit) {
+    void apply(Relation relation, Edit.OfRow edit) {
         isFollowing = false;
         switch (edit) {
             case Edit.Insert insert -> insert(relation, insert.cells());

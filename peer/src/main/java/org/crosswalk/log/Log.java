@@ -96,9 +96,17 @@ public final class Log {
     }
 
     private Transaction apply(List<Edit> edits, long wallMs, Rehearsal.Stage stage) {
+        Rehearsal rehearsal = new Rehearsal(parts, tables, admission, stage);
+        if (edits.size() == 1 && edits.getFirst() instanceof Edit.Undo undo) {
+            return new Undo(self, parts, admission, this).apply(undo, draw(wallMs), rehearsal);
+        }
         Editor editor = new Editor(tables);
-        edits.forEach(edit ->
-                editor.apply(parts.catalogue().relation(self, edit.table().name()), edit));
+        for (Edit edit : edits) {
+            if (!(edit instanceof Edit.OfRow ofRow)) {
+                throw new RefusedException(Undo.REFUSED, "an undo must be the only edit of its transaction");
+            }
+            editor.apply(parts.catalogue().relation(self, ofRow.table().name()), ofRow);
+        }
         editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor.overlay));
         Stamp stamp = draw(wallMs);
         List<Transaction.Write> writes = new ArrayList<>();
@@ -106,7 +114,7 @@ public final class Log {
                 writes.add(new Transaction.Write(row, draft.entries(stamp, admission.inspect(row), parts.policy()))));
         editor.bindings.forEach((placeholder, value) -> writes.add(new Transaction.Write(
                 RowId.alias(placeholder), List.of(Entry.own(0, Entry.Kind.VALUE, value, stamp, false)))));
-        return new Rehearsal(parts, tables, admission, stage).apply(new Transaction(stamp, writes), editor.drafts);
+        return rehearsal.apply(new Transaction(stamp, writes), editor.drafts);
     }
 
     /** Takes back a page that a neighbour has kept. Returns null if the log has it already. */

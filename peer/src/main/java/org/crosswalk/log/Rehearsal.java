@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Inspection;
 import org.crosswalk.admission.Tables;
@@ -30,10 +31,15 @@ public record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission
      * @param lifted the transactions whose holds it has lifted
      * @param publish tells clients and neighbours of it, which cannot be taken back
      */
-    public record Run(Set<Stamp> lifted, Runnable publish) {}
+    public record Run(Set<Stamp> lifted, List<Stamp> newlyHeld, Runnable publish) {}
 
     /** Returns the transaction as it has been applied, which may override more than the given one. */
     Transaction apply(Transaction drafted, Map<RowId, Draft> drafts) {
+        return apply(drafted, (transaction, run) -> amend(transaction, drafts, run.lifted()));
+    }
+
+    /** The review refuses a run, or gives the transaction to try instead, or null to keep it. */
+    Transaction apply(Transaction drafted, BiFunction<Transaction, Run, @Nullable Transaction> review) {
         parts.rows().save();
         for (Transaction transaction = drafted; ; ) {
             parts.batch().mark();
@@ -41,7 +47,7 @@ public record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission
             Run run = stage.run(transaction);
             Transaction amended;
             try {
-                amended = amend(transaction, drafts, run.lifted());
+                amended = review.apply(transaction, run);
             } catch (RefusedException e) {
                 parts.batch().undo();
                 throw e;

@@ -53,8 +53,11 @@ final class Widths {
                 entries.add(Entry.own(column, Entry.Kind.DEFAULT, value, entry.source(), false));
             } else if (entry.column() == Relation.EXISTS
                     && entry.target().origin() == entry.source().origin()) {
-                entries.add(Entry.own(column, Entry.Kind.DEFAULT, value, entry.target(), false)
-                        .endedBy(entry.source(), false));
+                Entry ended = Entry.own(column, Entry.Kind.DEFAULT, value, entry.target(), false);
+                entries.add(
+                        entry.kind() == Entry.Kind.UNDO
+                                ? ended.undoneBy(entry.source())
+                                : ended.endedBy(entry.source(), false));
             }
         }
     }

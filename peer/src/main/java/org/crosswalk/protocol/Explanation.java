@@ -2,6 +2,7 @@ package org.crosswalk.protocol;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.crosswalk.network.Table;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Explanation(
         Table table, List<Value> key, @Nullable List<Value> row, List<Source> existence, List<Cell> cells) {
+    /** Whether a value that somebody entered does not show because of what somebody else did. */
+    public boolean isContested() {
+        Stream<Source> values = row == null ? Stream.of() : cells.stream().flatMap(cell -> cell.sources().stream());
+        return Stream.concat(row == null ? existence.stream() : Stream.of(), values)
+                .map(source -> source.fate().state())
+                .anyMatch(state -> state == State.LOST || state == State.OVERRIDDEN);
+    }
+
     public record Cell(String column, List<Source> sources) {}
 
     /**
@@ -47,7 +56,10 @@ public record Explanation(
         SHOWN,
         AGREES,
         LOST,
+        /** An edit here has replaced the value, or deleted a row that a mapping still gives. */
         OVERRIDDEN,
+        /** It is a placeholder or a default, and has given way to a value. */
+        FILLED,
         /** It would show if its row did. */
         HIDDEN,
         REMOVED,

@@ -54,6 +54,8 @@ class ConsoleTest extends WithRegistry {
             browser.click("Delete");
             browser.driver.switchTo().alert().accept();
             browser.awaitText(".note", "No rows");
+            browser.click("Undo");
+            browser.awaitText("td", "0.25");
         }
     }
 
@@ -76,9 +78,16 @@ class ConsoleTest extends WithRegistry {
             browser.awaitText("td", MARKUP);
             browser.screenshot("why");
 
+            browser.click("Conflicts");
+            browser.awaitText("td", "replaced it");
+            browser.screenshot("conflicts");
+            browser.click("Undo");
+            browser.awaitText(".note", "None found");
+            assertThat(registry.rows("south", "SELECT name FROM visitor")).containsExactly(MARKUP);
+
             enrol(2, "Nobody");
             browser.click("Holds");
-            browser.awaitText("td", "its origin corrects the value");
+            browser.awaitText("td", "north corrects the value");
             browser.screenshot("holds");
 
             browser.click("Network");

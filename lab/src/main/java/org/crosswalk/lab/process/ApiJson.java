@@ -1,12 +1,12 @@
 package org.crosswalk.lab.process;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.crosswalk.client.EditJson;
 import org.crosswalk.json.Json;
 import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Peer;
@@ -30,7 +30,7 @@ final class ApiJson {
             }
             out.writeArrayFieldStart("edits");
             for (Edit edit : edits) {
-                write(out, edit);
+                EditJson.write(out, edit);
             }
             out.writeEndArray();
             out.writeEndObject();
@@ -98,32 +98,5 @@ final class ApiJson {
             key.add(value(owner.required("key").required(column.name()), column.type()));
         }
         return key;
-    }
-
-    private static void write(JsonGenerator out, Edit edit) throws IOException {
-        out.writeStartObject();
-        out.writeStringField("table", edit.table().name());
-        switch (edit) {
-            case Edit.Insert(var table, var cells) -> {
-                out.writeStringField("op", "insert");
-                ValueJson.writeCells(out, "row", table, cells);
-            }
-            case Edit.Upsert(var table, var cells) -> {
-                out.writeStringField("op", "upsert");
-                ValueJson.writeCells(out, "row", table, cells);
-            }
-            case Edit.Update(var table, var key, var cells) -> {
-                out.writeStringField("op", "update");
-                out.writeFieldName("key");
-                ValueJson.writeKey(out, table, key);
-                ValueJson.writeCells(out, "set", table, cells);
-            }
-            case Edit.Delete(var table, var key) -> {
-                out.writeStringField("op", "delete");
-                out.writeFieldName("key");
-                ValueJson.writeKey(out, table, key);
-            }
-        }
-        out.writeEndObject();
     }
 }

@@ -50,7 +50,10 @@ final class Cuts {
     private boolean cuts(Entry marker, Entry entry) {
         boolean aimed = marker.column() == entry.column() && marker.target().equals(entry.source());
         if (aimed && site.isOwn(marker.source())) {
-            return true;
+            return markers.stream()
+                    .noneMatch(undo -> undo.kind() == Entry.Kind.UNDO
+                            && undo.column() == marker.column()
+                            && undo.target().equals(marker.source()));
         }
         String table = site.catalogue().relation(row.owner()).table().name();
         boolean takesTheRow = marker.column() == Relation.EXISTS

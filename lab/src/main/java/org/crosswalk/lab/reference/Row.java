@@ -181,7 +181,7 @@ final class Row {
             case STAGED, SCOUT -> true;
             case EXPORT -> liveBefore.contains(entry) && liveBefore.stream().noneMatch(other -> shadowed(entry, other));
             case TABLE, ALIAS ->
-                entry.kind() != Entry.Kind.REJECT
+                !entry.kind().staysHere()
                         && (entry.kind() != Entry.Kind.ERASE || asCarrier)
                         && free.contains(entry)
                         && liveBefore.stream().noneMatch(other -> blocked(entry, other, asCarrier));

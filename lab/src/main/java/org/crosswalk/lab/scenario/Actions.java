@@ -3,8 +3,11 @@ package org.crosswalk.lab.scenario;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.MatchResult;
+import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The sentences that do something. None waits for the network to settle, so those in a row race with each other. */
@@ -22,14 +25,22 @@ final class Actions {
 
     static void teach(Phrases phrases, Backend backend, Story story) {
         Actions actions = new Actions(backend, story);
-        phrases.add("(\\w+) commits(?: (\\w+))?", (head, body) -> actions.commit(head.group(1), head.group(2), body));
+        phrases.add(
+                "(\\w+) commits(?: (\\w+))?",
+                (head, body) -> actions.commit(
+                        head.group(1), head.group(2), story.at(head.group(1)).edits(body)));
+        phrases.add("(\\w+) (undoes|refuses to undo) (\\w+)(?: in (\\w+) (.+))?", (head, _) -> actions.undo(head));
         phrases.add(
                 "(\\w+) gives the first answer to (\\w+) again",
                 (head, _) -> actions.repeat(head.group(1), head.group(2)));
-        phrases.add("(\\w+) refuses", (head, body) -> actions.refuse(head.group(1), body, Outcome.Refused.class));
+        phrases.add(
+                "(\\w+) refuses",
+                (head, body) ->
+                        actions.refuse(head.group(1), story.at(head.group(1)).edits(body), Outcome.Refused.class));
         phrases.add(
                 "(\\w+) is not ready for",
-                (head, body) -> actions.refuse(head.group(1), body, Outcome.Unavailable.class));
+                (head, body) ->
+                        actions.refuse(head.group(1), story.at(head.group(1)).edits(body), Outcome.Unavailable.class));
         for (Backend.Event event : Backend.Event.values()) {
             phrases.add(
                     Phrases.NAMES + " " + event.words,
@@ -51,8 +62,7 @@ final class Actions {
     }
 
     /** A transaction with a name is sent with that as its id. */
-    private void commit(String peer, @Nullable String name, String body) throws IOException {
-        List<Edit> edits = story.at(peer).edits(body);
+    private void commit(String peer, @Nullable String name, List<Edit> edits) throws IOException {
         Outcome outcome = backend.commit(peer, name, edits);
         if (!(outcome instanceof Outcome.Committed answer)) {
             throw new AssertionError("expected a commit\n  actual " + outcome);
@@ -68,8 +78,20 @@ final class Actions {
         }
     }
 
-    private void refuse(String peer, String body, Class<? extends Outcome> expected) throws IOException {
-        Outcome outcome = backend.commit(peer, null, story.at(peer).edits(body));
+    private void undo(MatchResult head) throws IOException {
+        String peer = head.group(1);
+        Table table = head.group(4) == null ? null : story.at(peer).table(head.group(4));
+        List<Value> key = table == null ? List.of() : story.at(peer).key(table, new Words(head.group(5)));
+        List<Edit> edits = List.of(new Edit.Undo(story.id(head.group(3)), table, key));
+        if (head.group(2).equals("undoes")) {
+            commit(peer, null, edits);
+        } else {
+            refuse(peer, edits, Outcome.Refused.class);
+        }
+    }
+
+    private void refuse(String peer, List<Edit> edits, Class<? extends Outcome> expected) throws IOException {
+        Outcome outcome = backend.commit(peer, null, edits);
         if (!expected.isInstance(outcome)) {
             throw new AssertionError("expected " + expected.getSimpleName() + "\n  actual " + outcome);
         }

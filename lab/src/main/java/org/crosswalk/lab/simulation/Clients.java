@@ -9,6 +9,7 @@ import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Change;
 import org.crosswalk.lab.simulation.script.Mark;
 import org.crosswalk.network.Network;
+import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 
@@ -27,26 +28,53 @@ record Clients(Network network, Cluster cluster, List<Attempt> attempts, List<Ch
             changes.addAll(mark.changes(cluster.host(peer).tables()));
         }
         if (!changes.isEmpty()) {
-            Attempt attempt = new Attempt(peer, changes, mark);
-            attempts.add(attempt);
-            checkers.forEach(checker -> checker.submitted(attempt));
-            submit(attempt, "request-" + attempts.size());
+            send(
+                    new Attempt(peer, changes, mark),
+                    changes.stream()
+                            .map(change -> change.toEdit(network.peer(peer)))
+                            .toList());
         }
+    }
+
+    /** Marks are never undone, since the checkers count on them. */
+    void undo(Action.Undo undo) {
+        List<Attempt> made = attempts.reversed().stream()
+                .filter(attempt -> attempt.peer().equals(undo.peer())
+                        && attempt.transaction().isPresent()
+                        && !attempt.changes().isEmpty())
+                .toList();
+        if (!made.isEmpty()) {
+            Attempt undone = made.get(undo.back() % made.size());
+            Change first = undone.changes().getFirst();
+            String id = undone.transaction().orElseThrow();
+            boolean isWhole = undo.isWhole()
+                    && undone.changes().stream().noneMatch(change -> Mark.SIDES.contains(change.table()));
+            if (!Mark.SIDES.contains(first.table())) {
+                Table table =
+                        isWhole ? null : network.peer(undo.peer()).tables().get(first.table());
+                send(
+                        new Attempt(undo.peer(), List.of(), null),
+                        List.of(new Edit.Undo(id, table, isWhole ? List.of() : first.key())));
+            }
+        }
+    }
+
+    private void send(Attempt attempt, List<Edit> edits) {
+        attempts.add(attempt);
+        checkers.forEach(checker -> checker.submitted(attempt));
+        submit(attempt, edits, "request-" + attempts.size());
     }
 
     boolean areAnswered() {
         return attempts.stream().allMatch(Attempt::isAnswered);
     }
 
-    private void submit(Attempt attempt, String id) {
-        Runnable retry = () -> cluster.after(RETRY_MS, () -> submit(attempt, id));
+    private void submit(Attempt attempt, List<Edit> edits, String id) {
+        Runnable retry = () -> cluster.after(RETRY_MS, () -> submit(attempt, edits, id));
         if (!cluster.host(attempt.peer()).isUp()) {
             retry.run();
             return;
         }
-        List<Edit> edits = attempt.changes().stream()
-                .map(change -> change.toEdit(network.peer(attempt.peer())))
-                .toList();
         cluster.submit(attempt.peer(), id, edits, outcome -> {
             if (outcome instanceof Outcome.Unavailable) {
                 retry.run();

@@ -57,6 +57,7 @@ final class Shrinker {
 
     private static boolean suits(Action action, Network network) {
         return switch (action) {
+            case Action.Undo undo -> network.peers().containsKey(undo.peer());
             case Action.Commit(String peer, List<Change> changes, Mark mark) ->
                 network.peers().containsKey(peer)
                         && changes.stream().allMatch(change -> change.suits(network.peer(peer)))

@@ -94,6 +94,7 @@ final class Trial {
                                 cluster.host(peer).tables()),
                         mark));
             case Action.Commit commit -> clients.send(commit, !saboteur.hasLostItsDisk(commit.peer()));
+            case Action.Undo undo -> clients.undo(undo);
             case Action.Fault fault -> {
                 count("faults", 1);
                 checkers.forEach(Checker::disturbed);

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,13 @@ class SimulationTest {
     @Test
     void aFixedSetOfSeedsKeepsEveryPromise() {
         requirePasses(SEEDS, MENU, NOT_PASSING.keySet());
+    }
+
+    @Test
+    void undosMeanWhatTheReferenceSays() {
+        Set<Feature> allowed = EnumSet.range(Feature.COMPOSITES, Feature.CRASHES);
+        allowed.addAll(Set.of(Feature.CYCLES, Feature.FILTERS, Feature.CONVERSIONS));
+        requirePasses(60, new Menu(allowed, Set.of(Feature.UNDOS)), Set.of());
     }
 
     @Test

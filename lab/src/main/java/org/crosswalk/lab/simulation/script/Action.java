@@ -22,6 +22,15 @@ public sealed interface Action {
         }
     }
 
+    /** A peer takes back one of its last transactions, or only the row of its first edit. */
+    record Undo(String peer, int back, boolean isWhole) implements Action {
+        @Override
+        public String toString() {
+            return "%s: undo %s its transaction %d from the last"
+                    .formatted(peer, isWhole ? "all of" : "one row of", back);
+        }
+    }
+
     /** A fault that ends by itself. {@code other} matters only to a fault of a link. */
     record Fault(Harm harm, String peer, String other, long durationMs) implements Action {
         @Override

@@ -87,8 +87,14 @@ public record Case(long seed, Set<Feature> features, Blueprint blueprint, List<A
             }
             if (i < transactions) {
                 Mark mark = dice.uses(Feature.MARKS, 85) ? Mark.drawn(dice, script.size()) : null;
-                script.add(new Action.Draw(dice.chance(40) ? busiest : dice.oneOf(peers), dice.seed(), mark));
+                String peer = dice.chance(40) ? busiest : dice.oneOf(peers);
+                script.add(new Action.Draw(peer, dice.seed(), mark));
                 script.add(pause(dice));
+                while (dice.uses(Feature.UNDOS, 35)) {
+                    script.add(new Action.Undo(
+                            dice.chance(70) ? peer : dice.oneOf(peers), dice.among(0, 0, 1, 2, 9), dice.chance(60)));
+                    script.add(pause(dice));
+                }
             }
         }
         script.add(new Action.Settle());

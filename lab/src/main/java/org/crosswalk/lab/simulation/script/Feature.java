@@ -45,7 +45,9 @@ public enum Feature {
     /** Dozens of transactions, mostly on the same few rows, some of them very late. */
     HOT_ROWS,
     /** In place of random tables and mappings, a ring or a diamond of up to eight {@link Campus}es. */
-    CAMPUSES;
+    CAMPUSES,
+    /** Peers take back earlier transactions. A case has it only on request. */
+    UNDOS;
 
     @Override
     public String toString() {

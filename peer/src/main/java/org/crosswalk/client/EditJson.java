@@ -1,0 +1,54 @@
+package org.crosswalk.client;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.List;
+import org.crosswalk.json.ValueJson;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.Value;
+
+/** An edit as the API takes it. */
+public final class EditJson {
+    private EditJson() {}
+
+    public static void write(JsonGenerator out, Edit edit) throws IOException {
+        out.writeStartObject();
+        if (edit instanceof Edit.OfRow ofRow) {
+            out.writeStringField("table", ofRow.table().name());
+        }
+        switch (edit) {
+            case Edit.Insert(var table, var cells) -> {
+                out.writeStringField("op", "insert");
+                ValueJson.writeCells(out, "row", table, cells);
+            }
+            case Edit.Upsert(var table, var cells) -> {
+                out.writeStringField("op", "upsert");
+                ValueJson.writeCells(out, "row", table, cells);
+            }
+            case Edit.Update(var table, var key, var cells) -> {
+                out.writeStringField("op", "update");
+                writeKey(out, table, key);
+                ValueJson.writeCells(out, "set", table, cells);
+            }
+            case Edit.Delete(var table, var key) -> {
+                out.writeStringField("op", "delete");
+                writeKey(out, table, key);
+            }
+            case Edit.Undo(var transaction, var table, var key) -> {
+                out.writeStringField("op", "undo");
+                out.writeStringField("transaction", transaction);
+                if (table != null) {
+                    out.writeStringField("table", table.name());
+                    writeKey(out, table, key);
+                }
+            }
+        }
+        out.writeEndObject();
+    }
+
+    private static void writeKey(JsonGenerator out, Table table, List<Value> key) throws IOException {
+        out.writeFieldName("key");
+        ValueJson.writeKey(out, table, key);
+    }
+}
