@@ -275,12 +275,14 @@ public final class Completion {
     /** A backlog counts a link's own messages and the transactions that are not launched yet. */
     public List<Status.Link> status() {
         return links.values().stream()
-                .map(link -> new Status.Link(link.name, link.isConnected, link.outbox.size() + launcher.queued()))
+                .map(link -> new Status.Link(
+                        link.name, link.isConnected, link.outbox.size() + launcher.queued(), link.incoming()))
                 .toList();
     }
 
     private void receive(Link link, Frame frame) {
         link.heardAtMs = nowMs;
+        link.unsentThere = frame.unsent();
         link.outbox.noteTaken(frame.taken());
         frame.claims().forEach(this::publish);
         frame.closings().forEach(this::publish);
@@ -409,13 +411,13 @@ public final class Completion {
     }
 
     private void flush(Link link, long clock, List<Frame.Numbered> messages, Wire wire) {
-        Frame frame = new Frame(clock, link.takenOnConnection);
+        Frame frame = new Frame(clock, link.takenOnConnection, link.outbox.unsent() + launcher.queued());
         link.untoldDeliveries = 0;
         link.toldAtMs = nowMs;
         gossip.tellBoard(link, claim -> {
             frame.claims().add(claim);
             if (frame.claims().size() == CLAIMS_PER_FRAME) {
-                Frame part = new Frame(clock, frame.taken());
+                Frame part = new Frame(clock, frame.taken(), frame.unsent());
                 part.claims().addAll(frame.claims());
                 frame.claims().clear();
                 wire.send(link.name, part.write(new Encoder()));

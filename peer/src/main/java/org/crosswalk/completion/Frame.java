@@ -11,11 +11,13 @@ import org.crosswalk.store.Encoder;
  * or a seal before the claims that it rests on.
  *
  * @param taken the last of the neighbour's messages that has been taken in on this connection
+ * @param unsent how many messages and transactions the sender has yet to send after these, for status alone
  * @param wills claims that the neighbour is to make if the sender vanishes before it has sealed its own transactions
  */
 record Frame(
         long clock,
         long taken,
+        long unsent,
         List<Claim> claims,
         List<Closing> closings,
         List<Stamp> seals,
@@ -27,10 +29,11 @@ record Frame(
     record Numbered(long sequence, byte[] message) {}
 
     /** A frame to be filled. */
-    Frame(long clock, long taken) {
+    Frame(long clock, long taken, long unsent) {
         this(
                 clock,
                 taken,
+                unsent,
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
@@ -41,6 +44,7 @@ record Frame(
 
     static Frame read(Decoder in) {
         return new Frame(
+                in.number(),
                 in.number(),
                 in.number(),
                 in.list(() -> Claim.read(in)),
@@ -54,6 +58,7 @@ record Frame(
     Encoder write(Encoder out) {
         return out.number(clock)
                 .number(taken)
+                .number(unsent)
                 .list(claims, claim -> claim.write(out))
                 .list(closings, closing -> closing.write(out))
                 .list(seals, seal -> seal.write(out))

@@ -51,6 +51,7 @@ final class Link {
 
     long heardAtMs;
     long claimedAtMs;
+    long unsentThere;
 
     // What the current connection has been told.
     long boardTold;
@@ -124,6 +125,7 @@ final class Link {
         willsTold = 0;
         untoldDeliveries = 0;
         takenOnConnection = 0;
+        unsentThere = 0;
         awaitsNews = true;
         skipped.clear();
         owed.clear();
@@ -134,6 +136,11 @@ final class Link {
     /** The last of the neighbour's messages that has been taken in. */
     long taken() {
         return batch.counter(takenCounter);
+    }
+
+    /** How much the neighbour is known to have for this peer. */
+    long incoming() {
+        return isConnected ? unsentThere + inbox.size() : 0;
     }
 
     /** Notes that a message is being taken in, and returns false if it was before. */

@@ -64,6 +64,10 @@ final class Outbox {
         return batch.counter(sizeCounter);
     }
 
+    long unsent() {
+        return Math.min(size(), last() - sent);
+    }
+
     Unsettled add(Message message, byte[] bytes, long nowMs) {
         long sequence = batch.count(lastCounter, 1);
         batch.count(sizeCounter, 1);

@@ -82,6 +82,7 @@ final class Answers {
             out.writeStringField("peer", link.peer());
             out.writeBooleanField("connected", link.connected() && !failed);
             out.writeNumberField("backlog", link.backlog());
+            out.writeNumberField("incoming", link.incoming());
             out.writeEndObject();
         }
         out.writeEndArray();

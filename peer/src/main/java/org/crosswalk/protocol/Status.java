@@ -29,5 +29,6 @@ public record Status(
         boolean idle,
         long activity,
         List<Link> links) {
-    public record Link(String peer, boolean connected, long backlog) {}
+    /** {@code backlog} is still to go to the neighbour, and {@code incoming} still to come from it. */
+    public record Link(String peer, boolean connected, long backlog, long incoming) {}
 }
