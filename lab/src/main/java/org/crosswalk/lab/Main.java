@@ -1,6 +1,7 @@
 package org.crosswalk.lab;
 
 import org.crosswalk.lab.faults.FaultsCommand;
+import org.crosswalk.lab.rivals.RivalsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
 import org.crosswalk.lab.simulation.SimulateCommand;
 import org.crosswalk.lab.week.WeekCommand;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
             FaultsCommand.class,
             SimulateCommand.class,
             WeekCommand.class,
+            RivalsCommand.class,
         })
 public final class Main {
     private Main() {}

@@ -1,0 +1,113 @@
+package org.crosswalk.lab.rivals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.crosswalk.lab.process.Fleet;
+
+/** One PostgreSQL server on loopback, with its own data and log, as each Crosswalk peer has. */
+final class Postgres {
+    static final String USER = "bench";
+
+    /** Commits wait for the disk, as they do by default. */
+    private static final String SETTINGS = """
+        listen_addresses = '127.0.0.1'
+        unix_socket_directories = ''
+        shared_buffers = 1GB
+        max_wal_size = 8GB
+        jit = off
+        """;
+
+    final int port = Fleet.freePort();
+
+    private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();
+
+    /** {@code programs} is the folder with {@code initdb} and {@code pg_ctl}. */
+    Postgres(Yard yard, Path programs, List<String> settings) throws IOException {
+        String name = "postgres-" + port;
+        Path data = Files.createDirectory(yard.folder.resolve(name));
+        List<String> asOwner = new ArrayList<>();
+        // PostgreSQL refuses to run as root.
+        if (System.getProperty("user.name").equals("root")) {
+            yard.run(name, List.of("chown", "nobody", data.toString()));
+            asOwner.addAll(List.of("runuser", "-u", "nobody", "--"));
+        }
+        asOwner.addAll(List.of(programs.resolve("pg_ctl").toAbsolutePath().toString(), "-D", data.toString()));
+        yard.run(name, with(asOwner, "initdb", "-o", "--no-sync --no-locale -E UTF8 -A trust -U " + USER));
+        Files.writeString(
+                data.resolve("postgresql.conf"),
+                SETTINGS + "port = " + port + "\n" + String.join("\n", settings) + "\n",
+                StandardOpenOption.APPEND);
+        yard.run(name, with(asOwner, "start"));
+        yard.atClose(() -> yard.run(name, with(asOwner, "stop", "-m", "immediate")));
+    }
+
+    String url() {
+        return "jdbc:postgresql://127.0.0.1:" + port + "/postgres";
+    }
+
+    void commit(List<Exam> exams) throws IOException {
+        use(connection -> {
+            try (PreparedStatement insert =
+                    connection.prepareStatement("INSERT INTO exam SELECT * FROM unnest(?, ?, ?, ?)")) {
+                insert.setObject(1, exams.stream().mapToLong(Exam::id).toArray());
+                insert.setObject(2, exams.stream().mapToLong(Exam::student).toArray());
+                insert.setObject(3, exams.stream().map(Exam::course).toArray(String[]::new));
+                insert.setObject(4, exams.stream().mapToLong(Exam::grade).toArray());
+                insert.execute();
+            }
+        });
+    }
+
+    /** Returns the rows, if the statement has any. */
+    List<List<String>> run(String sql) throws IOException {
+        List<List<String>> rows = new ArrayList<>();
+        use(connection -> {
+            try (Statement statement = connection.createStatement()) {
+                if (statement.execute(sql)) {
+                    ResultSet result = statement.getResultSet();
+                    while (result.next()) {
+                        List<String> row = new ArrayList<>();
+                        while (row.size() < result.getMetaData().getColumnCount()) {
+                            row.add(result.getString(row.size() + 1));
+                        }
+                        rows.add(row);
+                    }
+                }
+            }
+        });
+        return rows;
+    }
+
+    private interface Work {
+        void on(Connection connection) throws SQLException;
+    }
+
+    private void use(Work work) throws IOException {
+        try {
+            Connection pooled = idle.poll();
+            Connection connection = pooled != null ? pooled : DriverManager.getConnection(url(), USER, "");
+            work.on(connection);
+            idle.push(connection);
+        } catch (SQLException e) {
+            throw new IOException(e);
+        }
+    }
+
+    private static List<String> with(List<String> command, String... more) {
+        List<String> whole = new ArrayList<>(command);
+        whole.addAll(List.of(more));
+        return whole;
+    }
+}
