@@ -77,7 +77,7 @@ final class Obstacles {
         for (Claim claim : claims) {
             for (Claim.Part part : claim.parts()) {
                 int edited = Gate.tableOf(part.edit());
-                for (Way way : prospects.of(claim, part)) {
+                for (Way way : prospects.of(claim, part, !arrived.isEmpty())) {
                     if (!hasArrived(part.edit(), way, arrived)
                             || (edited != 0 && !reach.leadsAround(edited, way.target(), cuts))) {
                         return new Block(claim, way.target());

@@ -39,8 +39,8 @@ final class Prospects {
         return !waysOf(claim, part).isEmpty();
     }
 
-    /** The ways that are open. */
-    List<Way> of(Claim claim, Claim.Part part) {
+    /** The ways that are open, to a peer that has some of the transaction or has none. */
+    List<Way> of(Claim claim, Claim.Part part, boolean hasSome) {
         Relation table = catalogue.relation(part.table());
         boolean namesRow = part.key().size() == table.table().key().size();
         boolean isNarrow = namesRow && isNarrow(claim, part, table);
@@ -49,7 +49,7 @@ final class Prospects {
         for (Way way : waysOf(claim, part)) {
             Subject subject = way.subject();
             boolean isOpen = way.isIndirect()
-                    ? !isNarrow
+                    ? !isNarrow || (hasSome && way.manner() == Way.Manner.LETS_THROUGH)
                     : !namesRow
                             || (subject == null
                                     ? mayHave(table, part, way.constants())

@@ -9,34 +9,47 @@ import org.jspecify.annotations.Nullable;
  *
  * @param constants what the row must have in these columns
  * @param subject if not null, a scout must have come for the row's subject
- * @param isIndirect whether it affects only rows that it is not about, such as the other exams of its course
  */
 public record Way(
         Relation target,
         Map<Integer, Value> constants,
         @Nullable Subject subject,
-        boolean isIndirect) {
-    /** Any change will do. */
-    Way open() {
-        return new Way(target, Map.of(), null, isIndirect);
+        Manner manner) {
+    /** How the row has its effect. A later manner is waited for in fewer cases. */
+    public enum Manner {
+        /** What comes is about the row itself. */
+        DIRECT,
+        /** It lets another routing row through, which its own transaction may have brought. */
+        LETS_THROUGH,
+        /** It affects only rows that it is not about, such as the other exams of its course. */
+        SPILLS
     }
 
-    Way indirect() {
-        return new Way(target, Map.of(), null, true);
+    public boolean isIndirect() {
+        return manner != Manner.DIRECT;
+    }
+
+    /** Any change will do. */
+    Way open() {
+        return new Way(target, Map.of(), null, manner);
+    }
+
+    Way indirect(Manner how) {
+        return new Way(target, Map.of(), null, how);
     }
 
     Way about(Subject whom) {
-        return new Way(target, Map.of(), whom, false);
+        return new Way(target, Map.of(), whom, Manner.DIRECT);
     }
 
     Way having(Map<Integer, Value> values) {
-        return new Way(target, Map.copyOf(values), null, isIndirect);
+        return new Way(target, Map.copyOf(values), null, manner);
     }
 
     /** Whether this way is open whenever the other is. */
     boolean covers(Way other) {
         return target == other.target
-                && (!isIndirect || other.isIndirect)
+                && manner.compareTo(other.manner) <= 0
                 && (subject == null || subject.equals(other.subject))
                 && other.constants.entrySet().containsAll(constants.entrySet());
     }

@@ -40,7 +40,7 @@ public final class Ways {
                     .forEach(step -> writers.computeIfAbsent(step.head().relation(), _ -> new ArrayList<>())
                             .add(step));
         }
-        catalogue.relationsOf(self).forEach(own -> add(own, new Way(own, Map.of(), null, false)));
+        catalogue.relationsOf(self).forEach(own -> add(own, new Way(own, Map.of(), null, Way.Manner.DIRECT)));
         for (Found found = untraced.poll(); found != null; found = untraced.poll()) {
             for (Step step : writers.getOrDefault(found.from(), List.of())) {
                 trace(step, found.way());
@@ -149,7 +149,7 @@ public final class Ways {
         Guard guard = step.guard();
         return subject != null
                 ? way.about(subject)
-                : guard != null && guard.isShared(atom) ? way.indirect() : way.open();
+                : guard != null && guard.isShared(atom) ? way.indirect(Way.Manner.SPILLS) : way.open();
     }
 
     /** Null if no row of the atom can give the way's constants. Only keys count, since any other cell may be overruled. */
@@ -171,7 +171,7 @@ public final class Ways {
                             .anyMatch(row -> row.relation() == guard.atom().relation()
                                     && row.key().contains(slot))) {
                 // All that it does is let through an enrolment of which this peer has not heard.
-                return way.indirect();
+                return way.indirect(Way.Manner.LETS_THROUGH);
             }
         }
         return way.having(constants);
@@ -189,7 +189,7 @@ public final class Ways {
                     && key.parentColumns().equals(parent.table().key())) {
                 add(parent, way.about(new Subject(key.parentColumns().getFirst(), subject.role())));
             } else {
-                add(parent, way.equals(way.open()) ? way : way.indirect());
+                add(parent, way.equals(way.open()) ? way : way.indirect(Way.Manner.SPILLS));
             }
         }
     }

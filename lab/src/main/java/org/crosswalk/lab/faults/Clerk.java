@@ -1,45 +1,35 @@
 package org.crosswalk.lab.faults;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.crosswalk.lab.process.Api;
 import org.crosswalk.lab.process.Patience;
 import org.crosswalk.protocol.Outcome;
-import org.crosswalk.value.Value;
 
 /** Makes one campus's entries, one after the other. It sends each again, under the same id, until it has an answer. */
 final class Clerk {
-    private static final int OPEN_SHEETS = 25;
-    private static final int COURSES = 6;
-
     /** Held during each entry, and by whoever needs the clerk to stand still. */
     final Lock desk = new ReentrantLock(true);
 
     private final Api api;
-    private final String campus;
     private final Logbook logbook;
     private final SplittableRandom random;
-    private Ledger ledger = new Ledger(List.of());
-    private long number;
+    private final Workload workload;
 
     Clerk(Api api, Logbook logbook, SplittableRandom random) {
         this.api = api;
-        this.campus = api.peer().name();
         this.logbook = logbook;
         this.random = random;
-        this.number = Ring.index(campus);
+        workload = new Workload(api.peer().name(), logbook, random);
     }
 
     void workUntil(long endMs, int meanGapMs) {
         while (logbook.nowMs() < endMs) {
             desk.lock();
             try {
-                number += Ring.MOST_CAMPUSES;
-                enter(new Entry(number, nextDeed()));
+                enter(workload.next());
             } finally {
                 desk.unlock();
             }
@@ -49,60 +39,17 @@ final class Clerk {
 
     /** Goes on from what the peer has got back after the loss of its disk. The caller holds the desk. */
     void takeStock(long saidOnOneDisk) throws IOException {
-        long kept = Logbook.tally(api.read());
-        List<Logbook.Ack> lost = logbook.acksOf(campus).stream()
-                .filter(ack -> ack.entry().number() > kept)
-                .toList();
-        lost.forEach(ack -> logbook.acks.remove(ack.entry().number()));
-        logbook.wipes.add(new Logbook.Wipe(campus, saidOnOneDisk, lost));
-        ledger = logbook.ledgerOf(campus);
+        workload.takeStock(Logbook.tally(api.read()), saidOnOneDisk);
     }
 
     private void enter(Entry entry) {
-        logbook.sent.put(entry.number(), new Logbook.Sent(entry, logbook.nowMs()));
-        AtomicReference<Outcome> answer = new AtomicReference<>();
-        Patience.await(campus + " answers " + entry, () -> {
-            answer.set(api.commit("entry-" + entry.number(), entry.edits(api.peer())));
-            return !(answer.get() instanceof Outcome.Unavailable);
+        Patience.await(api.peer().name() + " answers " + entry, () -> {
+            Outcome answer = api.commit("entry-" + entry.number(), entry.edits(api.peer()));
+            if (answer instanceof Outcome.Unavailable) {
+                return false;
+            }
+            workload.answered(entry, answer);
+            return true;
         });
-        if (answer.get() instanceof Outcome.Committed(String transaction, String stamp)) {
-            logbook.acks.put(entry.number(), new Logbook.Ack(entry, transaction, stamp, logbook.nowMs()));
-            ledger.add(entry);
-        } else if (!(entry.deed() instanceof Entry.Remark)) {
-            // Only another campus's grade can be gone without this clerk knowing.
-            throw new AssertionError(campus + " answered " + answer.get() + " to " + entry);
-        }
-    }
-
-    private Entry.Deed nextDeed() {
-        int dice = random.nextInt(100);
-        String course = "K" + random.nextInt(COURSES);
-        if (dice < 5) {
-            Long id = ledger.courseIds.get(course);
-            return id == null ? new Entry.Publish(course) : new Entry.Withdraw(course, id);
-        }
-        List<List<Value>> grades = dice < 20 ? gradesLastSeen() : List.of();
-        if (!grades.isEmpty()) {
-            // The few oldest grades get most remarks, so that those of different campuses meet.
-            return new Entry.Remark(Sheet.number(grades.get(random.nextInt(Math.min(grades.size(), 20))), Sheet.ID));
-        }
-        List<Sheet> open = List.copyOf(ledger.sheets.values());
-        if (open.isEmpty() || (dice < 50 && open.size() < OPEN_SHEETS)) {
-            return new Entry.Write(new Sheet(number, number, course, 1 + random.nextInt(8), false));
-        }
-        Sheet sheet = open.get(random.nextInt(open.size()));
-        if (dice < 60) {
-            return new Entry.Remove(sheet);
-        }
-        // Never twice in a row, since the promises leave open whether the first of two would stay listed.
-        return new Entry.Write(
-                new Sheet(sheet.id(), number, sheet.course(), sheet.size(), dice >= 94 && !sheet.tooHigh()));
-    }
-
-    private List<List<Value>> gradesLastSeen() {
-        List<Logbook.Look> looks = logbook.looks(campus);
-        return looks.isEmpty()
-                ? List.of()
-                : List.copyOf(looks.getLast().after().rows("grade").values());
     }
 }

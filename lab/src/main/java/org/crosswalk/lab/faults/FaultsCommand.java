@@ -40,9 +40,21 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "Fixes what is drawn, though not the timing of real processes.")
     private long seed = 1;
 
+    @Option(names = "--virtual", paramLabel = "SEEDS", description = "Plays so many seeds in virtual time instead.")
+    private int virtual;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Logbook logbook = new Trial(new Ring(peers), seconds, rate, harms, atOnce, longestFault * 1_000, seed).run();
+        Trial trial = new Trial(new Ring(peers), seconds, rate, harms, atOnce, longestFault * 1_000, seed);
+        if (virtual > 0) {
+            long failed = VirtualFaults.complaints(trial, virtual, Checker.all(PROMISED_MS))
+                    .peek(System.out::println)
+                    .toList()
+                    .size();
+            System.out.printf("%d passed, %d failed%n", virtual - failed, failed);
+            return failed == 0 ? 0 : 1;
+        }
+        Logbook logbook = trial.run();
         describe(logbook);
         int failed = 0;
         List<Checker> checkers = Checker.all(PROMISED_MS);

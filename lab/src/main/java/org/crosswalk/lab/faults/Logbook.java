@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.crosswalk.lab.process.Follower;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.protocol.Hold;
@@ -49,17 +50,24 @@ final class Logbook implements Follower.Listener {
     final List<Wipe> wipes = new CopyOnWriteArrayList<>();
     private final Map<String, List<Look>> looks = new ConcurrentHashMap<>();
     private final Map<String, List<Stream>> streams = new ConcurrentHashMap<>();
-    private final long originNanos = System.nanoTime();
+    private final LongSupplier clockMs;
+    private final long originMs;
 
     /** From then on every peer was up and connected, and no edit was made. */
     volatile long calmSinceMs;
 
     Logbook(Ring ring) {
+        this(ring, () -> System.nanoTime() / 1_000_000);
+    }
+
+    Logbook(Ring ring, LongSupplier clockMs) {
         this.ring = ring;
+        this.clockMs = clockMs;
+        originMs = clockMs.getAsLong();
     }
 
     long nowMs() {
-        return (System.nanoTime() - originNanos) / 1_000_000;
+        return clockMs.getAsLong() - originMs;
     }
 
     @Override

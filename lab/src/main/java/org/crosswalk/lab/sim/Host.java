@@ -2,6 +2,7 @@ package org.crosswalk.lab.sim;
 
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
@@ -45,6 +46,10 @@ public final class Host {
         return name;
     }
 
+    public Set<String> neighbours() {
+        return network.neighbours(name);
+    }
+
     public boolean isUp() {
         return run != null;
     }
@@ -61,6 +66,11 @@ public final class Host {
     /** What its readers see: the sum of the steps that it has published. */
     public Tables tables() {
         return reader.tables();
+    }
+
+    /** What its engine has now, with the steps that are not yet published. */
+    public Tables read() {
+        return Tables.readFrom(engine(), network.peer(name));
     }
 
     public MemoryStore disk() {

@@ -31,6 +31,23 @@ public record Timing(int turnMs, int syncMs, int frameMs, int dialMs, int giveUp
                 random.nextBoolean() ? Limits.USUAL : tiny(random, fewClaims));
     }
 
+    /** Fast enough to keep up with a steady load, and to converge in the promised time. The pieces are small all the same. */
+    public static Timing brisk(RandomGenerator random) {
+        Limits small = new Limits(
+                4 << random.nextInt(4),
+                16 << random.nextInt(4),
+                400 << random.nextInt(3),
+                8_192 << random.nextInt(4),
+                Limits.USUAL.fewClaims());
+        return new Timing(
+                1 << random.nextInt(4),
+                1 << random.nextInt(5),
+                1 << random.nextInt(6),
+                1 << random.nextInt(10),
+                8_000,
+                random.nextBoolean() ? Limits.USUAL : small);
+    }
+
     private static Limits tiny(RandomGenerator random, int fewClaims) {
         return new Limits(
                 1 << random.nextInt(4),

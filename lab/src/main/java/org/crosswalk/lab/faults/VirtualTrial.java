@@ -1,0 +1,130 @@
+package org.crosswalk.lab.faults;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.Observer;
+import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Step;
+
+/** The load of a {@link Trial} in virtual time, where a run repeats exactly and a killed peer may lose its unsynced writes. */
+final class VirtualTrial implements Observer {
+    private static final int LOOK_EVERY_MS = 1_000;
+    private static final int RETRY_MS = 200;
+    private static final int PATIENCE_MS = 600_000;
+
+    private final Trial trial;
+    private final SplittableRandom random;
+    private final Cluster cluster;
+    private final Logbook logbook;
+    private final Map<String, Workload> workloads = new HashMap<>();
+    /** The campuses whose clerks await an answer. */
+    private final Set<String> asking = new HashSet<>();
+
+    private final VirtualSaboteur saboteur;
+
+    VirtualTrial(Trial trial) {
+        this.trial = trial;
+        random = new SplittableRandom(trial.seed());
+        AtomicInteger ports = new AtomicInteger(7_000);
+        cluster = new Cluster(
+                NetworkReader.read(trial.ring().files(ports::incrementAndGet)),
+                trial.seed(),
+                Timing.brisk(random),
+                this);
+        logbook = new Logbook(trial.ring(), cluster::nowMs);
+        saboteur = new VirtualSaboteur(trial, cluster, logbook, random.split(), workloads, asking);
+    }
+
+    Logbook run() {
+        cluster.startAll();
+        for (Host host : cluster.hosts()) {
+            workloads.put(host.name(), new Workload(host.name(), logbook, random.split()));
+            work(host);
+            watch(host);
+        }
+        saboteur.start();
+        cluster.runFor(trial.seconds() * 1_000L);
+        if (!cluster.runUntil(() -> saboteur.isDone() && asking.isEmpty(), PATIENCE_MS)) {
+            throw new AssertionError("a peer never became ready");
+        }
+        logbook.calmSinceMs = logbook.nowMs();
+        cluster.runUntilQuiet();
+        cluster.hosts().forEach(this::look);
+        return logbook;
+    }
+
+    /** A recovering peer starts over with each turn, and only the last of these can be read. */
+    @Override
+    public void startedOver(String peer, Tables tables) {
+        List<Logbook.Stream> streams = logbook.streams(peer);
+        if (!streams.isEmpty() && streams.getLast().events().isEmpty()) {
+            streams.removeLast();
+        }
+        streams.add(new Logbook.Stream(tables.copy(), logbook.nowMs(), new ArrayList<>()));
+    }
+
+    @Override
+    public void stepped(String peer, Step step, Tables tables) {
+        logbook.stepped(peer, step);
+    }
+
+    private void work(Host host) {
+        cluster.after(random.nextInt(2_000 / trial.rate() + 1), () -> {
+            if (saboteur.isWiping(host)) {
+                work(host);
+            } else if (!saboteur.isOver()) {
+                asking.add(host.name());
+                enter(host, requireNonNull(workloads.get(host.name())).next());
+            }
+        });
+    }
+
+    private void enter(Host host, Entry entry) {
+        if (!host.isUp()) {
+            cluster.after(RETRY_MS, () -> enter(host, entry));
+            return;
+        }
+        cluster.submit(
+                host.name(),
+                "entry-" + entry.number(),
+                entry.edits(host.tables().peer()),
+                answer -> {
+                    if (answer instanceof Outcome.Unavailable) {
+                        cluster.after(RETRY_MS, () -> enter(host, entry));
+                    } else {
+                        requireNonNull(workloads.get(host.name())).answered(entry, answer);
+                        asking.remove(host.name());
+                        work(host);
+                    }
+                });
+    }
+
+    private void watch(Host host) {
+        if (!saboteur.isOver()) {
+            if (host.isUp() && !saboteur.isWiping(host)) {
+                look(host);
+            }
+            cluster.after(LOOK_EVERY_MS, () -> watch(host));
+        }
+    }
+
+    private void look(Host host) {
+        Tables tables = host.read();
+        long nowMs = logbook.nowMs();
+        logbook.looks(host.name())
+                .add(new Logbook.Look(nowMs, tables, host.engine().held(null, Integer.MAX_VALUE), tables, nowMs));
+    }
+}
