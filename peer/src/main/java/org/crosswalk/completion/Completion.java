@@ -177,6 +177,17 @@ public final class Completion {
         return claimed;
     }
 
+    /** Publishes the claims of a {@link Handover}. */
+    public void takeOver(Exchange.Parts parts) {
+        gatekeeper.recountWaiting();
+        Handover.restore(parts.batch(), parts.catalogue(), claim -> {
+            Link link = claim.sender() == self ? links.get(claim.addressee()) : null;
+            if (link == null || !link.isLeaf) {
+                publish(claim);
+            }
+        });
+    }
+
     /** Queues an errand for a neighbour's {@link Escort}. */
     public void post(String neighbour, Stamp repair, Encoder errand) {
         Message message = new Message(new Message.Wave(repair, 1), List.of(), errand.toBytes());

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -58,8 +59,9 @@ public final class Gatekeeper {
     private final Obstacles obstacles;
     private final Waiting waiting;
     private final Map<Integer, NavigableMap<Stamp, Pending>> pending = new HashMap<>();
-    /** The first pending transaction of each origin, if it is sealed. */
-    private final TreeSet<Stamp> due = new TreeSet<>();
+    /** The first pending transaction of each origin, if it is sealed. Repairs go first, since they may bring parts of others. */
+    private final TreeSet<Stamp> due = new TreeSet<>(
+            Comparator.comparing((Stamp stamp) -> !stamp.isRepair()).thenComparing(stamp -> stamp));
 
     /** The seals that are stored. They go no further than what has been judged, so a restart can tell what that is. */
     private final Seals judged = new Seals();
@@ -114,6 +116,15 @@ public final class Gatekeeper {
         Map<RowId, Rows.Opened> opened = new LinkedHashMap<>();
         cleared.forEach((transaction, rows) -> rows.forEach(row -> open(row, transaction, opened)));
         return new Opening(opened, released);
+    }
+
+    /** Judges all that waits again, since a change of definition may have removed what it waited for. */
+    public void reconsider() {
+        waiting.all().forEach(this::pend);
+    }
+
+    void recountWaiting() {
+        waiting.recount();
     }
 
     public boolean hasDue() {

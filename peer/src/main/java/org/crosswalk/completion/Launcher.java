@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
@@ -82,12 +83,15 @@ final class Launcher {
     void launchQueued(Post post) {
         if (queued() > 0 && hasRoom()) {
             batch.scan(Space.LAUNCH.key(), Space.LAUNCH.key().fixed64(batch.counter(LAUNCHED) + 1), (key, value) -> {
-                Decoder in = new Decoder(value);
-                launch(Decoder.ofKey(key).fixed64(), in.list(() -> letter(in.fixed32(), in.bytes())), post);
+                launch(Decoder.ofKey(key).fixed64(), letters(value), post);
                 batch.delete(key);
                 return batch.count(QUEUED, -1) > 0 && hasRoom();
             });
         }
+    }
+
+    static void forEachQueued(Batch batch, Consumer<Letter> action) {
+        batch.forEach(Space.LAUNCH.key(), (_, value) -> letters(value).forEach(action));
     }
 
     boolean hasRoom() {
@@ -139,6 +143,11 @@ final class Launcher {
         flights.put(clock, new Flight(letters.stream().map(post::send).toList(), size, nowMs));
         deliveries += size;
         batch.setCounter(LAUNCHED, clock);
+    }
+
+    private static List<Letter> letters(byte[] queued) {
+        Decoder in = new Decoder(queued);
+        return in.list(() -> letter(in.fixed32(), in.bytes()));
     }
 
     private static Letter letter(int neighbour, byte[] bytes) {

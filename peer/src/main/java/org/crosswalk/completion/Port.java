@@ -1,7 +1,5 @@
 package org.crosswalk.completion;
 
-import org.crosswalk.store.Batch;
-
 /** A link, as recovery may use it. */
 public final class Port {
     /** More messages than a lost disk can have numbered without anybody's hearing of them. */
@@ -11,11 +9,6 @@ public final class Port {
 
     Port(Link link) {
         this.link = link;
-    }
-
-    /** As {@link #last()}, in a store that is not opened. */
-    public static long last(Batch batch, int neighbour) {
-        return batch.counter(Outbox.lastCounter(neighbour));
     }
 
     /** The last of the neighbour's messages that has been taken in. */

@@ -1,6 +1,8 @@
 package org.crosswalk.completion;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.crosswalk.admission.Holds;
 import org.crosswalk.exchange.RowId;
@@ -54,6 +56,17 @@ public final class Waiting {
             remembered.remove(transaction);
         }
         holds.removeWaiting(transaction);
+    }
+
+    List<Stamp> all() {
+        List<Stamp> all = new ArrayList<>();
+        batch.forEach(Space.WAITING.key(), (key, _) -> all.add(Stamp.readByOrigin(Decoder.ofKey(key))));
+        return all;
+    }
+
+    /** A {@link Handover} keeps the transactions and not their count. */
+    void recount() {
+        batch.setCounter(COUNT, all().size());
     }
 
     /** The earliest of an origin. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.plan.Ids;
@@ -38,7 +39,7 @@ public final class Salvage {
         parts.catalogue().relationsOf(self).forEach(table -> tables.put(table.id(), table));
     }
 
-    /** Copies what each row has received and shown to {@link Space#SALVAGE}. It needs no definition, and changes no row. */
+    /** Copies what each row has received to {@link Space#SALVAGE}. It needs no definition, and changes no row. */
     public static void save(Store store, int self) {
         Set<Stamp> unshown = new HashSet<>();
         Batch saved = new Batch(store);
@@ -70,13 +71,15 @@ public final class Salvage {
         delivery.adverts()
                 .removeIf(advert -> !isAllowed(advert, tables.get(delivery.row().owner())));
         delivery.news()
-                .removeIf(news ->
-                        !isKnown(news.at().stamp()) || delivery.adverts().isEmpty());
+                .removeIf(news -> !isKnown(news.at().stamp())
+                        || !isKnown(news.gate())
+                        || delivery.adverts().isEmpty());
         return delivery;
     }
 
     private static Delivery received(Row row, Predicate<Gate> isShown) {
         Delivery received = new Delivery(row.id);
+        UnaryOperator<Gate> kept = gate -> isShown.test(gate) ? Gate.OPEN : gate;
         for (Advert advert : row.adverts) {
             // The NULLs were added here. An echo rests on a token that nobody will be able to close.
             boolean isOwnWork =
@@ -84,14 +87,15 @@ public final class Salvage {
                             || row.passes.stream()
                                     .anyMatch(pass -> pass.entry().source().equals(advert.entry.source())
                                             && advert.restsOn(pass.token));
-            if (advert.way == Advert.Way.RECEIVED && isShown.test(advert.gate) && !isOwnWork) {
-                received.adverts().add(new Advert(advert.entry, advert.born, advert.witness, advert.route, Gate.OPEN));
+            if (advert.way == Advert.Way.RECEIVED && !isOwnWork) {
+                received.adverts()
+                        .add(new Advert(
+                                advert.entry, advert.born, advert.witness, advert.route, kept.apply(advert.gate)));
             }
         }
         row.news.stream()
-                .filter(news -> isShown.test(news.gate())
-                        && received.adverts().stream().anyMatch(advert -> advert.restsOn(news.token())))
-                .forEach(news -> received.news().add(news.behind(Gate.OPEN)));
+                .filter(news -> received.adverts().stream().anyMatch(advert -> advert.restsOn(news.token())))
+                .forEach(news -> received.news().add(news.behind(kept.apply(news.gate()))));
         return received;
     }
 
@@ -100,6 +104,7 @@ public final class Salvage {
         Stamp source = advert.entry.source();
         if (!isKnown(source)
                 || !isKnown(advert.born.stamp())
+                || !isKnown(advert.gate)
                 || advert.route.isEmpty()
                 || !mappings.keySet().containsAll(advert.route)) {
             return false;
@@ -111,6 +116,10 @@ public final class Salvage {
                 && !(table == null
                         ? parts.policy().distrusts(last.target(), source)
                         : parts.policy().distrusts(table, source));
+    }
+
+    private boolean isKnown(Gate gate) {
+        return isKnown(gate.carrier()) && gate.needs().stream().allMatch(this::isKnown);
     }
 
     private boolean isKnown(Stamp stamp) {

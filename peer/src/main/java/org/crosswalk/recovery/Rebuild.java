@@ -24,6 +24,7 @@ final class Rebuild {
     private static final String REPAIR = "repair";
 
     private final int self;
+    private final Exchange.Parts shared;
     private final Batch batch;
     private final Log log;
     private final Completion completion;
@@ -48,7 +49,8 @@ final class Rebuild {
         this.replay = replay;
         this.resending = resending;
         self = Ids.of(name);
-        batch = parts.shared().batch();
+        shared = parts.shared();
+        batch = shared.batch();
         log = parts.log();
         completion = parts.completion();
         gatekeeper = parts.gatekeeper();
@@ -179,7 +181,8 @@ final class Rebuild {
     /** What that derives for the neighbours is dropped. Each is sent everything once it has the new definition too. */
     private void revise(long wallMs) {
         if (batch.counter(REPAIR) == 0) {
-            // Nothing of the log is on its way any more, so it is all sealed.
+            // What was on its way is claimed, so all of the log is sealed.
+            completion.takeOver(shared);
             batch.setCounter(REPAIR, log.drawRepair(wallMs).clock());
             completion.openRepair(repair());
             completion.sealRepair();
@@ -188,6 +191,7 @@ final class Rebuild {
         } else if (!salvaged.isReplayed()) {
             salvaged.replayNext();
         } else if (sweep.isDone()) {
+            gatekeeper.reconsider();
             revision.begin(life());
             enter(Stage.READY);
         }

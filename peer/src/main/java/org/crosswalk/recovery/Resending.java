@@ -45,6 +45,7 @@ final class Resending {
     /** A job is named by the id of the peer that has started over. */
     void rewind(int job) {
         batch.delete(key(job));
+        claimed = null;
     }
 
     /** Returns whether there was anything left. */
@@ -58,7 +59,11 @@ final class Resending {
      */
     boolean nextAfterLoss(int job, Collection<Neighbour> neighbours, Stamp repair) {
         Set<Stamp> stuck = claimed == null ? completion.claimedHere() : claimed;
-        boolean hasMore = next(job, neighbours, repair, stamp -> !seals.has(stamp) || stuck.contains(stamp));
+        boolean hasMore = next(
+                job,
+                neighbours,
+                repair,
+                stamp -> (stamp.origin() == repair.origin() && !seals.has(stamp)) || stuck.contains(stamp));
         claimed = hasMore ? stuck : null;
         return hasMore;
     }

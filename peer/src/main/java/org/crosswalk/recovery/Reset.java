@@ -1,9 +1,10 @@
 package org.crosswalk.recovery;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.crosswalk.completion.Port;
+import org.crosswalk.completion.Handover;
 import org.crosswalk.exchange.Salvage;
 import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;
@@ -29,7 +30,7 @@ public final class Reset {
     private static final String RESTORED = "restored";
 
     private static final Set<Space> KEPT_SPACES =
-            Set.of(Space.LOG, Space.REQUEST, Space.DEPOSIT, Space.DEFINITION, Space.SALVAGE, Space.SIGHTING);
+            Set.of(Space.LOG, Space.REQUEST, Space.DEPOSIT, Space.DEFINITION, Space.SIGHTING);
     private static final int KEYS_PER_WRITE = 20_000;
 
     private Reset() {}
@@ -66,7 +67,7 @@ public final class Reset {
         if (isOldCopy || (start.hasRunBefore() && Lineage.isBlank(batch)) || (isRevised && isRestored(batch))) {
             batch.setCounter(NEXT_STAGE, Stage.GATHERING.code());
         } else if (old != null && isRevised && batch.counter(NEXT_STAGE) == 0) {
-            beginRevision(store, batch, old, Ids.of(start.name()));
+            beginRevision(store, batch, old, Ids.of(start.name()), network);
         }
         if (old != null && !definition.neighbours().containsAll(old.neighbours())) {
             Depositor.distrustAll(batch);
@@ -80,13 +81,13 @@ public final class Reset {
         }
     }
 
-    private static void beginRevision(Store store, Batch batch, Definition old, int self) {
+    private static void beginRevision(Store store, Batch batch, Definition old, int self, Network next) {
         Stage stage = Rebuild.stage(batch);
         if (stage == Stage.READY) {
             clear(Space.SALVAGE, batch);
             Salvage.save(store, self);
         }
-        old.neighbours().forEach(neighbour -> Revision.noteSent(batch, Port.last(batch, Ids.of(neighbour))));
+        Revision.noteSent(batch, Handover.save(batch, self, Lists.transform(old.neighbours(), Ids::of), next));
         // A recovery that the change has interrupted starts again.
         batch.setCounter(
                 NEXT_STAGE,
@@ -97,7 +98,9 @@ public final class Reset {
         Batch batch = new Batch(store);
         Stage next = Stage.of(batch.counter(NEXT_STAGE));
         for (Space space : Space.values()) {
-            if (!KEPT_SPACES.contains(space) || (space == Space.SALVAGE && next != Stage.REVISING)) {
+            boolean isHandedOver =
+                    next == Stage.REVISING && (space == Space.SALVAGE || Handover.SPACES.contains(space));
+            if (!KEPT_SPACES.contains(space) && !isHandedOver) {
                 clear(space, batch);
             }
         }

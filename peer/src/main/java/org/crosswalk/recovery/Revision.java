@@ -90,7 +90,7 @@ final class Revision {
             resending.rewind(self);
             isSent = false;
         } else if (!isSent && !served.isEmpty()) {
-            if (!resending.next(self, served, current)) {
+            if (!resending.nextAfterLoss(self, served, current)) {
                 served.forEach(neighbour -> resending.finish(neighbour, current, neighbour.is(Fact.MUST_RETRACT)));
                 isSent = true;
             }

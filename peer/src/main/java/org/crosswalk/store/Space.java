@@ -68,6 +68,8 @@ public enum Space {
     SERIES('S'),
     /** The definition that the store was built with. */
     DEFINITION('D'),
+    /** sender, addressee, sequence number: a claim that was open when the definition changed. */
+    HANDOVER('H'),
     /** row id: what it had received when the definition changed. */
     SALVAGE('V');
 

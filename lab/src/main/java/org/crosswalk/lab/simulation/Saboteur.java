@@ -24,6 +24,7 @@ final class Saboteur {
     private final Cluster cluster;
     private final List<Attempt> attempts;
     private final Map<String, List<MemoryStore>> backups = new HashMap<>();
+    private final Editions editions;
     private long lastEndMs;
     private @Nullable String lostItsDisk;
 
@@ -31,6 +32,7 @@ final class Saboteur {
         this.network = network;
         this.cluster = cluster;
         this.attempts = attempts;
+        editions = new Editions(network, cluster);
     }
 
     void begin(Action.Fault fault) {
@@ -52,6 +54,7 @@ final class Saboteur {
                     host.start();
                 });
             }
+            case REDEFINE -> during(fault, () -> editions.advance(host), host::start);
             case WIPE -> replaceDisk(fault, new MemoryStore());
             case RESTORE -> {
                 List<MemoryStore> kept = backups.getOrDefault(host.name(), List.of());
@@ -77,6 +80,7 @@ final class Saboteur {
 
     void waitUntilAllHaveEnded() {
         cluster.runFor(Math.max(0, lastEndMs + 1 - cluster.nowMs()));
+        editions.complete();
         // A peer that was down when its offline spell ended, or crashed just after, still thinks it is offline.
         cluster.hosts().stream()
                 .filter(host -> host.engine().status().offline())

@@ -30,6 +30,7 @@ public final class Dice {
                     case CAMPUSES -> seed % CAMPUSES_EVERY == 7;
                     case FULL_DISKS -> seed % FULL_DISK_EVERY == 1;
                     case UNDOS -> false;
+                    case REDEFINITIONS -> false;
                     default -> dice.chance(percent);
                 })
                 .filter(menu.allowed()::contains)

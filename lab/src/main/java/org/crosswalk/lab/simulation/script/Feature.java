@@ -42,6 +42,7 @@ public enum Feature {
     WIPES,
     RESTORES,
     FULL_DISKS,
+    REDEFINITIONS,
     /** Dozens of transactions, mostly on the same few rows, some of them very late. */
     HOT_ROWS,
     /** In place of random tables and mappings, a ring or a diamond of up to eight {@link Campus}es. */

@@ -16,7 +16,9 @@ public enum Harm {
     /** Puts back the disk as it was at an earlier quiet phase. */
     RESTORE(Feature.RESTORES),
     /** A few more writes fit, and then all fail. */
-    FILL_DISK(Feature.FULL_DISKS);
+    FILL_DISK(Feature.FULL_DISKS),
+    /** Restarts a peer with a definition that differs, and means the same. The others follow before the quiet phase. */
+    REDEFINE(Feature.REDEFINITIONS);
 
     private final Feature feature;
 
