@@ -63,7 +63,8 @@ record History(
 
     boolean isChangedBy(Stamp transaction) {
         return spells.stream()
-                .anyMatch(spell -> spell.start().stamp().equals(transaction)
+                .anyMatch(spell -> spell.source().stamp().equals(transaction)
+                        || spell.start().stamp().equals(transaction)
                         || (spell.end() != null && spell.end().stamp().equals(transaction)));
     }
 }

@@ -52,7 +52,8 @@ record Holds(Site site) {
         Set<Unit> held = new HashSet<>(blamed);
         site.rows().stream()
                 .flatMap(row -> row.history().spells().stream())
-                .flatMap(spell -> Stream.concat(Stream.of(spell.start()), Stream.ofNullable(spell.end())))
+                .flatMap(spell ->
+                        Stream.concat(Stream.of(spell.source(), spell.start()), Stream.ofNullable(spell.end())))
                 .filter(unit -> site.trust().strictOrder().contains(site.origin(unit.stamp())))
                 .filter(unit -> blamed.stream()
                         .anyMatch(
