@@ -1,4 +1,5 @@
-// Calls the peer. The token is kept for this tab alone.
+// Calls this peer, or another.
+import {tokenOf} from './tokens.js';
 
 export class ApiError extends Error {
   /** The status is 0 if no answer came. */
@@ -8,30 +9,36 @@ export class ApiError extends Error {
   }
 }
 
-export const setToken = token => sessionStorage.setItem('token', token);
-
-export const hasToken = () => Boolean(sessionStorage.getItem('token'));
-
-export async function call(method, path, body) {
+async function send(url, token, options, silence) {
   let response, text;
   try {
-    response = await fetch(path, {
-      method,
-      headers: {Authorization: `Bearer ${sessionStorage.getItem('token')}`},
-      body: body && JSON.stringify(body),
-      cache: 'no-store',
-      signal: AbortSignal.timeout(90_000),
-    });
+    response = await fetch(url, {...options, headers: {Authorization: `Bearer ${token}`}, cache: 'no-store'});
     text = await response.text();
   } catch {
-    throw new ApiError(0, 'The peer does not answer.');
+    throw new ApiError(0, silence);
   }
   const answer = parseJson(text);
   if (!response.ok) throw new ApiError(response.status, answer.error.message);
   return answer;
 }
 
+export const call = (method, path, body) => send(path, tokenOf(),
+  {method, body: body && JSON.stringify(body), signal: AbortSignal.timeout(90_000)}, 'The peer does not answer.');
+
 export const get = (path, parameters = {}) => call('GET', `${path}?${new URLSearchParams(parameters)}`);
+
+/** Asks any peer. The browser calls it directly, so no peer learns another's token or rows. */
+export async function getAt(network, peer, path, parameters = {}) {
+  if (peer === network.peer) return get(path, parameters);
+  if (!tokenOf(peer)) throw new ApiError(401, '');
+  const api = network.apis[peer];
+  try {
+    return await send(`${api}${path}?${new URLSearchParams(parameters)}`, tokenOf(peer),
+      {signal: AbortSignal.timeout(15_000)}, `${peer} does not answer at ${api}.`);
+  } catch (error) {
+    throw error.status === 401 ? new ApiError(401, `That is not a token of ${peer}.`) : error;
+  }
+}
 
 export const query = async sql => (await call('POST', '/v1/query', {sql: [sql]})).results[0].rows;
 

@@ -30,7 +30,9 @@ export const problem = message => html('p', {class: 'problem', role: 'alert'}, m
 
 export const tag = (text, kind = text) => html('span', {class: `tag ${kind}`}, text);
 
-export const count = (number, thing) => `${number.toLocaleString('en')} ${thing}${number === 1 ? '' : 's'}`;
+export const digits = number => number.toLocaleString('en');
+
+export const count = (number, thing) => `${digits(number)} ${thing}${number === 1 ? '' : 's'}`;
 
 export const shorten = (text, length) => text.length > length ? text.slice(0, length - 1) + '…' : text;
 

@@ -1,37 +1,39 @@
 // Signs in, shows the view that the address names, and keeps it fresh.
-import {get, hasToken, setToken} from './api.js';
+import {get} from './api.js';
 import {conflictsView} from './conflicts.js';
-import {button, form, html, note, problem} from './dom.js';
+import {button, digits, html, note, problem} from './dom.js';
 import {holdsView} from './holds.js';
 import {networkView} from './network.js';
 import {rowsView} from './rows.js';
 import {statusBar} from './status.js';
+import {forgetTokens, tokenForm, tokenOf} from './tokens.js';
 import {tableLink} from './values.js';
 import {whyView} from './why.js';
 
 const POLL_MS = 1000;
 
-/** A view is a heading and controls that stay, and a `load` that gives the part that changes with the data. */
+/** A slow view, such as a filter on a large table, is followed by a pause this many times as long. */
+const REST = 4;
+
+/**
+ * A view is a `head` that stays, and a `load` that gives the part that changes with the data. It is loaded again when
+ * this peer's status has changed, or all the time if it `asksOthers`.
+ */
 const VIEWS = {table: rowsView, why: whyView, holds: holdsView, conflicts: conflictsView, network: networkView};
 
 function signIn(message) {
-  setToken('');
-  const token = html('input', {type: 'password', required: true, autocomplete: 'off', pattern: '\\s*[!-~]+\\s*'});
-  const submit = () => {
-    setToken(token.value.trim());
-    start();
-  };
-  document.body.replaceChildren(form({class: 'sign-in'}, submit,
+  forgetTokens();
+  document.body.replaceChildren(html('div', {class: 'sign-in'},
     html('h1', {}, 'Crosswalk'),
-    html('label', {}, 'This peer’s token', token),
-    note('It is in the network’s folder, as secrets/PEER/token.'),
-    message && problem(message),
-    html('button', {class: 'primary'}, 'Sign in')));
-  token.focus();
+    tokenForm({}, '', 'This peer’s token', start,
+      note('It is in the network’s folder, as secrets/PEER/token.'),
+      message && problem(message),
+      html('button', {class: 'primary'}, 'Sign in'))));
+  document.querySelector('input').focus();
 }
 
 function signOut() {
-  setToken('');
+  forgetTokens();
   location.reload();
 }
 
@@ -58,23 +60,29 @@ function run(network) {
   document.title = `${network.peer} · Crosswalk`;
   document.body.replaceChildren(bar.element, nav, main);
 
-  let refresh;
+  let view;
   function open() {
     if (!location.hash && network.tables.length) history.replaceState(null, '', tableLink(network.tables[0].name));
-    for (const link of nav.querySelectorAll('a')) link.ariaCurrent = link.hash === location.hash ? 'page' : null;
-    refresh = present(main, network);
-    refresh();
+    for (const link of nav.querySelectorAll('a')) link.ariaCurrent = `${location.hash}/`.startsWith(`${link.hash}/`) ? 'page' : null;
+    view = present(main, network);
+    view.refresh();
   }
 
   let shown;
+  let restsUntil = 0;
   async function poll() {
     try {
       const status = await get('/v1/status');
       bar.show(status);
-      held.textContent = status.held || '';
+      held.textContent = status.held ? digits(status.held) : '';
       const state = JSON.stringify(status);
-      if (shown !== undefined && state !== shown) await refresh();
-      shown = state;
+      shown ??= state;
+      if ((state !== shown || view.asksOthers) && performance.now() >= restsUntil) {
+        shown = state;
+        restsUntil = Infinity;
+        const start = performance.now();
+        view.refresh().finally(() => restsUntil = start + (1 + REST) * (performance.now() - start));
+      }
     } catch (error) {
       if (error.status === 401) return signOut();
       bar.fail(error.message);
@@ -88,7 +96,7 @@ function run(network) {
   poll();
 }
 
-/** Puts the address's view into `main`, and returns the function that loads its data. */
+/** Puts the address's view into `main`, and returns it with the `refresh` that loads its data. */
 function present(main, network) {
   const content = html('div');
   let view;
@@ -103,13 +111,13 @@ function present(main, network) {
     const [name, ...parts] = location.hash.slice(1).split('/').map(decodeURIComponent);
     view = VIEWS[name](network, refresh, ...parts);
     main.replaceChildren(view.head, content);
-    return refresh;
+    return {...view, refresh};
   } catch {
     main.replaceChildren(problem('There is no such page.'));
-    return () => {};
+    return {refresh: async () => {}};
   }
 }
 
 if (!JSON.rawJSON) document.body.append(problem('This browser is too old to keep all the digits of a number.'));
-else if (hasToken()) start();
+else if (tokenOf()) start();
 else signIn();

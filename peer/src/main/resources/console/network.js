@@ -1,63 +1,118 @@
-// The mapping graph round this peer, with the state and the backlog of its links.
-import {get} from './api.js';
-import {count, grid, html, note, tag} from './dom.js';
-import {arrow, box, BOX, drawing} from './graph.js';
+// The mapping graph round one peer, this one at first, with the state and the backlog of that peer's links.
+import {getAt} from './api.js';
+import {count, digits, grid, html, note, problem, tag} from './dom.js';
+import {fan, ring} from './graph.js';
+import {guestForm} from './tokens.js';
 
-/** More boxes than this cannot be read, so a large network is drawn only up to this peer's neighbours. */
-const MAX_DRAWN = 20;
+/** With more peers than this, a drawing of all edges cannot be read. */
+const MOST_ON_A_RING = 12;
 
-export function networkView(network) {
-  const own = network.mappings.filter(mapping => [mapping.source, mapping.target].includes(network.peer));
-  const end = (peer, tables) => `${peer}: ${tables.join(', ')}`;
+const href = peer => `#network/${encodeURIComponent(peer)}`;
+
+const state = link => !link ? 'unknown' : link.connected ? 'connected' : 'cut';
+
+export function networkView(network, refresh, centre = network.peer) {
+  if (!network.peers.includes(centre)) throw new RangeError(centre);
+  const isOwn = ({source, target}) => source === centre || target === centre;
+  const own = network.mappings.filter(isOwn);
+  const circles = byDistance(network, centre);
+  const neighbours = circles[0] ?? [];
+  const isSmall = network.peers.length <= MOST_ON_A_RING;
+
+  function graph(links, troubledFirst) {
+    const node = peer => {
+      const link = links.get(peer);
+      const detail = link ? state(link) + (link.backlog ? ` · ${digits(link.backlog)}` : '') : '';
+      return {peer, href: href(peer), state: peer === centre ? 'self' : state(link), detail};
+    };
+    const drawn = (isSmall ? network.mappings : own).filter(({source, target}) => source !== target);
+    const edges = [...Map.groupBy(drawn, ({source, target}) => `${source} ${target}`).values()].map(mappings => {
+      const {source, target} = mappings[0];
+      const link = isOwn({source, target}) && links.get(source === centre ? target : source);
+      return {source, target, state: state(link), title: mappings.map(mapping => mapping.name).join('\n')};
+    });
+    return isSmall
+      ? ring(node(centre), network.peers.filter(peer => peer !== centre).map(node), edges)
+      : fan(node(centre), troubledFirst.map(node), edges);
+  }
+
+  const names = (source, target) => own
+    .filter(mapping => mapping.source === source && mapping.target === target)
+    .map(({name, reads, writes}) => html('div', {title: `Reads ${reads.join(', ')}; writes ${writes.join(', ')}`}, name));
+
+  const line = (peer, link) => [
+    html('a', {href: href(peer)}, peer),
+    tag(state(link)),
+    link && digits(link.backlog),
+    link?.connected && digits(link.incoming),
+    names(centre, peer),
+    names(peer, centre),
+  ];
+
+  let outcome;
+  let isAsking = false;
+
+  /** A peer that is silent must not hold up the drawing, or this peer's status. */
+  function ask() {
+    if (isAsking) return;
+    isAsking = true;
+    getAt(network, centre, '/v1/status').then(status => ({status}), error => ({error})).then(async answer => {
+      outcome = answer;
+      await refresh();
+      isAsking = false;
+    });
+  }
 
   async function load() {
-    const status = await get('/v1/status');
-    const drawn = network.peers.length <= MAX_DRAWN
-      ? network.peers.filter(peer => peer !== network.peer)
-      : status.links.toSorted((a, b) => a.connected - b.connected).slice(0, MAX_DRAWN).map(link => link.peer);
-    const hidden = network.peers.length - drawn.length - 1;
+    ask();
+    const {status, error} = outcome ?? {};
+    const links = new Map(status?.links.map(link => [link.peer, link]));
+    const troubledFirst = neighbours.toSorted((a, b) => (links.get(a)?.connected ?? 1) - (links.get(b)?.connected ?? 1));
+    const inside = names(centre, centre);
     return [
-      html('div', {class: 'drawing'}, graph(network, drawn, status.links)),
-      hidden > 0 && note(`Not drawn: ${count(hidden, 'other peer')}.`),
-      note(`${count(status.placeholders, 'placeholder')} in the tables.`,
-        ` ${count(status.on_one_disk, 'transaction')} on this disk alone.`,
+      error?.message && problem(error.message),
+      error?.status === 401 && [note(`Only ${centre} knows the state of its links.`), guestForm(centre, refresh)],
+      html('div', {class: 'drawing'}, graph(links, troubledFirst)),
+      status && note(`${count(status.placeholders, 'placeholder')} in the tables.`,
+        ` ${count(status.on_one_disk, 'transaction')} on its disk alone.`,
         status.stopped.length > 0 && ` The chase was stopped at ${status.stopped.join(', ')}.`),
+      !isSmall && farther(network, centre, circles),
       html('h2', {}, 'Links'),
-      grid(['Neighbour', 'State', 'Backlog'],
-        status.links.map(link => [link.peer, tag(state(link)), link.backlog.toLocaleString('en')])),
-      html('h2', {}, 'This peer’s mappings'),
-      grid(['Mapping', 'Reads', 'Writes'],
-        own.map(mapping => [mapping.name, end(mapping.source, mapping.reads), end(mapping.target, mapping.writes)])),
+      grid(['Neighbour', 'State', 'To send', 'To receive', 'Mappings to it', 'Mappings from it'],
+        troubledFirst.map(peer => line(peer, links.get(peer)))),
+      inside.length > 0 && [html('h2', {}, `Mappings within ${centre}`), inside],
     ];
   }
 
-  return {head: html('h1', {}, 'Network'), load};
+  const size = `${count(network.peers.length, 'peer')} and ${count(network.mappings.length, 'mapping')}.`;
+  const head = html('div', {class: 'bar'}, html('h1', {}, `The network round ${centre}`),
+    note(`${size} Click a peer to put it in the centre.`));
+  return {head, load, asksOthers: true};
 }
 
-const state = link => link.connected ? 'connected' : 'cut';
+/** The peers that are one link away, two links away, and so on. */
+function byDistance(network, centre) {
+  const seen = new Set([centre]);
+  const circles = [];
+  for (let last = new Set(seen); ;) {
+    const next = new Set(network.mappings
+      .flatMap(({source, target}) => last.has(source) ? [target] : last.has(target) ? [source] : [])
+      .filter(peer => !seen.has(peer)));
+    if (!next.size) return circles;
+    circles.push([...next].sort(new Intl.Collator('en', {numeric: true}).compare));
+    next.forEach(peer => seen.add(peer));
+    last = next;
+  }
+}
 
-function graph(network, others, links) {
-  const radius = {x: Math.max(270, others.length * 26), y: Math.max(130, others.length * 17)};
-  const centre = {x: radius.x + BOX.width / 2 + 4, y: radius.y + BOX.height / 2 + 4};
-  const places = new Map(others.map((peer, i) => {
-    // With an odd number of places on the ring, no arrow between two of them runs through the centre.
-    const angle = Math.PI + 2 * Math.PI * i / (others.length | 1);
-    return [peer, {x: centre.x + radius.x * Math.cos(angle), y: centre.y + radius.y * Math.sin(angle)}];
-  })).set(network.peer, centre);
-  const linkTo = peer => links.find(link => link.peer === peer);
-
-  const between = network.mappings.filter(({source, target}) =>
-    source !== target && places.has(source) && places.has(target));
-  const arrows = [...Map.groupBy(between, ({source, target}) => `${source} ${target}`).values()].map(mappings => {
-    const {source, target} = mappings[0];
-    const link = source === network.peer ? linkTo(target) : target === network.peer && linkTo(source);
-    const title = mappings.map(mapping => mapping.name).join('\n');
-    return arrow(places.get(source), places.get(target), link ? state(link) : 'far', {title, aside: 6});
-  });
-  const boxes = [...places].map(([peer, at]) => {
-    const link = linkTo(peer);
-    if (!link) return box(at, peer, '', peer === network.peer ? 'self' : '');
-    return box(at, peer, link.backlog ? `${state(link)} · ${link.backlog.toLocaleString('en')}` : state(link), state(link));
-  });
-  return drawing(2 * centre.x, 2 * centre.y, 'The mappings between the peers', arrows, boxes);
+function farther(network, centre, circles) {
+  const group = (title, peers) => peers.length > 0 && [
+    html('h2', {}, `${title}: ${count(peers.length, 'peer')}`),
+    html('div', {class: 'peers'}, peers.map(peer => html('a', {href: href(peer)}, peer))),
+  ];
+  const reached = new Set([centre, ...circles.flat()]);
+  return [
+    circles.slice(1).map((peers, i) => group(`${i + 2} links away`, peers)),
+    group('Not joined to it', network.peers.filter(peer => !reached.has(peer))),
+  ];
 }

@@ -1,6 +1,6 @@
 // The bar at the top: the peer's state, the offline switch, and how far it has caught up.
 import {call} from './api.js';
-import {count, html} from './dom.js';
+import {count, digits, html} from './dom.js';
 
 export function statusBar(peer) {
   const summary = html('span', {class: 'summary', role: 'status'});
@@ -23,11 +23,11 @@ export function statusBar(peer) {
 
   function show(status) {
     const live = status.links.filter(link => link.connected);
-    const behind = backlog(live);
+    const behind = total(live, 'backlog') + total(live, 'incoming');
     mostBehind = behind && Math.max(mostBehind, behind);
     isReturning = status.offline || (isReturning && !(live.length && status.idle));
     progress.hidden = !behind && !(isReturning && live.length);
-    // Only the sender knows how much is still to come, so for that the bar just moves.
+    // Between the last message and the last step there is nothing to count, so the bar just moves.
     if (behind) progress.value = 1 - behind / mostBehind;
     else progress.removeAttribute('value');
     // A status that was asked for just before the switch moved must not move it back.
@@ -44,14 +44,14 @@ export function statusBar(peer) {
   return {element, show, fail};
 }
 
-const backlog = links => links.reduce((sum, link) => sum + link.backlog, 0);
+const total = (links, field) => links.reduce((sum, link) => sum + link[field], 0);
 
 function describe(status, live, behind, isReturning) {
   if (status.state === 'recovering') return `Recovering its data from ${status.waiting_for.join(', ') || 'its neighbours'}`;
   if (status.state !== 'ready') return status.problem ?? status.state;
-  if (status.offline) return `Offline · backlog ${backlog(status.links).toLocaleString('en')}`;
+  if (status.offline) return `Offline · ${digits(total(status.links, 'backlog'))} to send`;
   const links = `${live.length} of ${count(status.links.length, 'link')} up`;
-  if (behind) return `${links} · catching up, ${behind.toLocaleString('en')} to go`;
+  if (behind) return `${links} · catching up: ${digits(total(live, 'backlog'))} to send, ${digits(total(live, 'incoming'))} to receive`;
   if (isReturning && live.length) return `${links} · catching up on what it missed`;
   return `${links} · ${status.idle ? 'nothing left to do' : 'at work'}`;
 }

@@ -7,6 +7,10 @@ export const isNumeric = column => /^(INTEGER|REAL|DECIMAL)/.test(column.type);
 
 export const isBeaten = source => source.state === 'lost' || source.state === 'overridden';
 
+/** Every source of an explained row, each with its `column`, which those of the row's existence lack. */
+export const sourcesOf = ({existence, cells}) =>
+  [...existence, ...cells.flatMap(({column, sources}) => sources.map(source => ({...source, column})))];
+
 export function text(value) {
   if (value === null) return 'NULL';
   return isPlaceholder(value) ? `?${value.placeholder.slice(0, 8)}` : value.rawJSON ?? String(value);

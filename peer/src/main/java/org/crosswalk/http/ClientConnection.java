@@ -7,6 +7,7 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -42,6 +43,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Admitted receiving;
     private boolean answering;
     private boolean keepAlive;
+    private boolean shared;
     private boolean lingering;
     private long droppedBytes;
 
@@ -108,6 +110,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         keepAlive = HttpUtil.isKeepAlive(head) && !waits;
         droppedBytes = 0;
         QueryStringDecoder uri = new QueryStringDecoder(head.uri());
+        shared = router.isShared(uri.rawPath());
         Route route = router.admit(head, uri.rawPath());
         try {
             var _ = uri.parameters();
@@ -150,6 +153,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             case Reply.Body body -> {
                 FullHttpResponse response = body.toResponse();
                 HttpUtil.setKeepAlive(response, keepAlive);
+                if (shared) {
+                    response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+                }
                 answering = true;
                 context.writeAndFlush(response).addListener(sent -> {
                     if (sent.isSuccess() && keepAlive) {

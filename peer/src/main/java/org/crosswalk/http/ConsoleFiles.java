@@ -14,10 +14,10 @@ final class ConsoleFiles {
     private static final Map<String, String> TYPES =
             Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
 
-    /** The page may load and call nothing but this peer, and no other page may frame it. */
+    /** The page may call other peers, but load nothing from elsewhere, and no other page may frame it. */
     private static final Map<String, String> HEADERS = Map.of(
             "content-security-policy",
-            "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:;"
+            "default-src 'none'; script-src 'self'; style-src 'self'; connect-src *; img-src data:;"
                     + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
             "x-content-type-options",
             "nosniff",

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.crosswalk.client.Addresses;
 import org.crosswalk.json.Json;
 import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Mapping;
@@ -28,6 +29,11 @@ record NetworkEndpoint(Network network, Peer peer) implements Route.Endpoint {
         }
         out.writeEndArray();
         Json.writeStrings(out, "peers", List.copyOf(network.peers().keySet()));
+        out.writeObjectFieldStart("apis");
+        for (Peer other : network.peers().values()) {
+            out.writeStringField(other.name(), Addresses.apiUri(other).toString());
+        }
+        out.writeEndObject();
         out.writeArrayFieldStart("mappings");
         for (Mapping mapping : network.mappings()) {
             out.writeStartObject();

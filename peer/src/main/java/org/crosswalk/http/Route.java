@@ -1,6 +1,8 @@
 package org.crosswalk.http;
 
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.crosswalk.credentials.Keyring;
 
@@ -14,6 +16,22 @@ record Route(String method, String path, Keyring.Access needs, Endpoint endpoint
     /** It is called on the event loop, so it must not block. Whatever it throws becomes an {@link ApiError}. */
     interface Endpoint {
         CompletableFuture<? extends Reply> answer(Request request) throws IOException;
+    }
+
+    /** Lets another peer's console call this path. It still needs this peer's token, which a browser never adds by itself. */
+    static Route sharing(String path) {
+        Map<String, String> headers =
+                Map.of("access-control-allow-headers", "authorization", "access-control-max-age", "600");
+        return new Route(
+                "OPTIONS",
+                path,
+                Keyring.Access.NONE,
+                _ -> CompletableFuture.completedFuture(
+                        new Reply.Body(200, "text/plain", Unpooled.EMPTY_BUFFER, headers)));
+    }
+
+    boolean shares(String requested) {
+        return method.equals("OPTIONS") && matches(requested);
     }
 
     boolean matches(String requested) {

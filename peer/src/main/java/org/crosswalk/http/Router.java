@@ -10,6 +10,10 @@ import org.crosswalk.credentials.Keyring.Access;
 record Router(List<Route> routes, Keyring keyring) {
     private static final String BEARER = "Bearer ";
 
+    boolean isShared(String path) {
+        return routes.stream().anyMatch(route -> route.shares(path));
+    }
+
     Route admit(HttpRequest request, String path) {
         String method = request.method().name();
         String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");

@@ -6,13 +6,19 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.crosswalk.client.Addresses;
+import org.crosswalk.credentials.Credentials;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -30,18 +36,25 @@ final class Browser implements AutoCloseable {
                 .map(folder -> new File(folder, "chromedriver"))
                 .filter(File::canExecute)
                 .findFirst();
-        assumeTrue(program.isPresent(), "chromedriver is not on the path");
+        assumeTrue(program.isPresent() || System.getenv("CI") != null, "chromedriver is not on the path");
         ChromeOptions options = new ChromeOptions()
-                .addArguments("--headless", "--disable-gpu", "--disable-quic", "--window-size=1200,800")
+                .addArguments(
+                        "--headless", "--no-first-run", "--disable-gpu", "--disable-quic", "--window-size=1200,1200")
                 .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync");
         if ("root".equals(System.getProperty("user.name"))) {
             options.addArguments("--no-sandbox");
         }
         driver = new ChromeDriver(
                 new ChromeDriverService.Builder()
-                        .usingDriverExecutable(program.get())
+                        .usingDriverExecutable(program.orElseThrow(() -> new AssertionError("CI needs chromedriver")))
                         .build(),
                 options);
+    }
+
+    void signIn(Registry registry, String peer) throws IOException {
+        driver.get(Addresses.apiUri(registry.network.peer(peer)).toString());
+        type("input", Credentials.of(registry.folder, peer).token() + "\n");
+        awaitText("header", peer);
     }
 
     void click(String words) {
@@ -59,11 +72,28 @@ final class Browser implements AutoCloseable {
     }
 
     void awaitText(String selector, String text) {
+        awaitMatch(selector, Pattern.quote(text));
+    }
+
+    void awaitMatch(String selector, String pattern) {
+        Predicate<String> shows = Pattern.compile(pattern).asPredicate();
         await(
-                selector + " to show " + text,
+                selector + " to show " + pattern,
                 () -> driver.findElements(By.cssSelector(selector)).stream()
-                        .anyMatch(element -> String.valueOf(element.getDomProperty("textContent"))
-                                .contains(text)));
+                        .anyMatch(element -> shows.test(String.valueOf(element.getDomProperty("textContent")))));
+    }
+
+    /** Where these elements are at one moment, which a page that is drawn anew would not allow one by one. */
+    List<Rectangle> places(String selector) {
+        String script = """
+                return [...document.querySelectorAll(arguments[0])].map(element => element.getBoundingClientRect())
+                    .map(({x, y, height, width}) => [x, y, height, width].map(Math.round).join(' ')).join('\\n')""";
+        return String.valueOf(driver.executeScript(script, selector))
+                .lines()
+                .map(line ->
+                        Stream.of(line.split(" ")).mapToInt(Integer::parseInt).toArray())
+                .map(box -> new Rectangle(box[0], box[1], box[2], box[3]))
+                .toList();
     }
 
     void screenshot(String name) throws IOException {

@@ -8,7 +8,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import org.crosswalk.client.Addresses;
-import org.crosswalk.credentials.Credentials;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.openqa.selenium.By;
@@ -35,7 +34,7 @@ class ConsoleTest extends WithRegistry {
             browser.driver.get(uri("north", "/").toString());
             browser.type("input", "wrong\n");
             browser.awaitText(".problem", "not this peer’s token");
-            signIn(browser, "north");
+            browser.signIn(registry, "north");
             browser.click("account");
             browser.click("Add a row");
             browser.type("[name=number]", "100000000000000000000000000001");
@@ -62,7 +61,7 @@ class ConsoleTest extends WithRegistry {
     @Test
     void derivedRowsTheirRoutesHoldsAndLinksAreShown() throws IOException {
         try (Browser browser = new Browser()) {
-            signIn(browser, "south");
+            browser.signIn(registry, "south");
             enrol(1, MARKUP);
             browser.awaitText("td.derived", MARKUP);
             browser.awaitText("td .placeholder", "?");
@@ -73,8 +72,8 @@ class ConsoleTest extends WithRegistry {
             browser.screenshot("rows");
 
             browser.click("Why?");
-            browser.awaitText("svg .edge", "visitors");
-            browser.awaitText("svg .entry", "entered at north");
+            browser.awaitText(".tree .way", "visitors");
+            browser.awaitText(".tree .entry", "Entered at north");
             browser.awaitText("td", MARKUP);
             browser.screenshot("why");
 
@@ -108,12 +107,6 @@ class ConsoleTest extends WithRegistry {
     private void enrol(int id, String name) {
         registry.ok(
                 "sql", "north", "INSERT INTO student (id, name, faculty) VALUES (" + id + ", '" + name + "', 'Law')");
-    }
-
-    private void signIn(Browser browser, String peer) throws IOException {
-        browser.driver.get(uri(peer, "/").toString());
-        browser.type("input", Credentials.of(registry.folder, peer).token() + "\n");
-        browser.awaitText("header", peer);
     }
 
     private int status(HttpClient http, String path) throws IOException, InterruptedException {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.crosswalk.definition.NetworkReader;
@@ -27,6 +28,10 @@ final class Registry implements AutoCloseable {
     private final Map<String, RunningPeer> peers = new HashMap<>();
 
     Registry(Path scratch, Path original) throws IOException, InterruptedException {
+        this(scratch, original, _ -> true);
+    }
+
+    Registry(Path scratch, Path original, Predicate<String> isStarted) throws IOException, InterruptedException {
         folder = scratch.resolve("network");
         try (Stream<Path> files = Files.walk(original)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
@@ -41,7 +46,9 @@ final class Registry implements AutoCloseable {
         }
         network = NetworkReader.read(folder);
         for (String name : network.peers().keySet()) {
-            peers.put(name, RunningPeer.start(folder, network, name, scratch.resolve(name)));
+            if (isStarted.test(name)) {
+                peers.put(name, RunningPeer.start(folder, network, name, scratch.resolve(name)));
+            }
         }
     }
 

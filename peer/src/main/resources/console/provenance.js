@@ -1,0 +1,92 @@
+// A row's provenance as a tree: the row on top, below it the rows that each mapping read at its peer, and last the
+// transactions that entered the values.
+import {getAt} from './api.js';
+import {button, html, note, problem, tag} from './dom.js';
+import {guestForm} from './tokens.js';
+import {isBeaten, keyText, show, sourcesOf, whyLink} from './values.js';
+
+/** From the strongest. A route is drawn in the strongest state of what it brought. */
+const STATES = ['shown', 'agrees', 'arriving', 'held', 'hidden', 'overridden', 'lost', 'filled', 'removed'];
+
+/** Returns the function that draws an explained row. It calls `refresh` when another peer has answered. */
+export function provenance(network, refresh) {
+  // A peer searches a whole transaction to answer, so it is asked once, and not at every refresh.
+  const answers = new Map();
+
+  function premises(mapping, transaction, sources) {
+    const witness = [...new Set(sources.flatMap(source => source.witness.split('.')))].join('.');
+    const id = `${mapping.name} ${transaction} ${witness}`;
+    if (!answers.has(id)) {
+      answers.set(id, {});
+      getAt(network, mapping.source, '/v1/premises', {transaction, mapping: mapping.name, witness})
+        .catch(error => ({error}))
+        .then(answer => answers.set(id, answer))
+        .then(refresh);
+    }
+    return answers.get(id);
+  }
+
+  function askAgain() {
+    for (const [id, answer] of answers) if (!answer.rows?.length) answers.delete(id);
+    refresh();
+  }
+
+  /** What a mapping read to make these sources. */
+  function rowsRead(mapping, sources) {
+    const found = [...Map.groupBy(sources, source => source.transaction)]
+      .map(([transaction, own]) => premises(mapping, transaction, own));
+    const error = found.find(answer => answer.error)?.error;
+    const tables = note(`Rows of ${mapping.reads.join(', ')}`);
+    if (error?.status === 401) return [tables, error.message && problem(error.message), guestForm(mapping.source, askAgain)];
+    if (error) return [tables, problem(error.message), button('Ask again', askAgain)];
+    if (found.some(answer => !answer.rows)) return [tables, note('Asking…')];
+    const rows = Map.groupBy(found.flatMap(answer => answer.rows), row => whyLink(row.table, row.key));
+    if (!rows.size) return [tables, note('It cannot name them, as when it still waits for a part.'), button('Ask again', askAgain)];
+    const site = mapping.source === network.peer ? '' : `${network.apis[mapping.source]}/`;
+    return [...rows].map(([link, [row, ...again]]) => html('div', {class: 'premise'},
+      html('a', {href: site + link, target: site && '_blank'}, `${row.table}: ${keyText(row.key)}`),
+      valuesUsed([row, ...again].flatMap(sourcesOf))));
+  }
+
+  /** What lies behind the point that these sources reached `hops` mappings before this peer. */
+  function branches(sources, hops) {
+    const before = source => source.route.at(-1 - hops);
+    const groups = [...Map.groupBy(sources, source => before(source) ?? source.transaction).values()];
+    return html('ul', {}, groups.map(group => {
+      const state = STATES.find(candidate => group.some(source => source.state === candidate));
+      const name = before(group[0]);
+      if (!name) return html('li', {class: state}, html('div', {class: 'way'}), entry(group, state));
+      const mapping = network.mappings.find(candidate => candidate.name === name);
+      return html('li', {class: state},
+        html('div', {class: 'way'}, html('span', {}, name)),
+        mapping ? card(mapping.source, rowsRead(mapping, group)) : card('?', note('The mapping has been removed.')),
+        branches(group, hops + 1));
+    }));
+  }
+
+  return explanation => html('div', {class: 'tree', role: 'figure', 'aria-label': 'Where the row came from'},
+    card(network.peer, html('div', {}, `${explanation.table}: ${keyText(explanation.key)}`), 'self'),
+    branches(sourcesOf(explanation), 0));
+}
+
+const card = (title, content, kind = '') => html('div', {class: `card ${kind}`}, html('strong', {}, title), content);
+
+function entry(sources, state) {
+  const [{origin, transaction, time}] = sources;
+  const columns = new Set(sources.map(source => source.column ?? 'the row'));
+  return card(`Entered at ${origin}`, [
+    html('div', {}, [...columns].join(', '), ' ', tag(state)),
+    html('small', {}, transaction),
+    html('small', {}, new Date(time).toLocaleString()),
+  ], 'entry');
+}
+
+/** The values of a row that a mapping used, and those that lost to them there. */
+function valuesUsed(sources) {
+  const told = sources.filter(source => source.column && (source.used || isBeaten(source)));
+  const distinct = Map.groupBy(told, ({column, transaction, value}) => JSON.stringify([column, transaction, value]));
+  return [...distinct.values()].map(([source]) => html('div', {title: source.transaction},
+    html(isBeaten(source) ? 'del' : 'span', {}, `${source.column} `, show(source.value)),
+    html('span', {class: 'note'}, ` from ${source.origin}`),
+    isBeaten(source) && html('small', {}, `${source.state}: ${source.because}`)));
+}

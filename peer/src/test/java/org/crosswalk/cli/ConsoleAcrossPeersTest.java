@@ -1,0 +1,92 @@
+package org.crosswalk.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosswalk.credentials.Credentials;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.openqa.selenium.By;
+
+@Timeout(240)
+class ConsoleAcrossPeersTest extends WithConsortium {
+    @Test
+    void aGradeIsFollowedThroughThePeersWhoseTokensAreGiven() throws IOException {
+        registry.commit("north", "INSERT INTO exam VALUES (1, 'LAW1', 9)");
+        String correction = registry.commit("laptop", "UPDATE grade SET grade = 7");
+        registry.stop("laptop");
+        try (Browser browser = new Browser()) {
+            browser.signIn(registry, "west");
+            browser.click("result");
+            browser.click("Why?");
+            browser.awaitText(".entry", correction);
+            browser.type("[data-peer=south] input", readToken("west"));
+            browser.awaitText(".card .problem", "not a token of south");
+            assertThat(browser.driver.findElements(By.className("premise"))).isEmpty();
+
+            browser.type("[data-peer=south] input", readToken("south"));
+            browser.awaitText(".premise", "scale: letter B");
+            browser.awaitText(".premise span", "mark 70");
+            browser.type("[data-peer=north] input", readToken("north"));
+            browser.awaitText(".premise", "enrolment: student 1, campus south");
+            browser.awaitText(".premise del", "grade 9");
+            browser.type("[data-peer=laptop] input", readToken("laptop"));
+            browser.awaitText(".card .problem", "laptop does not answer");
+            browser.screenshot("provenance");
+
+            browser.driver.get(browser.driver.getCurrentUrl().replaceFirst("#.*", "#network/north"));
+            browser.awaitText(".node.cut", "laptop");
+            browser.awaitText(".node.connected", "south");
+        }
+    }
+
+    @Test
+    void aDeletedDerivedRowIsBroughtBackAndFollowsItsOriginAgain() throws IOException {
+        registry.commit("north", "INSERT INTO exam VALUES (1, 'LAW1', 7)");
+        registry.commit("west", "DELETE FROM result");
+        try (Browser browser = new Browser()) {
+            browser.signIn(registry, "west");
+            browser.click("Conflicts");
+            browser.awaitText("td", "deleted it");
+            browser.click("Undo");
+            browser.awaitText(".note", "None found");
+        }
+        registry.commit("north", "UPDATE exam SET grade = 9");
+        assertThat(registry.rows("west", "SELECT * FROM result")).containsExactly("1,LAW1,A");
+    }
+
+    @Test
+    void aReturningLaptopSaysHowMuchIsStillToCome() throws IOException {
+        int missed = 30_000;
+        Path sheet = Files.write(
+                scratch.resolve("sheet.csv"),
+                Stream.concat(
+                                Stream.of("student,course,grade"),
+                                IntStream.range(0, missed).mapToObj(i -> "2,LAW" + i + ",5"))
+                        .toList());
+        try (Browser browser = new Browser()) {
+            browser.signIn(registry, "laptop");
+            browser.click("Work offline");
+            browser.awaitText("header.offline", "0 to send");
+            registry.ok("sql", "laptop", "INSERT INTO grade VALUES (1, 'LAW1', 8)");
+            browser.awaitText("header.offline", "1 to send");
+            registry.ok("import", "north", "exam", sheet, "--batch", 100);
+            browser.click("Work offline");
+            browser.awaitMatch("header", "[1-9][0-9,]* to receive");
+            browser.screenshot("catching-up");
+            registry.ok("wait");
+            browser.awaitText("header", "nothing left to do");
+            assertThat(browser.driver.findElement(By.tagName("progress")).isDisplayed())
+                    .isFalse();
+        }
+        assertThat(registry.rows("laptop", "SELECT count(*) FROM grade")).containsExactly(String.valueOf(missed + 1));
+    }
+
+    private String readToken(String peer) throws IOException {
+        return Credentials.of(registry.folder, peer).readToken() + "\n";
+    }
+}
