@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.network.Peer;
@@ -42,6 +43,10 @@ public final class Mirror {
 
     public @Nullable List<Value> row(String table, List<Value> key) {
         return tables.rows(table).get(key);
+    }
+
+    public Set<List<Value>> keys(String table) {
+        return tables.rows(table).keySet();
     }
 
     /** Takes one step, and returns a sentence for each rule of the schema that it breaks. */

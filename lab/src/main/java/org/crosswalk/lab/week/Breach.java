@@ -6,8 +6,10 @@ record Breach(Kind kind, String evidence) {
         CONSTRAINT("broken constraints"),
         READ("reads unlike any current step"),
         SPLIT("split transactions"),
+        UNNAMED("steps that fail to name a cause"),
+        NAMED_EARLY("transactions named before they show"),
         MISSING("deliveries that never showed"),
-        REPEATED("grades that changed too often");
+        WENT_BACK("cells that went back or astray");
 
         final String label;
 

@@ -25,15 +25,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Posts transactions to one peer. It sends one again, under its id, while the peer is away or asks for patience. */
 final class Commits {
     @SuppressWarnings("ArrayRecordComponent")
-    private record Call(byte[] body, long startNanos, CompletableFuture<Transaction.Answer> answer) {}
+    private record Call(
+            byte[] body,
+            long startNanos,
+            CompletableFuture<Transaction.Answer> answer,
+            @Nullable Consumer<String> onRefusal) {}
 
     private static final int CONNECTIONS = 64;
     private static final int LONGEST_ANSWER_BYTES = 1 << 20;
     private static final Duration PATIENCE = Duration.ofMinutes(30);
+    private static final Duration REFUSAL_PATIENCE = Duration.ofMinutes(10);
+    private static final Duration REFUSAL_PAUSE = Duration.ofSeconds(3);
     private static final AttributeKey<Call> CALL = AttributeKey.valueOf(Commits.class, "call");
 
     private final String peer;
@@ -63,8 +71,9 @@ final class Commits {
         }
     }
 
-    CompletableFuture<Transaction.Answer> post(byte[] body) {
-        Call call = new Call(body, System.nanoTime(), new CompletableFuture<>());
+    /** With an {@code onRefusal}, a 409 is told to it and is not final: the transaction is sent again for some minutes. */
+    CompletableFuture<Transaction.Answer> post(byte[] body, @Nullable Consumer<String> onRefusal) {
+        Call call = new Call(body, System.nanoTime(), new CompletableFuture<>(), onRefusal);
         attempt(call);
         return call.answer();
     }
@@ -123,6 +132,11 @@ final class Commits {
                                 json.path("stamp").asText()));
             } else if (status == 503 || status == 429) {
                 retry(call, new String(content, UTF_8));
+            } else if (status == 409
+                    && call.onRefusal() != null
+                    && System.nanoTime() - call.startNanos() < REFUSAL_PATIENCE.toNanos()) {
+                call.onRefusal().accept(new String(content, UTF_8));
+                var _ = loops.schedule(() -> attempt(call), REFUSAL_PAUSE.toMillis(), TimeUnit.MILLISECONDS);
             } else {
                 fail(call, new String(content, UTF_8));
             }

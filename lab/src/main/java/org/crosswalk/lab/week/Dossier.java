@@ -5,12 +5,15 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.crosswalk.client.PeerClient;
@@ -21,14 +24,25 @@ import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that one peer showed: its tables at the start, each step, and a fingerprint of each read. A read must equal the
  * tables after some step, and no earlier one than the stream had told of, so what holds for the steps holds for the reads.
+ *
+ * <p>A stream that cannot be resumed, as after the loss of a disk, leaves a gap. The next read is kept whole, and all
+ * that happened up to it counts as one step.
  */
 final class Dossier {
-    private record Read(int stepsBefore, long fingerprint) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    record Event(byte[] json, long nanos) {}
+
+    private record Read(int stepsBefore, int stepsAfter, long fingerprint) {}
+
+    /** The stream broke after {@code brokeAt} steps, and was last opened after {@code openedAt}. */
+    private record Gap(int brokeAt, int openedAt) {}
+
+    private record Bridge(Gap gap, Read read, List<Step.Change> rows, long nanos) {}
 
     private static final ObjectReader JSON = Peers.JSON.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
     private static final Duration READ_LIMIT = Duration.ofSeconds(60);
@@ -37,9 +51,11 @@ final class Dossier {
 
     private final Peer peer;
     private final PeerClient client;
-    private final List<byte[]> steps = new ArrayList<>();
+    private final List<Event> steps = new ArrayList<>();
     private final List<Read> reads = new ArrayList<>();
+    private final List<Bridge> bridges = new ArrayList<>();
     private List<Step.Change> start = List.of();
+    private volatile @Nullable Gap openGap;
 
     Dossier(Campus campus, Peer peer, PeerClient client) {
         this.campus = campus;
@@ -52,15 +68,37 @@ final class Dossier {
     }
 
     void read() throws IOException {
-        Read read = new Read(
-                steps(), query().stream().mapToLong(Mirror::fingerprint).sum());
+        Gap gap = openGap;
+        int stepsBefore = steps();
+        List<Step.Change> rows = query();
+        long fingerprint = rows.stream().mapToLong(Mirror::fingerprint).sum();
         synchronized (this) {
+            Read read = new Read(stepsBefore, steps.size(), fingerprint);
             reads.add(read);
+            if (gap != null && gap.equals(openGap)) {
+                bridges.add(new Bridge(gap, read, rows, System.nanoTime()));
+                openGap = null;
+            }
         }
     }
 
     synchronized void step(byte[] json) {
-        steps.add(json);
+        steps.add(new Event(json, System.nanoTime()));
+    }
+
+    synchronized void gap() {
+        Gap earlier = openGap;
+        openGap = new Gap(earlier == null ? steps.size() : earlier.brokeAt(), steps.size());
+        // The gap takes a number of its own, so that it never shares one with a step.
+        step("{\"transactions\":[],\"changes\":[],\"gap\":true}".getBytes(StandardCharsets.UTF_8));
+    }
+
+    boolean hasOpenGap() {
+        return openGap != null;
+    }
+
+    synchronized List<Event> events() {
+        return List.copyOf(steps);
     }
 
     synchronized int steps() {
@@ -71,68 +109,84 @@ final class Dossier {
         return reads.size();
     }
 
-    /** Judges the schema and the reads. Returns, for each exam, the steps that changed its grade, made it or removed it. */
-    synchronized Map<GradeEdits.Exam, List<Integer>> replay(Consumer<Breach> found) throws IOException {
-        Mirror mirror = new Mirror(peer);
-        mirror.apply(start).forEach(rule -> found.accept(new Breach(Breach.Kind.CONSTRAINT, "at the start, " + rule)));
-        Map<Long, Integer> lastStepWith = new HashMap<>(Map.of(mirror.fingerprint(), 0));
-        Map<GradeEdits.Exam, List<Integer>> history = new HashMap<>();
-        for (int index = 0; index < steps.size(); index++) {
-            int number = index + 1;
-            List<Step.Change> changes = changes(JSON.readTree(steps.get(index)));
-            Map<GradeEdits.Exam, Value> before = grades(mirror, changes);
-            mirror.apply(changes)
-                    .forEach(rule ->
-                            found.accept(new Breach(Breach.Kind.CONSTRAINT, "after step " + number + ", " + rule)));
-            Map<GradeEdits.Exam, Value> after = grades(mirror, changes);
-            before.keySet().forEach(exam -> after.putIfAbsent(exam, Value.NULL));
-            after.forEach((exam, grade) -> {
-                if (!grade.equals(before.get(exam))) {
-                    history.computeIfAbsent(exam, _ -> new ArrayList<>(1)).add(number);
-                }
-            });
-            lastStepWith.put(mirror.fingerprint(), number);
+    synchronized int gaps() {
+        return bridges.size();
+    }
+
+    /** Judges the schema and the reads. */
+    synchronized Timeline replay(Consumer<Breach> found) throws IOException {
+        Replay replay = new Replay(peer, campus.family(), found);
+        replay.step(0, List.of(), start);
+        List<Read> judged = new ArrayList<>(reads);
+        int done = 0;
+        for (int index = 0; index < bridges.size(); index++) {
+            Bridge bridge = bridges.get(index);
+            int brokeAt = bridge.gap().brokeAt();
+            take(done, brokeAt, replay);
+            int limit =
+                    index + 1 < bridges.size() ? bridges.get(index + 1).gap().brokeAt() : steps.size();
+            int place = placeOf(bridge, limit);
+            List<String> named = new ArrayList<>();
+            for (Event event : steps.subList(brokeAt, place)) {
+                named.addAll(transactions(JSON.readTree(event.json())));
+            }
+            replay.leap(place, named, bridge.rows());
+            replay.timeline.gap(place, bridge.nanos());
+            judged.removeIf(
+                    read -> read.stepsAfter() >= brokeAt && read.stepsBefore() <= place && !read.equals(bridge.read()));
+            done = place;
         }
-        for (Read read : reads) {
-            if (lastStepWith.getOrDefault(read.fingerprint(), -1) < read.stepsBefore()) {
+        Gap unbridged = openGap;
+        take(done, unbridged == null ? steps.size() : unbridged.brokeAt(), replay);
+        for (Read read : judged) {
+            int step = replay.lastStepWith(read.fingerprint());
+            if (step < read.stepsBefore()) {
                 found.accept(new Breach(
                         Breach.Kind.READ,
-                        "%s: a read begun after step %d of %d gave the tables of step %s"
+                        "%s: a read begun after step %d of %d gave the tables of %s"
                                 .formatted(
                                         peer.name(),
                                         read.stepsBefore(),
                                         steps.size(),
-                                        lastStepWith.get(read.fingerprint()))));
+                                        step < 0 ? "no step" : "step " + step)));
             }
         }
-        return history;
+        return replay.timeline;
     }
 
-    /** The grades that the mirror has just now under the keys of these changes. */
-    private Map<GradeEdits.Exam, Value> grades(Mirror mirror, List<Step.Change> changes) {
-        Family.Words words = campus.family().words();
-        Map<GradeEdits.Exam, Value> grades = new HashMap<>();
-        for (Step.Change change : changes) {
-            List<Value> row =
-                    change.table().name().equals(words.exam()) ? mirror.row(words.exam(), change.key()) : null;
-            if (row != null) {
-                String student = naturalKey(
-                        mirror, words.student(), words.number(), change.key().getFirst());
-                String course = naturalKey(
-                        mirror, words.course(), words.code(), change.key().getLast());
-                grades.put(
-                        new GradeEdits.Exam(student, course),
-                        row.get(change.table().position(words.grade())));
-            }
+    private void take(int done, int until, Replay replay) throws IOException {
+        for (int index = done; index < until; index++) {
+            JsonNode step = JSON.readTree(steps.get(index).json());
+            replay.step(index + 1, transactions(step), changes(step));
         }
-        return grades;
     }
 
-    private String naturalKey(Mirror mirror, String table, String column, Value key) {
-        List<Value> row = mirror.row(table, List.of(key));
-        return row != null && row.get(table(table).position(column)) instanceof Value.Text(String text)
-                ? text
-                : Values.text(key);
+    /** A read does not say where in the stream it is: it is after the last step that leaves no row unlike it. */
+    private int placeOf(Bridge bridge, int limit) throws IOException {
+        Map<Step.Change, Step.Change> read = new HashMap<>();
+        bridge.rows().forEach(row -> read.put(removalOf(row), row));
+        Set<Step.Change> unlike = new HashSet<>();
+        int place = bridge.gap().openedAt() + 1;
+        for (int index = place; index < limit; index++) {
+            for (Step.Change change : changes(JSON.readTree(steps.get(index).json()))) {
+                Step.Change key = removalOf(change);
+                if (change.equals(read.getOrDefault(key, key))) {
+                    unlike.remove(key);
+                } else {
+                    unlike.add(key);
+                }
+            }
+            place = unlike.isEmpty() ? index + 1 : place;
+        }
+        return place;
+    }
+
+    private static Step.Change removalOf(Step.Change change) {
+        return new Step.Change(change.table(), change.key(), null);
+    }
+
+    private static List<String> transactions(JsonNode step) {
+        return step.required("transactions").valueStream().map(JsonNode::asText).toList();
     }
 
     private List<Step.Change> query() throws IOException {

@@ -28,15 +28,20 @@ final class EventStream {
         void step(byte[] json) throws IOException;
     }
 
+    private static final String LAST_EVENT_ID = "Last-Event-ID";
+
     /** Completes once every later step is sure to be in the stream. */
     final CompletableFuture<Void> open = new CompletableFuture<>();
 
     private final Endpoint endpoint;
     private final EventLoopGroup loops;
     private final Listener listener;
+    private final Runnable onGap;
     private volatile @Nullable String lastEvent;
 
-    EventStream(Endpoint endpoint, EventLoopGroup loops, Listener listener) {
+    /** @param onGap is told when the stream has started afresh, before the first step after that */
+    EventStream(Endpoint endpoint, EventLoopGroup loops, Listener listener, Runnable onGap) {
+        this.onGap = onGap;
         this.endpoint = endpoint;
         this.loops = loops;
         this.listener = listener;
@@ -57,7 +62,7 @@ final class EventStream {
             }
             FullHttpRequest request = endpoint.request(HttpMethod.GET, "/v1/changes", new byte[0]);
             if (lastEvent != null) {
-                request.headers().set("Last-Event-ID", lastEvent);
+                request.headers().set(LAST_EVENT_ID, lastEvent);
             }
             var _ = connected.channel().writeAndFlush(request);
             var _ = connected.channel().closeFuture().addListener(_ -> reconnect());
@@ -71,11 +76,15 @@ final class EventStream {
         }
     }
 
-    /** After a 410 the stream starts afresh, and what it missed counts as never having arrived. */
+    /** After a 410 the stream starts afresh, and has missed some steps. */
     private final class Body extends SimpleChannelInboundHandler<HttpObject> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
             if (part instanceof HttpResponse response && response.status().code() == 200) {
+                if (lastEvent == null && open.isDone()) {
+                    onGap.run();
+                }
+                lastEvent = response.headers().get(LAST_EVENT_ID);
                 open.complete(null);
             } else if (part instanceof HttpResponse response
                     && response.status().code() == 410) {
@@ -94,7 +103,7 @@ final class EventStream {
         private static final String DATA = "data:";
         private static final String ID = "id:";
 
-        private @Nullable String event = lastEvent;
+        private @Nullable String event;
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf line) throws IOException {
@@ -103,7 +112,7 @@ final class EventStream {
                 listener.step(ByteBufUtil.getBytes(line.skipBytes(DATA.length())));
             } else if (start.startsWith(ID)) {
                 event = line.skipBytes(ID.length()).toString(UTF_8).strip();
-            } else if (start.isEmpty()) {
+            } else if (start.isEmpty() && event != null) {
                 lastEvent = event;
             }
         }

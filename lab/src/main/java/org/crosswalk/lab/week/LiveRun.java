@@ -20,6 +20,8 @@ final class LiveRun {
     /** In an outage some edits rightly never arrive, so the wait ends a little after the promised ten seconds. */
     private static final int OUTAGE_PATIENCE_SECONDS = 20;
 
+    private static final Duration REST = Duration.ofSeconds(5);
+
     private final Site site;
     private final Registers registers;
     private final Peers peers;
@@ -49,7 +51,7 @@ final class LiveRun {
             watcher.start(registers.consortium, audit);
             // After a run that is cut short nobody knows what the tables should be, so no stale model may stay behind.
             Files.delete(site.model());
-            Sender sender = new Sender(registers, peers, tracker, report);
+            Sender sender = new Sender(registers, peers, tracker, report, options.audit);
             List<Trouble> troubles = options.troubles(
                     new Trouble.Stage(site, registers, peers, sender, traffic.closed, down, random, report));
             for (Trouble trouble : troubles) {
@@ -59,10 +61,11 @@ final class LiveRun {
             watcher.changedRows.reset();
             try (var _ = report.progress(this::state)) {
                 drive(sender, troubles, audit);
-                drain(troubles);
+                drain(troubles, sender);
             }
             Usage after = Usage.of(site, registers.consortium);
             Tracker.Verdict verdict = judge();
+            List<Tracker.Lost> lost = verdict.lost();
 
             report.heading("The load that was sent");
             new Description(report).traffic(traffic, options.seconds);
@@ -79,8 +82,11 @@ final class LiveRun {
                     sender.awaitAnswers();
                     site.settle(options.patienceSeconds);
                 }
-                audit.judge(report);
+                lost = audit.judge(lost, report);
             }
+            report.faults(
+                    "deliveries that came late or never",
+                    lost.stream().map(Tracker.Lost::toString).toList());
             sender.awaitAnswers();
         }
         return live.shown;
@@ -112,10 +118,20 @@ final class LiveRun {
         }
     }
 
-    private void drain(List<Trouble> troubles) throws InterruptedException {
+    /** An audit can tell whether what is still awaited had anything to show, so it does not wait on a network at rest. */
+    private void drain(List<Trouble> troubles, Sender sender) throws InterruptedException {
         int patience = down.isEmpty() ? options.patienceSeconds : OUTAGE_PATIENCE_SECONDS;
         long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(patience);
+        List<Long> activity = List.of();
         while ((live.underWay.get() > 0 || troubles.stream().anyMatch(Trouble::busy)) && System.nanoTime() < deadline) {
+            if (options.audit && down.isEmpty() && sender.hasAllAnswers()) {
+                List<Long> before = activity;
+                activity = peers.activityAtRest();
+                if (!activity.isEmpty() && activity.equals(before)) {
+                    return;
+                }
+                Thread.sleep(REST);
+            }
             Thread.sleep(Duration.ofMillis(100));
         }
     }
@@ -129,7 +145,6 @@ final class LiveRun {
         }
         Tracker.Verdict verdict =
                 tracker.finish(down, campus -> held.getOrDefault(campus, Set.of()), registers.consortium);
-        verdict.lost().forEach(report::fault);
         long unanswered = traffic.mix.total() - live.acknowledged.count();
         if (unanswered > 0 && !options.killHub) {
             report.fault(Report.count(unanswered) + " edits were not acknowledged in time");

@@ -67,7 +67,7 @@ final class Loader {
     }
 
     private void commit(Campus campus, String what, List<Edit> edits) throws IOException, InterruptedException {
-        Parallel.await(peers.commits(campus).post(Commits.body("load-" + what, edits)));
+        Parallel.await(peers.commits(campus).post(Commits.body("load-" + what, edits), null));
         enteredRows.add(edits.size());
     }
 }

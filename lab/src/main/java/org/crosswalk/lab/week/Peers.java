@@ -17,12 +17,14 @@ import org.crosswalk.client.PeerClient;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
+import org.crosswalk.protocol.Status;
 
 /** The peers' public API, by campus. */
 final class Peers implements AutoCloseable {
     static final ObjectMapper JSON = new ObjectMapper();
     static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
+    private static final Duration STATUS_LIMIT = Duration.ofSeconds(3);
     private static final int THREADS = 2;
     private static final int HOLDS_IN_A_PAGE = 1000;
 
@@ -59,6 +61,25 @@ final class Peers implements AutoCloseable {
 
     Commits commits(Campus campus) {
         return commits.get(campus.index());
+    }
+
+    /** Each peer's count of its work, if all are ready, idle and connected, with no backlog. Otherwise it is empty. */
+    List<Long> activityAtRest() {
+        List<Long> activity = new ArrayList<>();
+        for (PeerClient client : clients) {
+            try {
+                Status status = client.withTimeout(STATUS_LIMIT).status();
+                if (!status.state().equals("ready")
+                        || !status.idle()
+                        || status.links().stream().anyMatch(link -> !link.connected() || link.backlog() > 0)) {
+                    return List.of();
+                }
+                activity.add(status.activity());
+            } catch (IOException _) {
+                return List.of();
+            }
+        }
+        return activity;
     }
 
     /** Every hold at the campus, by its transaction. */

@@ -23,12 +23,14 @@ final class Report {
 
     private final PrintWriter out;
     private long faults;
+    private long examples;
 
     Report(PrintWriter out) {
         this.out = out;
     }
 
-    void heading(String text) {
+    synchronized void heading(String text) {
+        examples = 0;
         line("\n" + text);
     }
 
@@ -41,18 +43,19 @@ final class Report {
         figure(what, "%-44s standard: %s".formatted(measured, standard));
     }
 
-    /** Voids the run. Only the first few are printed. */
+    /** Voids the run. Only the first few under each heading are printed. */
     synchronized void fault(String example) {
-        if (++faults <= EXAMPLES) {
+        faults++;
+        if (++examples <= EXAMPLES) {
             line("  WRONG " + example);
         }
     }
 
     /** Counts faults of one kind, and prints some of them however many others came before. */
-    synchronized void faults(String kind, List<String> examples) {
-        figure(kind, count(examples.size()));
-        examples.stream().limit(EXAMPLES).forEach(example -> line("  WRONG " + example));
-        faults += examples.size();
+    synchronized void faults(String kind, List<String> all) {
+        figure(kind, count(all.size()));
+        all.stream().limit(EXAMPLES).forEach(example -> line("  WRONG " + example));
+        faults += all.size();
     }
 
     synchronized long faults() {

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.week;
 
+import com.google.common.primitives.Doubles;
 import java.math.BigDecimal;
 import java.util.random.RandomGenerator;
 
@@ -38,6 +39,15 @@ enum Scale {
             case TENTHS -> BigDecimal.valueOf(score, 1);
             case LETTER -> String.valueOf("FDCBA".charAt(band(score)));
         };
+    }
+
+    /** The letter of a grade that is written on this scale. Anything else, such as a placeholder, stays as it is. */
+    String letter(String written) {
+        Double number = Doubles.tryParse(written);
+        return number == null
+                ? written
+                : LETTER.show((int) Math.round(this == TENTHS ? 10 * number : number))
+                        .toString();
     }
 
     /** The mapping expression that turns {@code variable}, a grade on this scale, into one on the other. */

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
  * Sends transactions without waiting for their answers. One may have to queue behind another about the same student, or
@@ -13,12 +15,15 @@ final class Sender {
     private final Peers peers;
     private final Tracker tracker;
     private final Report report;
+    private final boolean insists;
     private final String run;
     private final Map<Student, CompletableFuture<Void>> latest = new HashMap<>();
     private final Map<String, CompletableFuture<Void>> unanswered = new ConcurrentHashMap<>();
     private long sent;
 
-    Sender(Registers registers, Peers peers, Tracker tracker, Report report) {
+    /** @param insists whether a refused transaction is sent again, so that one refusal does not spoil all later checks */
+    Sender(Registers registers, Peers peers, Tracker tracker, Report report, boolean insists) {
+        this.insists = insists;
         this.peers = peers;
         this.tracker = tracker;
         this.report = report;
@@ -28,6 +33,7 @@ final class Sender {
     /** The result completes when the transaction has been answered or refused. */
     synchronized CompletableFuture<Void> send(Transaction transaction, long dueNanos, Lane lane) {
         String id = run + ++sent;
+        transaction.dueNanos = dueNanos;
         byte[] body = Commits.body(id, transaction.edits);
         CompletableFuture<Void> done = new CompletableFuture<>();
         unanswered.put(id, done);
@@ -38,9 +44,11 @@ final class Sender {
         transaction.students.forEach(student -> latest.put(student, done));
         lane.underWay.incrementAndGet();
         var _ = CompletableFuture.allOf(earlier)
-                .thenCompose(_ -> peers.commits(transaction.origin).post(body))
+                .thenCompose(_ -> peers.commits(transaction.origin).post(body, insists ? faultOnce(transaction) : null))
                 .thenAccept(answer -> {
                     long now = System.nanoTime();
+                    transaction.answeredNanos = now;
+                    transaction.answer = answer;
                     transaction.onAnswer.accept(answer);
                     tracker.answered(new Flight(transaction, answer, now, lane), transaction, now - dueNanos);
                 })
@@ -53,6 +61,19 @@ final class Sender {
                     done.complete(null);
                 });
         return done;
+    }
+
+    private Consumer<String> faultOnce(Transaction transaction) {
+        AtomicBoolean told = new AtomicBoolean();
+        return answer -> {
+            if (!told.getAndSet(true)) {
+                report.fault(transaction.origin.name() + " refused a transaction: " + answer);
+            }
+        };
+    }
+
+    boolean hasAllAnswers() {
+        return unanswered.isEmpty();
     }
 
     void awaitAnswers() {

@@ -21,6 +21,10 @@ record Site(Path folder, Path launcher) {
         return folder.resolve("model.bin");
     }
 
+    Path record() {
+        return folder.resolve("record");
+    }
+
     void up() throws IOException, InterruptedException {
         crosswalk("up", network().toString(), "--data", data().toString());
     }

@@ -13,7 +13,15 @@ import java.util.function.IntFunction;
 /** Matches what the registries show and hold with what was sent, and so times every edit. Any thread may call it. */
 final class Tracker {
     /** How the deliveries ended. A delivery is one transaction at one registry other than its origin. */
-    record Verdict(long deliveries, long cutOff, long heldNeedlessly, List<String> lost, long unexpectedSteps) {}
+    record Verdict(long deliveries, long cutOff, long heldNeedlessly, List<Lost> lost, long unexpectedSteps) {}
+
+    /** A delivery that no step has named. */
+    record Lost(String transaction, Campus campus, List<String> kinds) {
+        @Override
+        public String toString() {
+            return transaction + " never showed at " + campus.name() + " " + kinds;
+        }
+    }
 
     private record Sighting(int campus, long nanos) {}
 
@@ -110,7 +118,7 @@ final class Tracker {
         over = true;
         long cutOff = 0;
         long heldNeedlessly = 0;
-        List<String> lost = new ArrayList<>();
+        List<Lost> lost = new ArrayList<>();
         for (Flight flight : flying.values()) {
             String id = flight.answer.transaction();
             for (int campus : flight.awaited()) {
@@ -121,8 +129,7 @@ final class Tracker {
                     heldNeedlessly++;
                     flight.excuse(campus);
                 } else {
-                    lost.add(id + " never showed at "
-                            + consortium.campus(campus).name() + " " + flight.kindsFor(campus));
+                    lost.add(new Lost(id, consortium.campus(campus), flight.kindsFor(campus)));
                 }
             }
             flight.record();

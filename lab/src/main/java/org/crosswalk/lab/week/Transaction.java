@@ -31,6 +31,12 @@ final class Transaction {
     /** Tells the model what only the answer can say. */
     Consumer<Answer> onAnswer = _ -> {};
 
+    long dueNanos;
+    long answeredNanos;
+
+    /** Null until it is acknowledged. */
+    volatile @Nullable Answer answer;
+
     Transaction(Campus origin) {
         this.origin = origin;
     }

@@ -34,11 +34,16 @@ final class Watcher implements AutoCloseable {
         List<EventStream> streams = new ArrayList<>();
         for (Campus campus : consortium.campuses()) {
             String ownPrefix = campus.name() + ":";
-            streams.add(new EventStream(peers.endpoint(campus), loops, json -> {
+            EventStream.Listener listener = json -> {
                 if (audit != null) {
                     audit.step(campus, json);
                 }
                 step(campus, ownPrefix, json);
+            };
+            streams.add(new EventStream(peers.endpoint(campus), loops, listener, () -> {
+                if (audit != null) {
+                    audit.gap(campus);
+                }
             }));
         }
         streams.forEach(EventStream::connect);

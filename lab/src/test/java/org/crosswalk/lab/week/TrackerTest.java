@@ -100,6 +100,7 @@ class TrackerTest {
         Tracker.Verdict verdict = tracker.finish(down, _ -> Set.of(), consortium);
         assertThat(verdict.cutOff()).isOne();
         assertThat(verdict.lost())
+                .map(Tracker.Lost::toString)
                 .containsExactly("a never showed at " + route.at(1).name() + " [corrections at home]");
     }
 }

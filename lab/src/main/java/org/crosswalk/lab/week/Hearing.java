@@ -1,0 +1,200 @@
+package org.crosswalk.lab.week;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.crosswalk.lab.week.Timeline.Change;
+import org.crosswalk.lab.week.Writes.Write;
+
+/**
+ * Holds what one peer showed against what was written. A cell may change only to a later write's value, in a step that
+ * names that write's transaction. The first step to show one of a transaction's writes must show each of them, or one that
+ * beats it. The rows of a student who enrols during the run need several transactions, and may come with the last.
+ */
+final class Hearing {
+    private static final int NEVER = Integer.MAX_VALUE;
+
+    /** The transactions that rightly were never named here: they had nothing left to show, or came in a gap. */
+    final Set<String> rightlyUnnamed = new HashSet<>();
+
+    /** How many transactions could have been split here. */
+    long withSeveralWrites;
+
+    private final Campus campus;
+    private final Timeline timeline;
+    private final Writes writes;
+    private final Consumer<Breach> found;
+    private final Map<Transaction, List<Write>> due;
+
+    /** The first step in which a cell took the value of a write of this transaction. */
+    private final Map<Transaction, Integer> firstWrite = new HashMap<>();
+
+    Hearing(Campus campus, Timeline timeline, Writes writes, Consumer<Breach> found) {
+        this.campus = campus;
+        this.timeline = timeline;
+        this.writes = writes;
+        this.found = found;
+        due = writes.dueAt(campus);
+    }
+
+    void judge() {
+        timeline.cells().forEach(this::judgeChanges);
+        due.forEach(this::judgeDelivery);
+    }
+
+    private void judgeChanges(Cell cell) {
+        List<Write> later = writes.of(cell);
+        List<Change> changes = timeline.changes(cell);
+        for (Change change : changes) {
+            int step = change.step();
+            List<Write> fitting = later.stream()
+                    .filter(write -> write.value().equals(change.value()))
+                    .toList();
+            Write cause = fitting.stream()
+                    .filter(write -> names(step, write))
+                    .findFirst()
+                    .orElse(null);
+            if (cause == null) {
+                if (step == 0 || (change.equals(changes.getFirst()) && bringsStudent(step, cell.student()))) {
+                    continue;
+                } else if (fitting.isEmpty()) {
+                    report(Breach.Kind.WENT_BACK, "step " + step + " shows no later write", cell);
+                    continue;
+                }
+                cause = fitting.getFirst();
+                if (!timeline.isGap(step)) {
+                    report(Breach.Kind.UNNAMED, "step " + step + " shows " + describe(cause.transaction()), cell);
+                }
+            }
+            boolean isCertain = fitting.size() == 1 || names(step, cause);
+            if (isCertain && due.getOrDefault(cause.transaction(), List.of()).contains(cause)) {
+                firstWrite.merge(cause.transaction(), step, Math::min);
+            }
+            later = later.subList(later.indexOf(cause) + 1, later.size());
+        }
+    }
+
+    private boolean bringsStudent(int step, String student) {
+        return !writes.enrolments(student).isEmpty()
+                && (timeline.isGap(step) || writes.about(student).stream().anyMatch(write -> names(step, write)));
+    }
+
+    private void judgeDelivery(Transaction transaction, List<Write> all) {
+        if (shown(transaction) == NEVER) {
+            judgeUnnamed(transaction, all);
+            return;
+        }
+        int named = firstNamed(transaction);
+        if (named == NEVER && timeline.isGap(shown(transaction))) {
+            rightlyUnnamed.add(id(transaction));
+        }
+        List<Write> followed =
+                all.stream().filter(write -> write.cell().topic().isFollowed()).toList();
+        withSeveralWrites += followed.size() > 1 ? 1 : 0;
+        if (requireWhole(followed, shown(transaction), Breach.Kind.SPLIT) && named < shown(transaction)) {
+            requireWhole(followed, named, Breach.Kind.NAMED_EARLY);
+        }
+    }
+
+    private boolean requireWhole(List<Write> followed, int step, Breach.Kind otherwise) {
+        List<Write> lacking = followed.stream()
+                .filter(write -> !shows(write, Math.max(step, enrolledBefore(write))))
+                .toList();
+        if (!lacking.isEmpty()) {
+            Write first = lacking.getFirst();
+            report(
+                    otherwise,
+                    "step %d lacks %d of %d writes of %s"
+                            .formatted(step, lacking.size(), followed.size(), describe(first.transaction())),
+                    first.cell());
+        }
+        return lacking.isEmpty();
+    }
+
+    /** No step need name a transaction that changes nothing, because others undo it, or it them, before either shows. */
+    private void judgeUnnamed(Transaction transaction, List<Write> all) {
+        boolean mayBeInGap = timeline.hasGapAfter(transaction.dueNanos);
+        for (Write write : all) {
+            List<Write> beating = writes.from(write).stream().skip(1).toList();
+            boolean isMoot = write.inserts()
+                    ? beating.stream().anyMatch(other -> other.value().equals(Cell.ABSENT))
+                    : !beating.isEmpty();
+            boolean isThere = write.cell().topic().isFollowed()
+                    ? shows(write, NEVER) && (mayBeInGap || undoesAnother(write))
+                    : mayBeInGap;
+            if (!isMoot && !isThere) {
+                if (!transaction.heldAt.get(campus.index())) {
+                    report(Breach.Kind.MISSING, describe(transaction), write.cell());
+                }
+                return;
+            }
+        }
+        rightlyUnnamed.add(id(transaction));
+    }
+
+    /** It restores what an earlier write had changed, or deletes a row that an enrolment was about to bring. */
+    private boolean undoesAnother(Write write) {
+        boolean isRestoring = writes.of(write.cell()).indexOf(write) > 0
+                && timeline.valueAt(write.cell(), NEVER).equals(write.value());
+        return isRestoring
+                || (write.value().equals(Cell.ABSENT)
+                        && timeline.changes(write.cell()).isEmpty());
+    }
+
+    private int shown(Transaction transaction) {
+        return firstWrite.getOrDefault(transaction, firstNamed(transaction));
+    }
+
+    private int firstNamed(Transaction transaction) {
+        List<Integer> steps = timeline.naming(id(transaction));
+        return steps.isEmpty() ? NEVER : steps.getFirst();
+    }
+
+    private boolean names(int step, Write write) {
+        return timeline.naming(write.id()).contains(step);
+    }
+
+    /** The step by which the student's earlier enrolments had all shown. */
+    private int enrolledBefore(Write write) {
+        String stamp = Writes.answer(write.transaction()).stamp();
+        return writes.enrolments(write.cell().student()).stream()
+                .map(Write::transaction)
+                .filter(enrolment -> Writes.answer(enrolment).stamp().compareTo(stamp) < 0)
+                .mapToInt(this::shown)
+                .filter(step -> step != NEVER)
+                .reduce(0, Math::max);
+    }
+
+    private boolean shows(Write write, int step) {
+        String value = timeline.valueAt(write.cell(), step);
+        return writes.from(write).stream().anyMatch(other -> other.value().equals(value));
+    }
+
+    private String describe(Transaction transaction) {
+        return id(transaction) + ", named in the steps " + timeline.naming(id(transaction));
+    }
+
+    private static String id(Transaction transaction) {
+        return Writes.answer(transaction).transaction();
+    }
+
+    private void report(Breach.Kind kind, String what, Cell cell) {
+        List<String> enrolled = writes.enrolments(cell.student()).stream()
+                .map(Write::id)
+                .distinct()
+                .toList();
+        found.accept(new Breach(
+                kind,
+                "%s: %s: %s showed %s, written %s%s"
+                        .formatted(
+                                campus.name(),
+                                what,
+                                cell,
+                                timeline.changes(cell),
+                                writes.of(cell),
+                                enrolled.isEmpty() ? "" : ", enrolled by " + enrolled)));
+    }
+}
