@@ -3,6 +3,7 @@ package org.crosswalk.completion;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Sightings;
@@ -64,6 +65,16 @@ record Claim(int sender, int addressee, long sequence, Stamp carrier, List<Part>
                         .map(part -> new Part(UNKNOWN_EDIT, part.table()))
                         .distinct()
                         .toList());
+    }
+
+    /** One claim for this message and a later one of the same link and carrier. */
+    Claim andThen(Claim later) {
+        return new Claim(
+                sender,
+                addressee,
+                later.sequence,
+                carrier,
+                Stream.concat(parts.stream(), later.parts.stream()).distinct().toList());
     }
 
     static Claim read(Decoder in) {

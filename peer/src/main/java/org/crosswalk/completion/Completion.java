@@ -188,6 +188,21 @@ public final class Completion {
         });
     }
 
+    /** Claims that these tables of a neighbour have yet to be sent a repair. */
+    public void claimAhead(String neighbour, Stamp repair, Set<Integer> tables) {
+        Link link = link(neighbour);
+        if (!link.isLeaf) {
+            publishForRepair(new Claim(
+                    self,
+                    link.id,
+                    link.outbox.last(),
+                    repair,
+                    tables.stream()
+                            .map(table -> new Claim.Part(Claim.UNKNOWN_EDIT, table))
+                            .toList()));
+        }
+    }
+
     /** Queues an errand for a neighbour's {@link Escort}. */
     public void post(String neighbour, Stamp repair, Encoder errand) {
         Message message = new Message(new Message.Wave(repair, 1), List.of(), errand.toBytes());
@@ -323,6 +338,12 @@ public final class Completion {
             Set<Long> edits = Obstacles.arrivalsOf(message);
             follow(link, message.wave(), exchange.receive(message.wave().carrier(), message.deliveries()), edits);
         }
+        if (isGathering && message.wave().carrier().isRepair()) {
+            // It goes no further until this peer has recovered.
+            publishForRepair(
+                    new Claim(link.id, self, inbound.sequence(), message.wave().carrier(), Claim.partsOf(message))
+                            .coarse());
+        }
         link.follow(message.wave().carrier().origin());
         debts.taken(link, inbound.sequence(), message.wave());
         link.untoldSinceMs = link.untoldDeliveries == 0 ? nowMs : link.untoldSinceMs;
@@ -365,16 +386,27 @@ public final class Completion {
         return link.outbox.add(letter.message(), letter.bytes(), nowMs).claim();
     }
 
-    /** A repair changes nothing that is not claimed anyway, so it is waited for while that is possible, and never holds anybody up. */
+    /** A repair is waited for while that is possible. Its claims name only tables, and the last stands for all. */
     private void claimAll(Link link) {
         link.claimedAtMs = nowMs;
+        Map<Stamp, Claim> ofRepairs = new LinkedHashMap<>();
         for (Outbox.Unsettled message : link.outbox.claimAll(!link.isConnected)) {
-            if (!link.isLeaf && !message.wave().carrier().isRepair()) {
+            if (!link.isLeaf && message.wave().carrier().isRepair()) {
+                ofRepairs.merge(message.wave().carrier(), message.claim().coarse(), Claim::andThen);
+            } else if (!link.isLeaf) {
                 publish(message.claim()
                         .precise(link.outbox.message(message.claim().sequence()), exchange.sightings()));
             }
             debts.settled(message.wave());
             changed();
+        }
+        ofRepairs.values().forEach(this::publishForRepair);
+    }
+
+    /** What supplies a recovering peer takes nothing back, so it needs no claim. */
+    private void publishForRepair(Claim claim) {
+        if (claim.carrier().clock() != 0 && !claim.parts().isEmpty()) {
+            publish(claim);
         }
     }
 

@@ -1,8 +1,5 @@
 package org.crosswalk.completion;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -66,8 +63,7 @@ public final class Gatekeeper {
     /** The seals that are stored. They go no further than what has been judged, so a restart can tell what that is. */
     private final Seals judged = new Seals();
 
-    /** The repairs that are pending, and the transactions that wait for each. */
-    private final Map<Stamp, Set<Stamp>> repairs = new HashMap<>();
+    private final Repairs repairs;
 
     private long nowMs;
 
@@ -76,6 +72,7 @@ public final class Gatekeeper {
         this.parts = parts;
         this.waiting = waiting;
         parcels = new Parcels(parts.batch());
+        repairs = new Repairs(parts, this::mayOpen);
         // A network without an outage never needs them.
         Supplier<Ways> ways = Suppliers.memoize(() -> new Ways(parts.catalogue(), self));
         obstacles = new Obstacles(
@@ -83,7 +80,9 @@ public final class Gatekeeper {
         parts.batch().forEach(Space.SEAL.key(), (_, value) -> judged.advance(Stamp.read(new Decoder(value))));
         judged.all().forEach(parts.seals()::advance);
         parcels.forEach((transaction, serial) -> pend(transaction).parcels.add(serial));
-        obstacles.forEachTransaction(this::pend);
+        Set<Stamp> claimed = new LinkedHashSet<>();
+        obstacles.forEachTransaction(claimed::add);
+        claimed.forEach(carrier -> obstacles.of(carrier).forEach(this::note));
     }
 
     /** Notes what an own transaction has put behind other gates. */
@@ -142,6 +141,14 @@ public final class Gatekeeper {
         if (!parts.policy().isOwn(carrier)) {
             rows.put(carrier, new LinkedHashSet<>());
         }
+        if (carrier.isRepair()) {
+            arrivals.stream()
+                    .map(Exchange.Arrival::row)
+                    .distinct()
+                    .forEach(row -> repairs.attribute(row, this::isHidden)
+                            .forEach(doer -> rows.computeIfAbsent(doer, _ -> new LinkedHashSet<>())
+                                    .add(row)));
+        }
         for (Exchange.Arrival arrival : arrivals) {
             for (Stamp need : arrival.gate().needs()) {
                 if ((link == null || !need.equals(carrier)) && !isShown(need, arrival.gate())) {
@@ -166,17 +173,28 @@ public final class Gatekeeper {
     /** A transaction that has been shown stays shown, whatever is claimed afterwards. */
     void claimed(Claim claim) {
         Stamp carrier = claim.carrier();
-        boolean matters = !parts.policy().isOwn(carrier)
-                && !hasBeenShown(carrier)
-                && !parts.policy().distrusts(self, carrier);
+        boolean matters =
+                carrier.isRepair() || (isHidden(carrier) && !parts.policy().distrusts(self, carrier));
         if (matters && obstacles.add(claim)) {
-            pend(carrier);
+            note(claim);
         }
+    }
+
+    private void note(Claim open) {
+        if (open.carrier().isRepair()) {
+            repairs.claimed(open);
+        } else {
+            pend(open.carrier());
+        }
+    }
+
+    private boolean isHidden(Stamp transaction) {
+        return !parts.policy().isOwn(transaction) && !hasBeenShown(transaction);
     }
 
     void closed(Claim claim) {
         if (obstacles.remove(claim)) {
-            pend(claim.carrier());
+            (claim.carrier().isRepair() ? repairs.closed(claim) : List.of(claim.carrier())).forEach(this::pend);
         }
     }
 
@@ -228,13 +246,14 @@ public final class Gatekeeper {
         if (judged.advance(transaction)) {
             parts.batch().put(Space.SEAL.key().fixed32(transaction.origin()), transaction.write(new Encoder()));
         }
+        if (transaction.isRepair()) {
+            return judgeRepair(transaction);
+        }
         List<Long> serials = hasWaited || entry == null ? parcels.serials(transaction) : entry.parcels;
         Parcels.Contents contents = parcels.open(transaction, serials);
         List<Claim> claims = obstacles.of(transaction);
         Obstacles.Block block = obstacles.block(claims, contents.edits());
-        Stamp ahead = parts.policy().isStrict(transaction) && !transaction.isRepair()
-                ? waiting.first(transaction.origin())
-                : null;
+        Stamp ahead = parts.policy().isStrict(transaction) ? waiting.first(transaction.origin()) : null;
         RowId row =
                 contents.rows().stream().findFirst().orElse(block == null ? null : RowId.of(block.table(), List.of()));
         Catalogue catalogue = parts.catalogue();
@@ -247,13 +266,13 @@ public final class Gatekeeper {
             waiting.add(transaction, message, row);
             return null;
         }
-        Stamp repair = entry == null || entry.isLate ? null : repairAhead(transaction, hasWaited, contents.rows());
-        if (row != null && repair != null) {
-            requireNonNull(repairs.get(repair)).add(transaction);
-            waiting.add(transaction, "a part of it comes again from " + catalogue.peer(repair.origin()), row);
+        String delay = entry == null || entry.isLate || parts.policy().isOwn(transaction)
+                ? null
+                : repairs.delay(transaction, contents.rows());
+        if (row != null && delay != null) {
+            waiting.add(transaction, delay, row);
             return null;
         }
-        requireNonNullElse(repairs.remove(transaction), Set.<Stamp>of()).forEach(this::pend);
         claims.forEach(obstacles::remove);
         parcels.remove(transaction, serials);
         waiting.remove(transaction);
@@ -264,22 +283,20 @@ public final class Gatekeeper {
         return contents.rows();
     }
 
-    /** A repair that has brought a part which was stuck or lost, and that is not yet shown. */
-    private @Nullable Stamp repairAhead(Stamp transaction, boolean hasWaited, Set<RowId> rows) {
-        return repairs.isEmpty() || transaction.isRepair()
-                ? null
-                : rows.stream()
-                        .flatMap(parts.rows()::closedGates)
-                        .filter(gate -> gate.carrier().equals(transaction))
-                        .flatMap(gate -> gate.needs().stream())
-                        .filter(need ->
-                                repairs.containsKey(need) && (hasWaited || need.origin() == transaction.origin()))
-                        .findAny()
-                        .orElse(null);
+    private Set<RowId> judgeRepair(Stamp repair) {
+        List<Long> serials = parcels.serials(repair);
+        Set<RowId> rows = parcels.open(repair, serials).rows();
+        parcels.remove(repair, serials);
+        List<RowId> left = repairs.postpone(repair, rows);
+        if (!left.isEmpty()) {
+            parcels.add(repair, left, List.of());
+        }
+        repairs.judged(repair).forEach(this::pend);
+        return rows;
     }
 
     private void open(RowId row, Stamp transaction, Map<RowId, Rows.Opened> opened) {
-        Rows.Opened more = parts.rows().open(row, this::mayOpen);
+        Rows.Opened more = parts.rows().open(row, repairs.opening(row));
         if (!more.carriers().isEmpty()) {
             more.carriers().add(transaction);
             opened.put(row, more);
@@ -313,7 +330,7 @@ public final class Gatekeeper {
                 .computeIfAbsent(transaction, _ -> new Pending());
         entry.isLate = wasShown;
         if (transaction.isRepair() && !wasShown) {
-            repairs.computeIfAbsent(transaction, _ -> new LinkedHashSet<>());
+            repairs.expect(transaction);
         }
         entry.lastNewsMs = nowMs;
         sealed(transaction.origin());

@@ -65,7 +65,7 @@ public final class Handover {
         catalogue.relations().forEach(table -> known.add(table.id()));
         batch.forEach(Space.HANDOVER.key(), (key, value) -> {
             Claim claim = Claim.read(new Decoder(value));
-            if (!claim.carrier().isRepair()
+            if (claim.carrier().clock() != 0
                     && links.contains(List.of(claim.sender(), claim.addressee()))
                     && known.contains(claim.carrier().origin())
                     && claim.parts().stream().allMatch(part -> known.contains(part.table()))) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes back what a neighbour sent before it started over, since nobody can close those tokens any more. Every derivation
- * from such an advert rests on a pass of this peer too, so closing that pass from the first time on is enough.
+ * from such an advert rests on a pass of this peer too, so closing that pass from the first time on is enough. Under an own
+ * repair it takes back what has been here before and has come round again, so that nothing which is sent anew rests on that.
  */
 public final class Retraction {
     /** More tokens than a peer draws in one start while it recovers. */
@@ -20,6 +21,7 @@ public final class Retraction {
     private final Picker picker;
     private final Stamp repair;
     private final long[] series;
+    private final boolean isOwn;
     private final Set<Integer> mappings = new HashSet<>();
     private @Nullable RowId last;
 
@@ -28,9 +30,11 @@ public final class Retraction {
         this.picker = picker;
         this.repair = repair;
         this.series = series;
+        isOwn = parts.policy().isOwn(repair);
         String neighbour = parts.catalogue().peer(repair.origin());
         parts.catalogue().network().mappings().stream()
-                .filter(mapping -> mapping.source().equals(neighbour))
+                .filter(mapping ->
+                        mapping.source().equals(neighbour) && !mapping.target().equals(neighbour))
                 .forEach(mapping -> mappings.add(Ids.of(mapping.name())));
     }
 
@@ -80,7 +84,9 @@ public final class Retraction {
     private boolean isStale(Advert advert) {
         return advert.way == Advert.Way.RECEIVED
                 && !advert.route.isEmpty()
-                && mappings.contains(advert.route.getLast())
+                && (isOwn
+                        ? advert.route.stream().anyMatch(mappings::contains)
+                        : mappings.contains(advert.route.getLast()))
                 && Arrays.stream(advert.witness).noneMatch(this::isFresh);
     }
 

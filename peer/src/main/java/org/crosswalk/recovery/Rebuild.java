@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Set;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Gatekeeper;
+import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Retraction;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Sweep;
 import org.crosswalk.log.Log;
@@ -36,6 +38,8 @@ final class Rebuild {
     private final Sweep sweep;
     private final Salvaged salvaged;
     private final Revision revision;
+    private final Exchange exchange;
+    private @Nullable Retraction echoes;
 
     Rebuild(
             String name,
@@ -51,6 +55,7 @@ final class Rebuild {
         self = Ids.of(name);
         shared = parts.shared();
         batch = shared.batch();
+        exchange = parts.exchange();
         log = parts.log();
         completion = parts.completion();
         gatekeeper = parts.gatekeeper();
@@ -108,7 +113,7 @@ final class Rebuild {
         return switch (stage()) {
             case READY -> salvaged.isLeft() || revision.isDue();
             case GATHERING -> !replay.isDone() || gathering.isDue();
-            case RESENDING, REVISING -> true;
+            case SIFTING, RESENDING, REVISING -> true;
             case RETRACTING -> !sweep.isDone() || waitingFor().isEmpty();
         };
     }
@@ -120,6 +125,7 @@ final class Rebuild {
         }
         switch (stage()) {
             case GATHERING -> gather(wallMs);
+            case SIFTING -> dropEchoes();
             case RESENDING -> resend();
             case RETRACTING -> finish();
             case REVISING -> revise(wallMs);
@@ -154,7 +160,21 @@ final class Rebuild {
         } else if (gathering.advance()) {
             completion.leapPastClaims();
             batch.setCounter(REPAIR, log.drawRepair(wallMs).clock());
+            enter(Stage.SIFTING);
+        }
+    }
+
+    /** A restart goes through all rows again, which does no harm. */
+    private void dropEchoes() {
+        Retraction retraction = echoes == null ? exchange.retraction(repair(), resending.series()) : echoes;
+        echoes = retraction;
+        List<Delivery> news = retraction.next();
+        if (news == null) {
             enter(Stage.RESENDING);
+        } else if (!news.isEmpty()) {
+            Exchange.Result result = exchange.receive(repair(), news);
+            gatekeeper.commit(repair(), result.arrivals());
+            completion.spread(repair(), result.outgoing());
         }
     }
 
@@ -192,7 +212,7 @@ final class Rebuild {
             salvaged.replayNext();
         } else if (sweep.isDone()) {
             gatekeeper.reconsider();
-            revision.begin(life());
+            revision.begin(life(), repair());
             enter(Stage.READY);
         }
     }
@@ -206,8 +226,8 @@ final class Rebuild {
     private void enter(Stage stage) {
         batch.setCounter(STAGE, stage.code());
         completion.setRecovering(stage != Stage.READY, stage == Stage.GATHERING);
-        neighbours.forEach(
-                neighbour -> neighbour.port.setMuted(stage == Stage.GATHERING && !neighbour.is(Fact.IS_FELLOW)));
+        neighbours.forEach(neighbour -> neighbour.port.setMuted(
+                (stage == Stage.GATHERING || stage == Stage.SIFTING) && !neighbour.is(Fact.IS_FELLOW)));
     }
 
     private Stamp repair() {

@@ -54,7 +54,7 @@ final class Resending {
     }
 
     /**
-     * The same for a peer that has dropped messages. A repair is never claimed, so the transactions that they may have been
+     * The same for a peer that has dropped messages. A stuck repair holds nothing, so the transactions that they may have been
      * of travel under their own stamps, and are claimed wherever they get stuck.
      */
     boolean nextAfterLoss(int job, Collection<Neighbour> neighbours, Stamp repair) {
@@ -85,14 +85,16 @@ final class Resending {
 
     /** Sends the last message of a repair, which may tell the neighbour to take back all from before this peer started over. */
     void finish(Neighbour neighbour, Stamp repair, boolean retracts) {
+        completion.post(neighbour.name, repair, retracts ? Errands.retract(series()) : Errands.giveBack(List.of()));
+        neighbour.set(Neighbour.Fact.RETRACTION, neighbour.port.last());
+    }
+
+    /** The tokens that no retraction may take back. */
+    long[] series() {
         List<Long> series = new ArrayList<>();
         batch.forEach(
                 Space.SERIES.key(), (key, _) -> series.add(Decoder.ofKey(key).fixed64()));
-        completion.post(
-                neighbour.name,
-                repair,
-                retracts ? Errands.retract(Longs.toArray(series)) : Errands.giveBack(List.of()));
-        neighbour.set(Neighbour.Fact.RETRACTION, neighbour.port.last());
+        return Longs.toArray(series);
     }
 
     private static Encoder key(int job) {

@@ -3,9 +3,14 @@ package org.crosswalk.recovery;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Log;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.recovery.Neighbour.Fact;
 import org.crosswalk.store.Batch;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +24,7 @@ final class Revision {
     private static final String SENT = Reset.KEPT + "sent before revision";
 
     private final int self;
+    private final Catalogue catalogue;
     private final Batch batch;
     private final Log log;
     private final Completion completion;
@@ -35,6 +41,7 @@ final class Revision {
         this.neighbours = neighbours;
         this.resending = resending;
         self = parts.shared().policy().self();
+        catalogue = parts.shared().catalogue();
         batch = parts.shared().batch();
         log = parts.log();
         completion = parts.completion();
@@ -51,12 +58,13 @@ final class Revision {
     }
 
     /** To be called once this peer has worked out its rows by the new definition. */
-    void begin(long name) {
+    void begin(long name, Stamp claimed) {
         batch.setCounter(LATEST, name);
         for (Neighbour neighbour : neighbours) {
             neighbour.port.leapPast(batch.counter(SENT));
             neighbour.set(Fact.MUST_RETRACT, 1);
             neighbour.setOwed(true);
+            completion.claimAhead(neighbour.name, claimed, fedTables(neighbour));
         }
     }
 
@@ -103,6 +111,19 @@ final class Revision {
             completion.sealRepair();
             repair = null;
         }
+    }
+
+    private Set<Integer> fedTables(Neighbour neighbour) {
+        Set<Integer> tables = new TreeSet<>();
+        for (Mapping mapping : catalogue.network().mappings()) {
+            if (Ids.of(mapping.source()) == self && mapping.target().equals(neighbour.name)) {
+                mapping.head()
+                        .forEach(atom -> tables.add(catalogue
+                                .relation(neighbour.name, atom.table().name())
+                                .id()));
+            }
+        }
+        return tables;
     }
 
     private static boolean isWaiting(Neighbour neighbour) {

@@ -1,0 +1,141 @@
+package org.crosswalk.completion;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Gate;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Swaps;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Ids;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when repairs show. One that is stuck on its way here is not held as a whole, or one absent peer would stop all edits
+ * of old rows. It shows row by row wherever its swap is complete, and only transactions on the other rows wait.
+ */
+final class Repairs {
+    private final Catalogue catalogue;
+    private final Swaps swaps;
+    private final Predicate<Gate> mayOpen;
+
+    /** Those that have come and are not yet judged. */
+    private final Set<Stamp> pending = new HashSet<>();
+
+    /** One for each open claim on a repair that may come here. */
+    private final Multiset<Reach.Cut> cuts = HashMultiset.create();
+
+    /** The repairs that have rows left, and the transactions that wait. */
+    private final Set<Stamp> postponed = new LinkedHashSet<>();
+
+    Repairs(Exchange.Parts parts, Predicate<Gate> mayOpen) {
+        this.mayOpen = mayOpen;
+        catalogue = parts.catalogue();
+        swaps = new Swaps(parts.rows());
+    }
+
+    Set<Stamp> attribute(RowId row, Predicate<Stamp> isHidden) {
+        return swaps.attribute(row, isHidden);
+    }
+
+    void expect(Stamp repair) {
+        pending.add(repair);
+    }
+
+    void claimed(Claim claim) {
+        cuts.add(new Reach.Cut(claim.sender(), claim.addressee()));
+    }
+
+    /** Returns what must be judged again. */
+    List<Stamp> closed(Claim claim) {
+        Reach.Cut cut = new Reach.Cut(claim.sender(), claim.addressee());
+        return cuts.remove(cut, 1) == 1 ? release(_ -> true) : List.of();
+    }
+
+    /** Notes that a repair has had its turn, and returns the transactions that must be judged again. */
+    List<Stamp> judged(Stamp repair) {
+        pending.remove(repair);
+        return release(stamp -> !stamp.isRepair());
+    }
+
+    /** Those rows of a repair that cannot show yet. */
+    List<RowId> postpone(Stamp repair, Collection<RowId> rows) {
+        List<RowId> left = rows.stream().filter(this::isHalfDone).toList();
+        if (!left.isEmpty()) {
+            postponed.add(repair);
+        }
+        return left;
+    }
+
+    /** Which gates of a row may open now. */
+    Predicate<Gate> opening(RowId row) {
+        return isHalfDone(row) ? gate -> !Swaps.needsRepair(gate) && mayOpen.test(gate) : mayOpen;
+    }
+
+    /** Why a transaction must wait for a repair, or null. */
+    @Nullable
+    String delay(Stamp transaction, Collection<RowId> rows) {
+        if (pending.isEmpty() && cuts.isEmpty()) {
+            return null;
+        }
+        for (RowId row : rows) {
+            String reason = delay(transaction, row);
+            if (reason != null) {
+                postponed.add(transaction);
+                return reason;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable String delay(Stamp transaction, RowId row) {
+        List<Swaps.Survivor> survivors =
+                swaps.survivors(transaction, row, mayOpen).toList();
+        for (Reach.Cut cut : cuts.elementSet()) {
+            if (survivors.stream().anyMatch(survivor -> crosses(survivor.route(), cut))) {
+                return stuckAt(cut);
+            }
+        }
+        if (isHalfDone(row)) {
+            return stuckAt(cuts.iterator().next());
+        }
+        return Stream.concat(
+                        swaps.neededBy(transaction, row),
+                        survivors.stream().flatMap(survivor -> survivor.retractedBy().stream()))
+                .filter(pending::contains)
+                .findAny()
+                .map(repair -> "a part of it comes again from " + catalogue.peer(repair.origin()))
+                .orElse(null);
+    }
+
+    private String stuckAt(Reach.Cut cut) {
+        return "a row that it changes is being sent again, and is waiting to get from %s to %s"
+                .formatted(catalogue.peer(cut.sender()), catalogue.peer(cut.addressee()));
+    }
+
+    private boolean crosses(List<Integer> route, Reach.Cut cut) {
+        return route.stream()
+                .map(catalogue::mapping)
+                .anyMatch(mapping ->
+                        Ids.of(mapping.source()) == cut.sender() && Ids.of(mapping.target()) == cut.addressee());
+    }
+
+    private boolean isHalfDone(RowId row) {
+        return !cuts.isEmpty() && swaps.isHalfDone(row, mayOpen);
+    }
+
+    private List<Stamp> release(Predicate<Stamp> isDue) {
+        List<Stamp> due = new ArrayList<>(postponed.stream().filter(isDue).toList());
+        due.forEach(postponed::remove);
+        return due;
+    }
+}

@@ -1,0 +1,162 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges rows in which a repair swaps old adverts for their <em>twins</em>, which say the same and rest on new tokens. A
+ * reader must not notice that, so nothing may show sooner, vanish or come back because of it.
+ */
+public final class Swaps {
+    /** An advert's mappings, and what must show before it is taken back. */
+    public record Survivor(List<Integer> route, List<Stamp> retractedBy) {}
+
+    private final Rows rows;
+
+    public Swaps(Rows rows) {
+        this.rows = rows;
+    }
+
+    public static boolean needsRepair(Gate gate) {
+        return gate.carrier().isRepair() || gate.needs().stream().anyMatch(Stamp::isRepair);
+    }
+
+    /** Puts what a repair has brought behind the gate of the transaction that did it, if that is hidden. Returns those. */
+    public Set<Stamp> attribute(RowId id, Predicate<Stamp> isHidden) {
+        Row row = rows.get(id);
+        Set<Stamp> doers = new LinkedHashSet<>(0);
+        for (Advert advert : row.adverts) {
+            Stamp doer = doer(advert.gate, isHidden, advert.bornIn(), advert.entry.source());
+            if (doer != null && twins(row, advert).noneMatch(twin -> twin.gate.visible())) {
+                advert.gate = carriedBy(doer, advert.gate);
+                doers.add(doer);
+            }
+        }
+        for (int i = 0; i < row.news.size(); i++) {
+            News item = row.news.get(i);
+            Stamp doer = doer(item.gate(), isHidden, item.at().stamp());
+            if (doer != null && twins(row, item).noneMatch(twin -> twin.gate().visible())) {
+                row.news.set(i, item.behind(carriedBy(doer, item.gate())));
+                doers.add(doer);
+            }
+        }
+        if (!doers.isEmpty()) {
+            rows.change(id);
+        }
+        return doers;
+    }
+
+    /** The repairs without which a transaction would lack something in this row. */
+    public Stream<Stamp> neededBy(Stamp transaction, RowId id) {
+        Row row = rows.get(id);
+        Predicate<Gate> isItsShare = gate -> !gate.visible() && gate.carrier().equals(transaction) && needsRepair(gate);
+        Predicate<Gate> isEnough = gate -> gate.visible() || !needsRepair(gate);
+        return Stream.concat(
+                        row.adverts.stream()
+                                .filter(advert -> isItsShare.test(advert.gate)
+                                        && twins(row, advert).noneMatch(twin -> isEnough.test(twin.gate)))
+                                .map(Advert::gate),
+                        row.news.stream()
+                                .filter(item -> isItsShare.test(item.gate())
+                                        && twins(row, item).noneMatch(twin -> isEnough.test(twin.gate())))
+                                .map(News::gate))
+                .flatMap(gate -> gate.needs().stream())
+                .filter(Stamp::isRepair);
+    }
+
+    /** Whether opening would take back an advert whose twin has not come, or show a twin whose end has not. */
+    public boolean isHalfDone(RowId id, Predicate<Gate> mayOpen) {
+        if (rows.closedGates(id).noneMatch(Swaps::needsRepair)) {
+            return false;
+        }
+        Row row = rows.get(id);
+        Predicate<Gate> after = gate -> gate.visible() || mayOpen.test(gate);
+        for (Advert old : row.adverts) {
+            Time end = end(row, old, Gate::visible);
+            Stream<Advert> twins = twins(row, old).filter(twin -> !old.gate.visible() || after.test(twin.gate));
+            if (end.equals(Time.NEVER)
+                    ? twins.allMatch(twin -> end(row, twin, after).equals(Time.FIRST))
+                    : twins.anyMatch(twin -> !twin.gate.visible()
+                                    && needsRepair(twin.gate)
+                                    && twin.born.isBefore(end)
+                                    && end(row, twin, after).equals(Time.NEVER))
+                            && !hasLiveTwin(row, old)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The twins that would live on although a transaction ends their entry, if only these other gates open with it. */
+    public Stream<Survivor> survivors(Stamp transaction, RowId id, Predicate<Gate> mayOpen) {
+        Row row = rows.get(id);
+        Predicate<Gate> isIts = gate -> gate.carrier().equals(transaction);
+        Predicate<Gate> after = gate -> gate.visible() || isIts.test(gate) || mayOpen.test(gate);
+        return row.adverts.stream()
+                .filter(advert -> end(row, advert, isIts).stamp().equals(transaction))
+                .filter(advert -> row.adverts.stream().noneMatch(later -> replaces(later, advert)))
+                .flatMap(advert -> twins(row, advert))
+                .filter(twin -> end(row, twin, after).equals(Time.NEVER))
+                .map(twin -> new Survivor(
+                        twin.route,
+                        row.news.stream()
+                                .filter(item -> item.at().equals(Time.FIRST) && twin.restsOn(item.token()))
+                                .flatMap(item -> item.gate().needs().stream())
+                                .toList()));
+    }
+
+    private static boolean hasLiveTwin(Row row, Advert advert) {
+        return twins(row, advert)
+                .anyMatch(twin ->
+                        twin.gate.visible() && end(row, twin, Gate::visible).equals(Time.NEVER));
+    }
+
+    private static boolean replaces(Advert later, Advert earlier) {
+        return Policy.contest(later.entry, earlier.entry) == 0
+                && later.entry.kind() == Entry.Kind.VALUE
+                && later.entry.value().isReal()
+                && earlier.entry.source().isBefore(later.entry.source());
+    }
+
+    private static @Nullable Stamp doer(Gate gate, Predicate<Stamp> isHidden, Stamp... candidates) {
+        return gate.visible() || !gate.carrier().isRepair()
+                ? null
+                : Stream.of(candidates)
+                        .filter(stamp -> !stamp.isRepair() && isHidden.test(stamp))
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    private static Gate carriedBy(Stamp transaction, Gate gate) {
+        List<Stamp> needs = new ArrayList<>(gate.needs());
+        if (!needs.contains(gate.carrier())) {
+            needs.add(gate.carrier());
+        }
+        return new Gate(transaction, needs, List.of(), gate.returned(), false);
+    }
+
+    /** An advert is its own twin. The value may differ, since a mapping may have changed. */
+    private static Stream<Advert> twins(Row row, Advert advert) {
+        return row.adverts.stream()
+                .filter(other -> other.entry.source().equals(advert.entry.source())
+                        && Policy.contest(other.entry, advert.entry) == 0);
+    }
+
+    private static Stream<News> twins(Row row, News item) {
+        return row.news.stream()
+                .filter(other -> other.at().stamp().equals(item.at().stamp()));
+    }
+
+    private static Time end(Row row, Advert advert, Predicate<Gate> counts) {
+        Time end = Time.NEVER;
+        for (News item : row.news) {
+            end = advert.restsOn(item.token()) && counts.test(item.gate()) ? end.min(item.at()) : end;
+        }
+        return end;
+    }
+}
