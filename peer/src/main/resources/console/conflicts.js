@@ -1,20 +1,33 @@
 // The values that lost, and the rows that were overridden or deleted here. Finding them takes a search of the tables.
 import {get} from './api.js';
-import {button, count, grid, html, note, tag} from './dom.js';
+import {button, count, grid, html, note, problem, tag} from './dom.js';
 import {reason} from './undo.js';
 import {isBeaten, keyText, show, whyLink} from './values.js';
 
 const PAGE_ROWS = 25;
 
-/** A search stops after this many rows until it is asked to go on, so that it is never a lasting load on the peer. */
-const MOST_SEARCHED = 50_000;
-
 export function conflictsView(network, refresh) {
-  const start = () => ({tables: network.tables.map(table => table.name), searched: 0});
+  const names = network.tables.map(table => table.name);
+  const choice = html('select', {'aria-label': 'Table', onchange: () => search(start())},
+    html('option', {value: ''}, 'All tables'), names.map(name => html('option', {}, name)));
+  const head = html('div', {class: 'bar'}, html('h1', {}, 'Conflicts'), choice);
+  const start = () => ({tables: choice.value ? [choice.value] : names, searched: 0});
   let page;
 
-  function turnTo(place) {
-    page = search(place);
+  /** Fills a new page from this place on. It ends when another search starts or the user leaves. */
+  async function search(place) {
+    const mine = page = {rows: [], place, isSearching: true};
+    try {
+      do {
+        const {tables, after, searched} = mine.place;
+        const found = await get('/v1/conflicts', {table: tables[0], ...after && {after: JSON.stringify(after)}});
+        mine.rows.push(...found.rows);
+        mine.place = {tables: found.next ? tables : tables.slice(1), after: found.next, searched: searched + found.searched};
+      } while (page === mine && head.isConnected && mine.place.tables.length && mine.rows.length < PAGE_ROWS);
+    } catch (error) {
+      mine.error = error;
+    }
+    mine.isSearching = false;
     refresh();
   }
 
@@ -22,7 +35,7 @@ export function conflictsView(network, refresh) {
     const line = (column, shown, value, source) => [
       html('a', {href: whyLink(row.table, row.key)}, `${row.table}: ${keyText(row.key)}`),
       column, shown, value, source.transaction, tag(source.state),
-      reason(network.peer, row, source, () => turnTo(start())),
+      reason(network.peer, row, source, () => search(start())),
     ];
     return row.row
       ? row.cells.flatMap(({column, sources}) =>
@@ -31,30 +44,19 @@ export function conflictsView(network, refresh) {
   }
 
   async function load() {
-    const {rows, place} = await (page ??= search(start()));
+    if (!page) search(start());
+    const {rows, place, isSearching, error} = page;
     const isDone = !place.tables.length;
     return [
+      error && problem(error.message),
       rows.length > 0 && grid(['Row', 'Column', 'Shows', 'Instead of', 'Entered in', 'State', 'Why'], rows.flatMap(lines)),
       html('div', {class: 'bar'},
-        button('Search from the start', () => turnTo(start())),
-        button('Search on', () => turnTo(place), {disabled: isDone}),
-        note(rows.length ? '' : 'None found. ',
+        button('Search again', () => search(start())),
+        button('Next', () => search(place), {disabled: isDone || isSearching}),
+        note(isSearching ? 'Searching… ' : !rows.length && isDone && 'None found. ',
           `${count(place.searched, 'row')} searched, ${isDone ? 'which is all' : `up to ${place.tables[0]}`}.`)),
     ];
   }
 
-  return {head: html('h1', {}, 'Conflicts'), load};
-}
-
-/** The next contested rows, and the place that the search has reached. */
-async function search({tables, after, searched}) {
-  const rows = [];
-  for (const limit = searched + MOST_SEARCHED; tables.length && rows.length < PAGE_ROWS && searched < limit;) {
-    const found = await get('/v1/conflicts', {table: tables[0], ...after && {after: JSON.stringify(after)}});
-    rows.push(...found.rows);
-    searched += found.searched;
-    after = found.next;
-    tables = after ? tables : tables.slice(1);
-  }
-  return {rows, place: {tables, after, searched}};
+  return {head, load, isLive: true};
 }

@@ -17,7 +17,7 @@ const REST = 4;
 
 /**
  * A view is a `head` that stays, and a `load` that gives the part that changes with the data. It is loaded again when
- * this peer's status has changed, or all the time if it `asksOthers`.
+ * this peer's status has changed, or all the time if it `isLive`.
  */
 const VIEWS = {table: rowsView, why: whyView, holds: holdsView, conflicts: conflictsView, network: networkView};
 
@@ -77,7 +77,7 @@ function run(network) {
       held.textContent = status.held ? digits(status.held) : '';
       const state = JSON.stringify(status);
       shown ??= state;
-      if ((state !== shown || view.asksOthers) && performance.now() >= restsUntil) {
+      if ((state !== shown || view.isLive) && performance.now() >= restsUntil) {
         shown = state;
         restsUntil = Infinity;
         const start = performance.now();

@@ -87,7 +87,7 @@ export function networkView(network, refresh, centre = network.peer) {
   const size = `${count(network.peers.length, 'peer')} and ${count(network.mappings.length, 'mapping')}.`;
   const head = html('div', {class: 'bar'}, html('h1', {}, `The network round ${centre}`),
     note(`${size} Click a peer to put it in the centre.`));
-  return {head, load, asksOthers: true};
+  return {head, load, isLive: true};
 }
 
 /** The peers that are one link away, two links away, and so on. */

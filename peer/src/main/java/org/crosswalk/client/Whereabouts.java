@@ -105,12 +105,14 @@ public final class Whereabouts {
                     : new Place(State.UNREACHABLE, from.isEmpty() ? cause : "it goes there " + from + ", but " + cause);
         }
         JsonNode hold = reply.receipt().path("hold");
+        String holder = hold.path("transaction").asText();
         return switch (reply.state()) {
             case "shown" -> new Place(State.SHOWS, "");
             case "held" ->
                 new Place(
                         State.HOLDS,
-                        hold.path("message").asText() + "; it lifts when "
+                        (holder.equals(reply.receipt().path("transaction").asText()) ? "" : "with " + holder + ": ")
+                                + hold.path("message").asText() + "; it lifts when "
                                 + hold.path("lifts_when").asText());
             case "unaffected" ->
                 senders == null

@@ -198,7 +198,7 @@ public final class Engine {
 
     /** It is good until the next turn. */
     public Inquiry inquire(Stamp transaction) {
-        return new Inquiry(core, transaction, transaction.origin() == Ids.of(self));
+        return new Inquiry(core, catalogue.network(), transaction, transaction.origin() == Ids.of(self));
     }
 
     /** This peer's own transactions after the given clock, in order. */

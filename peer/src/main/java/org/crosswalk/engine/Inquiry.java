@@ -2,8 +2,10 @@ package org.crosswalk.engine;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.network.Network;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
@@ -13,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** What this peer knows of one transaction. It can have very many rows, so the caller takes them a few at a time. */
 public final class Inquiry {
     private final Core core;
+    private final Network network;
     private final Stamp transaction;
     private final boolean isOwn;
 
-    Inquiry(Core core, Stamp transaction, boolean isOwn) {
+    Inquiry(Core core, Network network, Stamp transaction, boolean isOwn) {
         this.core = core;
+        this.network = network;
         this.transaction = transaction;
         this.isOwn = isOwn;
     }
@@ -40,6 +44,36 @@ public final class Inquiry {
     /** The rows that it has reached here, whether it shows or breaks a constraint. */
     public List<RowId> rows() {
         return core.admission.rowsOf(transaction);
+    }
+
+    /** The hold on another transaction that keeps one of its values in these rows from showing, since they need both. */
+    public @Nullable Hold heldWith(List<RowId> rows) {
+        for (RowId row : core.holds.count() == 0 ? List.<RowId>of() : rows) {
+            Explanation explanation = core.admission.explain(row, Set.of());
+            String holder = Stream.concat(
+                            Stream.of(explanation.existence()),
+                            explanation.cells().stream().map(Explanation.Cell::sources))
+                    .flatMap(this::withheld)
+                    .map(source -> source.fate().by())
+                    .findFirst()
+                    .orElse(null);
+            Stamp stamp = holder == null ? null : Stamp.named(holder, network);
+            if (stamp != null) {
+                return core.holds.find(stamp);
+            }
+        }
+        return null;
+    }
+
+    /** Its sources in a cell that are held, unless the cell shows the same value all the same. */
+    private Stream<Explanation.Source> withheld(List<Explanation.Source> cell) {
+        String stamp = transaction.toString();
+        return cell.stream()
+                .filter(source -> source.fate().state() == Explanation.State.HELD
+                        && source.stamp().equals(stamp))
+                .filter(held -> cell.stream()
+                        .noneMatch(other -> other.fate().state() == Explanation.State.SHOWN
+                                && other.value().equals(held.value())));
     }
 
     /** Adds the peers that the mappings carry it to from these rows. */

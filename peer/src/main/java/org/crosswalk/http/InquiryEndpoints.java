@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import org.crosswalk.driver.Keeper;
 import org.crosswalk.engine.Inquiry;
@@ -15,7 +16,9 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Explanation;
+import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Receipt;
+import org.jspecify.annotations.Nullable;
 
 /** The endpoints with which a client follows a transaction forwards, or a value backwards, from peer to peer. */
 record InquiryEndpoints(Network network, String peer, Keeper keeper) {
@@ -32,7 +35,8 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
                     if (receipt == null) {
                         throw new ApiError(404, "not_found", peer + " has committed no transaction " + id);
                     }
-                    return withRecipients(transaction, id, receipt);
+                    return withSharedHold(transaction, receipt)
+                            .thenCompose(whole -> withRecipients(transaction, id, whole));
                 });
     }
 
@@ -50,6 +54,19 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
         List<Explanation> premises = new ArrayList<>();
         return search(transaction, (inquiry, rows) -> premises.addAll(inquiry.premises(mapping, witness, rows)))
                 .thenApply(_ -> Reply.json(200, out -> Explanations.premises(out, premises)));
+    }
+
+    /** A row that needs two transactions is held with the later one, and the earlier one has then not arrived either. */
+    private CompletableFuture<Receipt> withSharedHold(Stamp transaction, Receipt receipt) {
+        if (receipt.state() != Receipt.State.SHOWN) {
+            return completedFuture(receipt);
+        }
+        AtomicReference<@Nullable Hold> found = new AtomicReference<>();
+        return search(transaction, (inquiry, rows) -> {
+                    found.set(inquiry.heldWith(rows));
+                    return found.get() != null;
+                })
+                .thenApply(_ -> found.get() == null ? receipt : new Receipt(Receipt.State.HELD, found.get()));
     }
 
     private CompletableFuture<Reply> withRecipients(Stamp transaction, String id, Receipt receipt) {

@@ -21,9 +21,21 @@ class ArrivedCommandTest extends WithConsortium {
                 .contains("south shows it", "west holds it a row of result refers to recognised(code = 'ART1')")
                 .doesNotContain("laptop");
         assertThat(registry.ok("held", "west")).containsSubsequence(grade, "foreign_key", "lifts when", "is entered");
+        assertThat(squeezed(registry.ok("held", "west", "--by-cause")))
+                .contains("west holds 1 transaction", " 1 a row of result refers to recognised(code = 'ART1')");
 
         registry.commit("west", "INSERT INTO recognised VALUES ('ART1')");
         assertThat(registry.ok("arrived", grade)).contains("shown at 3 of 4 registries, and not meant for 1");
+    }
+
+    @Test
+    void aGradeThatIsHeldWithALaterTransactionHasNotArrived() {
+        String grade = registry.commit("north", "INSERT INTO exam VALUES (2, 'ART1', 7)");
+        String later = registry.commit("north", "INSERT INTO enrolment VALUES (2, 'south')");
+        assertThat(notYet(grade)).contains("south shows it", "west holds it with " + later + ": a row of result");
+
+        registry.commit("west", "INSERT INTO recognised VALUES ('ART1')");
+        assertThat(squeezed(registry.ok("arrived", grade))).contains("west shows it");
     }
 
     @Test
