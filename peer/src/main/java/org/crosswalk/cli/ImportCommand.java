@@ -29,8 +29,6 @@ import picocli.CommandLine.Spec;
 /** {@code crosswalk import}. */
 @Command(name = "import", description = "Checks a whole CSV file against a table, and then commits its rows.")
 final class ImportCommand implements Callable<Integer> {
-    private static final int MAX_BATCH_ROWS = 100_000;
-
     @Spec
     private CommandSpec spec;
 
@@ -75,8 +73,8 @@ final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (batchRows < 1 || batchRows > MAX_BATCH_ROWS) {
-            throw new ParameterException(spec.commandLine(), "--batch must be 1 to " + MAX_BATCH_ROWS);
+        if (batchRows < 1 || batchRows > RemoteTables.MAX_EDITS) {
+            throw new ParameterException(spec.commandLine(), "--batch must be 1 to " + RemoteTables.MAX_EDITS);
         }
         ignored.forEach(heading -> columns.put(heading, ""));
         SheetOptions options = new SheetOptions(encoding, columns, decimal, dates, nullText);

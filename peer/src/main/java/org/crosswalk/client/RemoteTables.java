@@ -1,5 +1,7 @@
 package org.crosswalk.client;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -9,9 +11,11 @@ import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import org.crosswalk.json.Json;
+import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Step;
 
 /**
  * A peer's tables, read and edited through its API in values instead of JSON.
@@ -19,6 +23,8 @@ import org.crosswalk.protocol.Edit;
  * @param patience for how long a transaction is sent again while the peer is busy or its answer is lost
  */
 public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
+    public static final int MAX_EDITS = 100_000;
+
     private static final Duration PAUSE = Duration.ofMillis(250);
 
     public RemoteTables(Peer peer, PeerClient client) {
@@ -35,7 +41,28 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
     }
 
     public Answer query(String sql) throws IOException {
-        return Answer.of(client.query(List.of(sql)).path(0));
+        return query(sql, List.of());
+    }
+
+    /** Answers as if the pending changes were made. */
+    public Answer query(String sql, List<Step.Change> pending) throws IOException {
+        byte[] request = Json.bytes(out -> {
+            out.writeStartObject();
+            Json.writeStrings(out, "sql", List.of(sql));
+            out.writeObjectFieldStart("pending");
+            for (var table : pending.stream()
+                    .collect(groupingBy(change -> change.table().name()))
+                    .entrySet()) {
+                out.writeArrayFieldStart(table.getKey());
+                for (Step.Change change : table.getValue()) {
+                    write(out, change);
+                }
+                out.writeEndArray();
+            }
+            out.writeEndObject();
+            out.writeEndObject();
+        });
+        return Answer.of(client.send("POST", "/v1/query", request).at("/results/0"));
     }
 
     /**
@@ -63,6 +90,17 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
                 LockSupport.parkNanos(PAUSE.toNanos());
             }
         }
+    }
+
+    private static void write(JsonGenerator out, Step.Change change) throws IOException {
+        out.writeStartObject();
+        out.writeFieldName("key");
+        ValueJson.writeKey(out, change.table(), change.key());
+        if (change.row() != null) {
+            out.writeFieldName("row");
+            ValueJson.writeRow(out, change.table(), change.row());
+        }
+        out.writeEndObject();
     }
 
     private static void write(JsonGenerator out, String id, List<Edit> edits) throws IOException {

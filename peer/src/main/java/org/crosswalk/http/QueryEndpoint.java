@@ -1,20 +1,18 @@
 package org.crosswalk.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.crosswalk.driver.Keeper;
 import org.crosswalk.json.Json;
 import org.crosswalk.json.ValueJson;
+import org.crosswalk.network.Peer;
 import org.crosswalk.sql.Results;
 import org.crosswalk.value.Value;
 
@@ -22,38 +20,27 @@ import org.crosswalk.value.Value;
 final class QueryEndpoint implements Route.Endpoint {
     private static final int MAX_ANSWER_BYTES = 128 << 20;
 
+    private final Peer peer;
     private final Keeper keeper;
     private final Workers workers = new Workers("query", 4);
 
-    QueryEndpoint(Keeper keeper) {
+    QueryEndpoint(Peer peer, Keeper keeper) {
+        this.peer = peer;
         this.keeper = keeper;
     }
 
     @Override
     public CompletableFuture<Reply> answer(Request request) {
-        return workers.run(() -> run(request.onlyField("sql", QueryEndpoint::statements)));
+        return workers.run(() -> run(Query.read(request.body(), peer)));
     }
 
-    private static List<String> statements(JsonParser in) throws IOException {
-        List<String> statements = new ArrayList<>();
-        if (in.hasToken(JsonToken.START_ARRAY)) {
-            for (String statement = in.nextTextValue(); statement != null; statement = in.nextTextValue()) {
-                statements.add(statement);
-            }
-        }
-        if (statements.isEmpty() || !in.hasToken(JsonToken.END_ARRAY)) {
-            throw ApiError.malformed("'sql' must be an array of one or more strings");
-        }
-        return statements;
-    }
-
-    private Reply run(List<String> statements) throws IOException {
+    private Reply run(Query query) throws IOException {
         long startNs = System.nanoTime();
         ByteBuf answer = Unpooled.buffer();
         try (JsonGenerator out = Json.FACTORY.createGenerator((OutputStream) new ByteBufOutputStream(answer))) {
             out.writeStartObject();
             out.writeArrayFieldStart("results");
-            keeper.instance().tables().query(statements, new JsonResults(out, answer));
+            keeper.instance().tables().query(query.statements(), query.pending(), new JsonResults(out, answer));
             out.writeEndArray();
             out.writeEndObject();
         }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.crosswalk.client.RemoteTables;
 import org.crosswalk.json.Json;
 import org.crosswalk.json.MalformedException;
 import org.crosswalk.network.Peer;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The body of a commit, read in one pass and with no tree in between. */
 record Transaction(@Nullable String id, List<Edit> edits) {
-    static final int MAX_EDITS = 100_000;
+    static final int MAX_EDITS = RemoteTables.MAX_EDITS;
     static final int MAX_ID_CHARS = 1000;
 
     static Transaction read(byte[] body, Peer peer) throws IOException {

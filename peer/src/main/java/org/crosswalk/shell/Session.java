@@ -35,8 +35,7 @@ public final class Session {
         Pending pending = open == null ? new Pending() : open;
         Writes writes = new Writes(remote, pending);
         return switch (statement) {
-            case SqlParser.ReadContext read ->
-                new Result.Rows(remote.query(pending.overlaid(Syntax.source(read), read)));
+            case SqlParser.ReadContext read -> new Result.Rows(remote.query(Syntax.source(read), pending.seenBy(read)));
             case SqlParser.InsertContext insert -> written(writes.insert(insert), "inserted", pending);
             case SqlParser.UpdateContext update -> written(writes.update(update), "updated", pending);
             case SqlParser.DeleteContext delete -> written(writes.delete(delete), "deleted", pending);

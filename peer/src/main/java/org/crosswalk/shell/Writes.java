@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.tree.ParseTree;
+import org.crosswalk.client.ApiException;
 import org.crosswalk.client.RemoteTables;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
@@ -87,7 +88,14 @@ record Writes(RemoteTables remote, Pending pending) {
     }
 
     private List<List<Value>> query(String sql, ParseTree statement) throws IOException {
-        return remote.query(pending.overlaid(sql, statement)).rows();
+        try {
+            return remote.query(sql, pending.seenBy(statement)).rows();
+        } catch (ApiException e) {
+            if (e.status() == 413 && String.valueOf(e.getMessage()).contains("LIMIT and OFFSET")) {
+                throw Pending.tooMany();
+            }
+            throw e;
+        }
     }
 
     private static String select(String results, SqlParser.TableContext from, SqlParser.@Nullable ExprContext where) {

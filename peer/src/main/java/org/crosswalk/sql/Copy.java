@@ -15,7 +15,6 @@ import java.util.Map;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
-import org.crosswalk.sql.layout.Cells;
 import org.crosswalk.sql.layout.Layout;
 import org.crosswalk.value.Value;
 import org.sqlite.SQLiteConfig;
@@ -115,11 +114,7 @@ final class Copy implements AutoCloseable {
                 statement = connection.prepareStatement(row == null ? Layout.remove(table) : Layout.put(table));
                 prepared.put(table.name(), statement);
             }
-            int parameter = 1;
-            for (Value value : row == null ? change.key() : row) {
-                statement.setObject(parameter++, Cells.encode(value));
-            }
-            statement.executeUpdate();
+            Sqlite.update(statement, row == null ? change.key() : row);
         }
     }
 

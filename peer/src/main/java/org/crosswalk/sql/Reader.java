@@ -8,6 +8,7 @@ import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.network.Peer;
+import org.crosswalk.protocol.Step;
 import org.crosswalk.sql.QueryException.Reason;
 import org.crosswalk.sql.layout.Cells;
 import org.crosswalk.sql.layout.SqlType;
@@ -48,12 +49,15 @@ final class Reader implements AutoCloseable {
     }
 
     /** Answers from a snapshot that shows the given step or a later one. After an exception, close the reader. */
-    void run(List<String> statements, long step, Deadline deadline, Results results) throws SQLException, IOException {
+    void run(List<String> statements, List<Step.Change> pending, long step, Deadline deadline, Results results)
+            throws SQLException, IOException {
         answerBytes = 0;
         connection.setAutoCommit(false);
         if (Copy.step(connection) < step) {
             throw QueryException.catchingUp();
         }
+        connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, MAX_ANSWER_BYTES);
+        Overlay.lay(connection, pending);
         for (int i = 0; i < statements.size(); i++) {
             String which = statements.size() == 1 ? "" : "statement " + (i + 1) + ": ";
             try {
@@ -65,6 +69,9 @@ final class Reader implements AutoCloseable {
             } catch (StackOverflowError _) {
                 throw QueryException.invalid(which + "the query is nested too deeply");
             }
+        }
+        if (!pending.isEmpty()) {
+            connection.rollback();
         }
         connection.setAutoCommit(true);
     }

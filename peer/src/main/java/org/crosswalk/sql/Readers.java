@@ -8,6 +8,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.crosswalk.network.Peer;
+import org.crosswalk.protocol.Step;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a few requests read at once, and keeps one connection open between them. */
@@ -27,7 +28,7 @@ final class Readers {
         checksums = new Checksums(file);
     }
 
-    void run(List<String> statements, long step, Deadline deadline, Results results)
+    void run(List<String> statements, List<Step.Change> pending, long step, Deadline deadline, Results results)
             throws SQLException, IOException, InterruptedException {
         if (!turns.tryAcquire(deadline.remainingNs(), TimeUnit.NANOSECONDS)) {
             throw new QueryException(QueryException.Reason.UNAVAILABLE, "too many queries are running; try again");
@@ -36,7 +37,7 @@ final class Readers {
         try {
             checksums.requireSound();
             reader = reader == null ? new Reader(file, peer) : reader;
-            reader.run(statements, step, deadline, results);
+            reader.run(statements, pending, step, deadline, results);
             reader = idle.getAndSet(reader);
         } finally {
             try {

@@ -2,8 +2,12 @@ package org.crosswalk.sql;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import org.crosswalk.sql.layout.Cells;
+import org.crosswalk.value.Value;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
@@ -32,6 +36,14 @@ final class Sqlite {
         try (Statement statement = connection.createStatement()) {
             statement.execute(sql);
         }
+    }
+
+    static void update(PreparedStatement statement, List<Value> parameters) throws SQLException {
+        int position = 1;
+        for (Value value : parameters) {
+            statement.setObject(position++, Cells.encode(value));
+        }
+        statement.executeUpdate();
     }
 
     /** Whether only a new file will help. */

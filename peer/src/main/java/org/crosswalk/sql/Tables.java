@@ -53,15 +53,15 @@ public final class Tables implements AutoCloseable {
     }
 
     /**
-     * Runs the statements on one snapshot. It blocks for up to the time limit, so neither the engine's thread nor an
+     * Runs the statements on one snapshot, as if the pending changes were made. It blocks for up to the time limit, so neither the engine's thread nor an
      * event loop may call it. After an exception, what {@code results} has taken is to be thrown away.
      *
      * @throws QueryException if there is no answer
      */
-    public void query(List<String> statements, Results results) throws IOException {
+    public void query(List<String> statements, List<Step.Change> pending, Results results) throws IOException {
         try {
             long step = backlog.awaitCurrent(Deadline.after(timeLimit));
-            readers.run(statements, step, Deadline.after(timeLimit), results);
+            readers.run(statements, pending, step, Deadline.after(timeLimit), results);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new QueryException(QueryException.Reason.UNAVAILABLE, "the peer is stopping");

@@ -3,6 +3,7 @@ package org.crosswalk.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -50,6 +51,54 @@ class SqlCommandTest extends WithRegistry {
         assertThat(registry.rows(
                         "north", "SELECT id, grade, sat FROM student LEFT JOIN exam ON id = student ORDER BY id"))
                 .containsExactly("1,,", "3,8.50,");
+    }
+
+    @Test
+    void aLargeTransactionSeesItsOwnEditsAndNobodyElseDoes() {
+        String many = """
+                BEGIN;
+                INSERT INTO student (id, name)
+                  WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 40000) SELECT i, 'x' FROM n;
+                DELETE FROM student WHERE id % 2 = 0;
+                """;
+        assertThat(registry.rows("north", many + "SELECT count(*), max(id) FROM student; ROLLBACK"))
+                .containsExactly("20000,39999");
+        assertThat(failure(many + "UPDATE student SET name = 'y'; UPDATE student SET name = 'z'; DELETE FROM student"))
+                .contains("statement 6", "a transaction may change 100000 rows");
+        assertThat(registry.rows("north", "SELECT count(*) FROM student")).containsExactly("0");
+    }
+
+    /** Each statement of the one script commits by itself, so none of them is sent pending rows. */
+    @Test
+    void aScriptEndsTheSameInOneTransactionAsInMany() {
+        sql("INSERT INTO student (id, name) VALUES (0, 'a'), (1, 'b'), (2, 'c')");
+        List<String> conditions = List.of(
+                "student = %d AND course = 'C%d'",
+                "student = %d OR course = 'C%d'",
+                "NOT student = %d AND course = 'C%d'",
+                "student = '%d' AND grade > %d",
+                "student = %d.0 AND course <> 'C%d'",
+                "student = %d AND grade < %d + (SELECT avg(grade) FROM exam)");
+        Random random = new Random(1);
+        StringBuilder script = new StringBuilder();
+        for (int i = 0; i < 200; i++) {
+            int student = random.nextInt(3);
+            int course = random.nextInt(3);
+            String where = " WHERE "
+                    + conditions.get(random.nextInt(conditions.size())).formatted(random.nextInt(3), random.nextInt(3));
+            script.append(
+                            switch (random.nextInt(6)) {
+                                case 0 -> "DELETE FROM exam" + where;
+                                case 1, 2 -> "UPDATE exam SET grade = (grade + 1) % 7 + 1" + where;
+                                default ->
+                                    ("INSERT INTO exam (student, course, grade) SELECT %d, 'C%d', 3 WHERE NOT EXISTS"
+                                                    + " (SELECT 1 FROM exam WHERE student = %1$d AND course = 'C%2$d')")
+                                            .formatted(student, course);
+                            })
+                    .append("; SELECT * FROM exam ORDER BY student, course;");
+        }
+        List<String> inOne = registry.rows("north", "BEGIN;" + script + "ROLLBACK");
+        assertThat(inOne).hasSizeGreaterThan(800).isEqualTo(registry.rows("north", script.toString()));
     }
 
     @Test

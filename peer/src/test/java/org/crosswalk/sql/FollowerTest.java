@@ -181,7 +181,7 @@ class FollowerTest {
         try (Tables tables = engine.open(folder)) {
             tables.publish(engine.step(students(0, 1)));
             List<Value> counts = new ArrayList<>();
-            tables.query(List.of(COUNT, COUNT), new Results() {
+            tables.query(List.of(COUNT, COUNT), List.of(), new Results() {
                 @Override
                 public void begin(List<String> columns) {}
 

@@ -47,8 +47,27 @@ public final class Layout {
     }
 
     public static String createTable(Table table) {
-        return "CREATE TABLE " + name(table) + " (" + columns(table.columns().size()) + ", PRIMARY KEY ("
-                + columns(table.key()) + ")) WITHOUT ROWID";
+        return create(
+                name(table), IntStream.range(0, table.columns().size()).boxed().toList(), table.key());
+    }
+
+    /**
+     * Makes the table's name stand for its rows less the {@link #hide hidden} ones, and the {@link #putPending pending}
+     * ones. SQLite looks for a name among the temporary ones first.
+     */
+    public static List<String> createOverlay(Table table) {
+        String sameKey = table.key().stream()
+                .map(position -> "h." + column(position) + " = t." + column(position))
+                .collect(joining(" AND "));
+        return List.of(
+                create(hidden(table), table.key(), table.key()),
+                create(
+                        pending(table),
+                        IntStream.range(0, table.columns().size()).boxed().toList(),
+                        table.key()),
+                "CREATE TEMP VIEW " + name(table) + " AS SELECT * FROM main." + name(table)
+                        + " t WHERE NOT EXISTS (SELECT 1 FROM " + hidden(table) + " h WHERE " + sameKey
+                        + ") UNION ALL SELECT * FROM " + pending(table));
     }
 
     /** One for each declared index, UNIQUE and foreign key, unless the key or a longer index starts with it. */
@@ -73,13 +92,36 @@ public final class Layout {
     }
 
     public static String put(Table table) {
-        return "REPLACE INTO " + name(table) + " VALUES (?"
-                + ",?".repeat(table.columns().size() - 1) + ")";
+        return replace(name(table), table.columns().size());
+    }
+
+    public static String putPending(Table table) {
+        return replace(pending(table), table.columns().size());
+    }
+
+    public static String hide(Table table) {
+        return replace(hidden(table), table.key().size());
     }
 
     public static String remove(Table table) {
         return "DELETE FROM " + name(table) + " WHERE (" + columns(table.key()) + ") = (?"
                 + ",?".repeat(table.key().size() - 1) + ")";
+    }
+
+    private static String pending(Table table) {
+        return "temp." + SqlText.name("pending " + table.name());
+    }
+
+    private static String hidden(Table table) {
+        return "temp." + SqlText.name("hidden " + table.name());
+    }
+
+    private static String create(String name, List<Integer> columns, List<Integer> key) {
+        return "CREATE TABLE " + name + " (" + columns(columns) + ", PRIMARY KEY (" + columns(key) + ")) WITHOUT ROWID";
+    }
+
+    private static String replace(String name, int columns) {
+        return "REPLACE INTO " + name + " VALUES (?" + ",?".repeat(columns - 1) + ")";
     }
 
     private static String columns(List<Integer> positions) {

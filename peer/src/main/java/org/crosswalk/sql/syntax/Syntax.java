@@ -69,9 +69,11 @@ public final class Syntax {
         return expr instanceof SqlParser.PredicateContext only && only.test() == null ? only.operand() : null;
     }
 
-    public static boolean mentions(ParseTree part, String table) {
+    /** How often this part reads or writes the table. */
+    public static long mentions(ParseTree part, String table) {
         return Trees.findAllRuleNodes(part, SqlParser.RULE_table).stream()
-                .anyMatch(node -> unquoted(node.getChild(0)).equalsIgnoreCase(table));
+                .filter(node -> unquoted(node.getChild(0)).equalsIgnoreCase(table))
+                .count();
     }
 
     private static <T> T parse(String text, int maxTokens, Function<SqlParser, T> rule, String allowed) {

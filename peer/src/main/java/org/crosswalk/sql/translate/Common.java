@@ -21,7 +21,7 @@ record Common(Scope.Source source, String sql) {
                 && query.body() instanceof SqlParser.CompoundContext union
                 && query.common().isEmpty()
                 && query.orderBy() == null
-                && Syntax.mentions(union.body(1), name))) {
+                && Syntax.mentions(union.body(1), name) > 0)) {
             Relation rows = around.query(query);
             return of(source(name, common.names(), rows, program), rows.sql());
         }
