@@ -1,5 +1,7 @@
 package org.crosswalk.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class Admission {
     /** The transactions whose effects a step shows, what it changes, and whose holds it lifts or begins. */
     public record Result(
-            SortedSet<Stamp> transactions, List<Step.Change> changes, Set<Stamp> lifted, List<Stamp> newlyHeld) {}
+            SortedSet<Stamp> transactions,
+            List<Step.Change> changes,
+            Set<RowId> rows,
+            Set<Stamp> lifted,
+            List<Stamp> newlyHeld) {}
 
     private final Exchange.Parts parts;
     private final Holds holds;
@@ -37,6 +43,10 @@ public final class Admission {
         this.holds = holds;
         disputes = new Disputes(parts.batch());
         court = new Trial.Court(tables, parts.rows(), parts.policy(), new Touched(parts.batch()), isWaiting);
+    }
+
+    public Screening screening() {
+        return new Screening(court, holds);
     }
 
     /**
@@ -77,9 +87,13 @@ public final class Admission {
         // A row that several transactions have changed back to what it was still shows them all.
         opened.forEach((row, what) ->
                 shown.addAll(changes.containsKey(row) || what.carriers().size() > 1 ? what.carriers() : Set.of()));
-        shown.removeIf(
-                stamp -> verdict.holds().containsKey(stamp) && !parts.policy().isOwn(stamp));
-        return new Result(shown, new ArrayList<>(changes.values()), wereHeld, newlyHeld);
+        for (RowId row : changes.keySet()) {
+            requireNonNull(views.get(row))
+                    .authorsOfChange(trial.scene.actor(row).states.getFirst())
+                    .forEach(unit -> shown.add(unit.stamp()));
+        }
+        shown.removeIf(stamp -> !parts.policy().isOwn(stamp) && holds.get(stamp) != null);
+        return new Result(shown, new ArrayList<>(changes.values()), changes.keySet(), wereHeld, newlyHeld);
     }
 
     /** Why the edits of an own transaction are held; null if they are not. */

@@ -19,7 +19,7 @@ public final class Holds {
     record Reason(boolean direct, boolean derived, String code, String message, RowId row) {}
 
     private static final String COUNT = "held";
-    private static final String WAITING = "waiting_for_peer";
+    public static final String WAITING = "waiting_for_peer";
 
     private final Catalogue catalogue;
     private final Batch batch;
@@ -43,8 +43,8 @@ public final class Holds {
         batch.put(key(stamp), reason.row().write(out));
     }
 
-    public void putWaiting(Stamp stamp, String message, RowId row) {
-        put(stamp, new Reason(true, true, WAITING, message, row));
+    public void putWhole(Stamp stamp, String code, String message, RowId row) {
+        put(stamp, new Reason(true, true, code, message, row));
     }
 
     /** Takes a transaction off the list if it is there only because it waited for a peer. */
@@ -55,7 +55,7 @@ public final class Holds {
         }
     }
 
-    void remove(Stamp stamp) {
+    public void remove(Stamp stamp) {
         if (get(stamp) != null) {
             batch.count(COUNT, -1);
             batch.delete(key(stamp));

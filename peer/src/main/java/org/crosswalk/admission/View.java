@@ -104,6 +104,21 @@ final class View {
         return writers;
     }
 
+    /** The transactions by which it differs from these earlier values. */
+    List<Unit> authorsOfChange(@Nullable List<Value> before) {
+        List<Unit> authors = new ArrayList<>(2);
+        for (int column = EXISTS; column < shown.length - 1; column++) {
+            boolean differs = column == EXISTS
+                    ? (values == null) != (before == null)
+                    : values != null && (before == null || !before.get(column).equals(values.get(column)));
+            Unit writer = differs ? writer(column) : null;
+            if (writer != null && !writer.stamp().equals(Stamp.FIRST)) {
+                authors.add(writer);
+            }
+        }
+        return authors;
+    }
+
     /** The latest transaction that is shown and has ended one of the chosen spells. */
     @Nullable
     Unit remover(Predicate<Spell> isChosen) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.crosswalk.admission.Screening;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.RowId;
@@ -55,6 +57,8 @@ public final class Gatekeeper {
     private final Parcels parcels;
     private final Obstacles obstacles;
     private final Waiting waiting;
+    private final Screening screening;
+    private final Parking parking;
     private final Map<Integer, NavigableMap<Stamp, Pending>> pending = new HashMap<>();
     /** The first pending transaction of each origin, if it is sealed. Repairs go first, since they may bring parts of others. */
     private final TreeSet<Stamp> due = new TreeSet<>(
@@ -67,7 +71,9 @@ public final class Gatekeeper {
 
     private long nowMs;
 
-    public Gatekeeper(String self, Exchange.Parts parts, Sightings sightings, Waiting waiting) {
+    public Gatekeeper(String self, Exchange.Parts parts, Sightings sightings, Waiting waiting, Screening screening) {
+        this.screening = screening;
+        parking = new Parking(parts.batch());
         this.self = self;
         this.parts = parts;
         this.waiting = waiting;
@@ -101,20 +107,74 @@ public final class Gatekeeper {
     public Opening next() {
         Map<Stamp, Set<RowId>> cleared = new LinkedHashMap<>();
         List<Stamp> released = new ArrayList<>();
+        Set<Stamp> late = new HashSet<>();
+        Set<Stamp> unparked = new HashSet<>();
         for (int rows = 0; !due.isEmpty() && rows < ROWS_PER_STEP; ) {
             Stamp transaction = due.removeFirst();
             boolean hasWaited = waiting.has(transaction);
-            Set<RowId> behind = judge(transaction, hasWaited);
+            boolean wasParked = parking.remove(transaction);
+            boolean isLate = parts.policy().isOwn(transaction) || hasBeenShown(transaction);
+            Set<RowId> behind = judge(transaction, hasWaited || wasParked);
             rows += behind == null ? 1 : behind.size() + 1;
             if (behind != null) {
-                cleared.put(transaction, behind);
+                cleared.computeIfAbsent(transaction, _ -> new LinkedHashSet<>()).addAll(behind);
                 released.addAll(hasWaited ? List.of(transaction) : List.of());
+                late.addAll(isLate ? List.of(transaction) : List.of());
+                if (wasParked) {
+                    unparked.add(transaction);
+                } else {
+                    changed(behind);
+                }
             }
             sealed(transaction.origin());
         }
+        Map<RowId, Rows.Opened> opened = open(cleared);
+        while (isInOutage() && park(cleared, released, late, opened)) {
+            opened = open(cleared);
+        }
+        unparked.forEach(transaction -> changed(cleared.getOrDefault(transaction, Set.of())));
+        if (!isInOutage()) {
+            parking.all().forEach(this::pend);
+        }
+        return new Opening(opened, released);
+    }
+
+    /** Gives what is parked on these rows another turn. */
+    public void changed(Collection<RowId> rows) {
+        if (!parking.isEmpty()) {
+            rows.forEach(row -> parking.watching(row).forEach(this::pend));
+        }
+    }
+
+    private boolean isInOutage() {
+        return waiting.count() > parking.waiting();
+    }
+
+    private Map<RowId, Rows.Opened> open(Map<Stamp, Set<RowId>> cleared) {
         Map<RowId, Rows.Opened> opened = new LinkedHashMap<>();
         cleared.forEach((transaction, rows) -> rows.forEach(row -> open(row, transaction, opened)));
-        return new Opening(opened, released);
+        return opened;
+    }
+
+    /** Takes out of the step what cannot show without something that waits. If there is any, all gates are closed again. */
+    private boolean park(
+            Map<Stamp, Set<RowId>> cleared, List<Stamp> released, Set<Stamp> late, Map<RowId, Rows.Opened> opened) {
+        Map<Stamp, Screening.Objection> objections = screening.objections(cleared, released);
+        // Under strict order, later transactions would wait behind it as if for a peer.
+        objections.keySet().removeIf(stamp -> stamp.isRepair() || parts.policy().isStrict(stamp));
+        if (objections.isEmpty()) {
+            return false;
+        }
+        opened.values().forEach(row -> row.closing().forEach(Runnable::run));
+        objections.forEach((transaction, objection) -> {
+            parcels.add(transaction, requireNonNull(cleared.remove(transaction)), List.of());
+            released.remove(transaction);
+            parking.add(transaction, !late.contains(transaction), objection.involved());
+            if (!late.contains(transaction)) {
+                waiting.add(transaction, objection.code(), objection.message(), objection.row());
+            }
+        });
+        return true;
     }
 
     /** Judges all that waits again, since a change of definition may have removed what it waited for. */
@@ -173,8 +233,9 @@ public final class Gatekeeper {
     /** A transaction that has been shown stays shown, whatever is claimed afterwards. */
     void claimed(Claim claim) {
         Stamp carrier = claim.carrier();
-        boolean matters =
-                carrier.isRepair() || (isHidden(carrier) && !parts.policy().distrusts(self, carrier));
+        boolean matters = carrier.isRepair()
+                || ((isHidden(carrier) || !obstacles.of(carrier).isEmpty())
+                        && !parts.policy().distrusts(self, carrier));
         if (matters && obstacles.add(claim)) {
             note(claim);
         }
@@ -252,7 +313,7 @@ public final class Gatekeeper {
         List<Long> serials = hasWaited || entry == null ? parcels.serials(transaction) : entry.parcels;
         Parcels.Contents contents = parcels.open(transaction, serials);
         List<Claim> claims = obstacles.of(transaction);
-        Obstacles.Block block = obstacles.block(claims, contents.edits());
+        Obstacles.Block block = obstacles.block(claims, contents.edits(), entry != null && entry.isLate);
         Stamp ahead = parts.policy().isStrict(transaction) ? waiting.first(transaction.origin()) : null;
         RowId row =
                 contents.rows().stream().findFirst().orElse(block == null ? null : RowId.of(block.table(), List.of()));
@@ -273,7 +334,10 @@ public final class Gatekeeper {
             waiting.add(transaction, delay, row);
             return null;
         }
-        claims.forEach(obstacles::remove);
+        if (!contents.rows().isEmpty()) {
+            // Of a transaction that has brought nothing, the claims are kept in case something comes after all.
+            claims.forEach(obstacles::remove);
+        }
         parcels.remove(transaction, serials);
         waiting.remove(transaction);
         Stamp next = transaction.equals(ahead) ? waiting.first(transaction.origin()) : null;
@@ -299,7 +363,7 @@ public final class Gatekeeper {
         Rows.Opened more = parts.rows().open(row, repairs.opening(row));
         if (!more.carriers().isEmpty()) {
             more.carriers().add(transaction);
-            opened.put(row, more);
+            opened.merge(row, more, Rows.Opened::with);
         }
     }
 

@@ -69,17 +69,23 @@ final class Obstacles {
     /**
      * A stuck edit does not block if it has arrived here too, and live routes lead to every table that the stuck one leads
      * to. Otherwise the two connected peers of a triangle could exchange nothing.
+     *
+     * @param isUnexpected whether it was thought that nothing would come
      */
     @Nullable
-    Block block(List<Claim> claims, Set<Long> arrived) {
+    Block block(List<Claim> claims, Set<Long> arrived, boolean isUnexpected) {
         Set<Reach.Cut> cuts = new HashSet<>();
         claims.forEach(claim -> cuts.add(new Reach.Cut(claim.sender(), claim.addressee())));
         for (Claim claim : claims) {
             for (Claim.Part part : claim.parts()) {
                 int edited = Gate.tableOf(part.edit());
-                for (Way way : prospects.of(claim, part, !arrived.isEmpty())) {
+                List<Way> ways = isUnexpected && !arrived.isEmpty()
+                        ? prospects.waysOf(claim, part)
+                        : prospects.of(claim, part, !arrived.isEmpty());
+                for (Way way : ways) {
                     if (!hasArrived(part.edit(), way, arrived)
-                            || (edited != 0 && !reach.leadsAround(edited, way.target(), cuts))) {
+                            || (edited != 0
+                                    && !reach.leadsAround(claim.carrier().origin(), edited, way.target(), cuts))) {
                         return new Block(claim, way.target());
                     }
                 }

@@ -90,7 +90,7 @@ final class Prospects {
         });
     }
 
-    private List<Way> waysOf(Claim claim, Claim.Part part) {
+    List<Way> waysOf(Claim claim, Claim.Part part) {
         return starts.computeIfAbsent(
                 new Start(claim.sender(), part.table()),
                 _ -> ways.get().from(catalogue.peer(claim.sender()), catalogue.relation(part.table())));

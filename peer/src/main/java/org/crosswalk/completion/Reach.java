@@ -38,16 +38,16 @@ final class Reach {
         this.ways = ways;
     }
 
-    /** By a route that uses none of these links, and passes through no other peer that one of them leads to. */
-    boolean leadsAround(int from, Relation to, Set<Cut> cuts) {
+    /** By a route that uses none of these links, and passes through no peer that one of them leads to, but for its two ends. */
+    boolean leadsAround(int origin, int from, Relation to, Set<Cut> cuts) {
         if (answers.size() > MAX_ANSWERS) {
             answers.clear();
         }
-        return answers.computeIfAbsent(new Question(from, to.id(), cuts), _ -> search(from, Node.of(to), cuts));
+        return answers.computeIfAbsent(new Question(from, to.id(), cuts), _ -> search(origin, from, Node.of(to), cuts));
     }
 
     /** Goes backwards from the goal, since most edits come from nearby. */
-    private boolean search(int from, Node goal, Set<Cut> cuts) {
+    private boolean search(int origin, int from, Node goal, Set<Cut> cuts) {
         Set<Integer> absent = new HashSet<>();
         cuts.forEach(cut -> absent.add(cut.addressee()));
         Set<Integer> seen = new HashSet<>(Set.of(goal.table()));
@@ -55,7 +55,7 @@ final class Reach {
         for (Node node = next.poll(); node != null && !seen.contains(from); node = next.poll()) {
             for (Node feeder : feeders(node)) {
                 boolean isLive = feeder.peer() == node.peer()
-                        || (node.peer() == goal.peer()
+                        || (node.peer() == goal.peer() || node.peer() == origin
                                 ? !cuts.contains(new Cut(feeder.peer(), node.peer()))
                                 : !absent.contains(node.peer()));
                 if (isLive && seen.add(feeder.table())) {

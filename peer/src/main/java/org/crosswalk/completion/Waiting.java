@@ -37,16 +37,24 @@ public final class Waiting {
         return remembered.computeIfAbsent(transaction, _ -> batch.get(key(transaction)) != null);
     }
 
+    long count() {
+        return batch.counter(COUNT);
+    }
+
     void add(Stamp transaction, String message, RowId row) {
+        add(transaction, Holds.WAITING, message, row);
+    }
+
+    void add(Stamp transaction, String code, String message, RowId row) {
         batch.count(COUNT, has(transaction) ? 0 : 1);
         batch.put(key(transaction), Batch.NOTHING);
         remembered.remove(transaction);
-        list(transaction, message, row);
+        holds.putWhole(transaction, code, message, row);
     }
 
     /** Only tells clients, of a transaction that is hidden anyway because it has no seal. */
     void list(Stamp transaction, String message, RowId row) {
-        holds.putWaiting(transaction, message, row);
+        holds.putWhole(transaction, Holds.WAITING, message, row);
     }
 
     void remove(Stamp transaction) {
@@ -54,6 +62,7 @@ public final class Waiting {
             batch.count(COUNT, -1);
             batch.delete(key(transaction));
             remembered.remove(transaction);
+            holds.remove(transaction);
         }
         holds.removeWaiting(transaction);
     }

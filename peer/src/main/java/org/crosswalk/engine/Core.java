@@ -51,10 +51,10 @@ final class Core {
         exchange = new Exchange(self, parts, Plan.of(catalogue, self), new Names(networkKey), start.nonce());
         holds = new Holds(catalogue, batch);
         Waiting waiting = new Waiting(batch, holds);
-        gatekeeper = new Gatekeeper(self, parts, exchange.sightings(), waiting);
-        completion = new Completion(self, parts, exchange, gatekeeper, limits);
         tables = new Tables(catalogue, self, batch, rows);
         admission = new Admission(parts, tables, holds, waiting::has);
+        gatekeeper = new Gatekeeper(self, parts, exchange.sightings(), waiting, admission.screening());
+        completion = new Completion(self, parts, exchange, gatekeeper, limits);
         log = new Log(self, parts, tables, admission, start.nonce());
         steps = new Steps(batch, catalogue, self, start.nonce());
         recovery = new Recovery(start, new Recovery.Parts(parts, exchange, completion, gatekeeper, log));
@@ -84,6 +84,7 @@ final class Core {
         if (!result.changes().isEmpty()) {
             nameWhatWasRepaired(result, opening);
             shown.add(steps.add(result));
+            gatekeeper.changed(result.rows());
         }
     }
 

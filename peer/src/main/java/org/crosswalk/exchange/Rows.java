@@ -1,5 +1,6 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,8 +77,15 @@ public final class Rows {
         change(id).shown = values;
     }
 
-    /** What was opened in a row: the transactions whose effects it is, and those that it names. */
-    public record Opened(Set<Stamp> carriers, Set<Stamp> named) {}
+    /** What was opened in a row: the transactions whose effects it is, those that it names, and how to close it again. */
+    public record Opened(Set<Stamp> carriers, Set<Stamp> named, List<Runnable> closing) {
+        public Opened with(Opened more) {
+            carriers.addAll(more.carriers);
+            named.addAll(more.named);
+            closing.addAll(more.closing);
+            return this;
+        }
+    }
 
     /** The gates of a row that are not open. */
     public Stream<Gate> closedGates(RowId id) {
@@ -91,7 +99,7 @@ public final class Rows {
     /** Opens those gates of a row that the test lets through. */
     public Opened open(RowId id, Predicate<Gate> mayOpen) {
         Row row = get(id);
-        Opened opened = new Opened(new TreeSet<>(), new TreeSet<>());
+        Opened opened = new Opened(new TreeSet<>(), new TreeSet<>(), new ArrayList<>());
         for (Advert advert : row.adverts) {
             if (!advert.gate.visible() && mayOpen.test(advert.gate)) {
                 opened.carriers().add(advert.gate.carrier());
@@ -101,7 +109,9 @@ public final class Rows {
                 }
                 opened.named().add(advert.born.stamp());
                 opened.named().add(advert.entry.source());
-                advert.gate = advert.gate.opened(seals);
+                Gate closed = advert.gate;
+                opened.closing().add(() -> advert.gate = closed);
+                advert.gate = closed.opened(seals);
             }
         }
         for (int i = 0; i < row.news.size(); i++) {
@@ -109,6 +119,8 @@ public final class Rows {
             if (!item.gate().visible() && mayOpen.test(item.gate())) {
                 opened.carriers().add(item.gate().carrier());
                 opened.named().add(item.at().stamp());
+                int position = i;
+                opened.closing().add(() -> row.news.set(position, item));
                 row.news.set(i, item.behind(item.gate().opened(seals)));
             }
         }

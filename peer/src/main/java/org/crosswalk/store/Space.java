@@ -44,6 +44,10 @@ public enum Space {
     PENDING('p'),
     /** transaction: whom it waits for. */
     WAITING('w'),
+    /** transaction: the rows on which it is parked. */
+    PARKED('K'),
+    /** row id, transaction: that transaction is parked until the row changes. */
+    PARKED_ON('N'),
     /** transaction, serial number: rows whose history names it. */
     TOUCHED('t'),
     /** table, rule, values: the key of the visible row that has them. */

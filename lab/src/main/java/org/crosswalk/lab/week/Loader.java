@@ -34,7 +34,7 @@ final class Loader {
         second.run(registers.consortium.size());
     }
 
-    private static List<Edit> courses(Rows rows) {
+    static List<Edit> courses(Rows rows) {
         List<Edit> edits = new ArrayList<>();
         for (int course = 0; course < Registers.COURSES; course++) {
             edits.add(Edit.insert(rows.words().course(), rows.course(Registers.courseId(rows.campus(), course))));
@@ -48,17 +48,22 @@ final class Loader {
         return edits;
     }
 
+    static List<Edit> edits(Rows rows, Student student) {
+        List<Edit> edits = new ArrayList<>(List.of(Edit.insert(rows.words().student(), rows.student(student))));
+        for (int place = 0; place < student.route.size(); place++) {
+            edits.add(Edit.insert(rows.words().enrolment(), rows.enrolment(student, place)));
+        }
+        for (Grade grade : student.liveGrades()) {
+            edits.add(Edit.insert(rows.words().exam(), rows.exam(student, grade)));
+        }
+        return edits;
+    }
+
     private void students(Rows rows) throws IOException, InterruptedException {
         List<Student> students = registers.own(rows.campus());
         List<Edit> edits = new ArrayList<>();
         for (Student student : students) {
-            edits.add(Edit.insert(rows.words().student(), rows.student(student)));
-            for (int place = 0; place < student.route.size(); place++) {
-                edits.add(Edit.insert(rows.words().enrolment(), rows.enrolment(student, place)));
-            }
-            for (Grade grade : student.liveGrades()) {
-                edits.add(Edit.insert(rows.words().exam(), rows.exam(student, grade)));
-            }
+            edits.addAll(edits(rows, student));
             if (edits.size() >= editsInATransaction || student.id == students.getLast().id) {
                 commit(rows.campus(), "students-to-" + student.id, edits);
                 edits.clear();

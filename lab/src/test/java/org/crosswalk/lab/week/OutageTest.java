@@ -1,0 +1,34 @@
+package org.crosswalk.lab.week;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Multisets;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OutageTest {
+    @Test
+    void whatShowsStaysWhileCampusesComeAndGo(@TempDir Path folder) throws IOException {
+        VirtualWeek calm = new VirtualWeek(folder.resolve("calm"), 16, 4_000, 100, 3);
+        calm.run(50);
+        calm.cluster.runUntilQuiet();
+
+        VirtualWeek troubled = new VirtualWeek(folder.resolve("troubled"), 16, 4_000, 100, 3);
+        int[] absent = {3, 1, 9, 7, 6, 5};
+        troubled.host(absent[0]).setOffline(true);
+        for (int i = 1; i < absent.length; i++) {
+            troubled.host(absent[i]).setOffline(true);
+            troubled.run(10);
+            assertThat(troubled.holds()).containsKey("waiting_for_peer");
+            troubled.host(absent[i - 1]).setOffline(false);
+        }
+        troubled.host(absent[absent.length - 1]).setOffline(false);
+        troubled.cluster.runUntilQuiet();
+
+        assertThat(troubled.breaches).isEmpty();
+        assertThat(Multisets.difference(troubled.removals, calm.removals)).isEmpty();
+        assertThat(troubled.holds()).isEqualTo(calm.holds());
+    }
+}

@@ -1,0 +1,81 @@
+package org.crosswalk.admission;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+
+/**
+ * Finds the arrivals that would break a constraint for want of something that has not had its turn. A {@link Trial} could
+ * blame that on what already shows, and would try all of them again with each new one. So they stay behind their gates.
+ */
+public final class Screening {
+    /** What an arrival would break, and the rows whose change may mend that. */
+    public record Objection(String code, String message, RowId row, Set<RowId> involved) {}
+
+    private final Trial.Court court;
+    private final Holds holds;
+
+    Screening(Trial.Court court, Holds holds) {
+        this.court = court;
+        this.holds = holds;
+    }
+
+    /** Takes the rows that each transaction has just opened, and changes nothing. */
+    public Map<Stamp, Objection> objections(Map<Stamp, Set<RowId>> opened, List<Stamp> released) {
+        Map<RowId, Set<Stamp>> openers = new LinkedHashMap<>();
+        opened.forEach((stamp, rows) -> note(stamp, rows, openers));
+        released.forEach(stamp -> court.touched().from(stamp, false).forEach((_, rows) -> note(stamp, rows, openers)));
+        Map<Unit, Boolean> hidden = new HashMap<>();
+        Scene scene = new Scene(court, unit -> hidden.computeIfAbsent(unit, holds::has));
+        Map<Stamp, Objection> objections = new LinkedHashMap<>();
+        for (Fault fault : new Inspector(scene, court.policy(), scene.refresh(openers.keySet())).faults()) {
+            if (fault.involved().stream().anyMatch(row -> isIncomplete(scene.actor(row).history))) {
+                Violation violation = fault.violation();
+                for (Stamp culprit : culprits(fault, openers)) {
+                    objections
+                            .computeIfAbsent(
+                                    culprit,
+                                    _ -> new Objection(
+                                            violation.reason().code(),
+                                            violation.message(),
+                                            fault.row(),
+                                            new LinkedHashSet<>()))
+                            .involved()
+                            .addAll(fault.involved());
+                }
+            }
+        }
+        return objections;
+    }
+
+    private static void note(Stamp opener, Set<RowId> rows, Map<RowId, Set<Stamp>> openers) {
+        rows.forEach(
+                row -> openers.computeIfAbsent(row, _ -> new LinkedHashSet<>()).add(opener));
+    }
+
+    /** The one that is blamed, if it has just arrived; else all that have just changed the rows. */
+    private static Set<Stamp> culprits(Fault fault, Map<RowId, Set<Stamp>> openers) {
+        Set<Stamp> all = new LinkedHashSet<>();
+        fault.involved().forEach(row -> all.addAll(openers.getOrDefault(row, Set.of())));
+        return all.contains(fault.blamed().stamp()) ? Set.of(fault.blamed().stamp()) : all;
+    }
+
+    /** A row that nothing has come for may be stuck on its way. */
+    private boolean isIncomplete(History history) {
+        return history.spells().isEmpty()
+                || court.rows().closedGates(history.id()).findAny().isPresent()
+                || history.spells().stream()
+                        .anyMatch(spell -> isWaiting(spell.source())
+                                || isWaiting(spell.start())
+                                || (spell.end() != null && isWaiting(spell.end())));
+    }
+
+    private boolean isWaiting(Unit unit) {
+        return court.isWaiting().test(unit.stamp());
+    }
+}

@@ -1,0 +1,77 @@
+package org.crosswalk.completion;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+
+/** The complete transactions that stay behind their gates, because they would break a constraint without one that waits. */
+final class Parking {
+    private static final String ALL = "parked";
+    private static final String WAITING = "parked and waiting";
+
+    private final Batch batch;
+
+    Parking(Batch batch) {
+        this.batch = batch;
+    }
+
+    boolean isEmpty() {
+        return batch.counter(ALL) == 0;
+    }
+
+    /** How many of them are among the {@link Waiting}. The others are late parts of transactions that already show. */
+    long waiting() {
+        return batch.counter(WAITING);
+    }
+
+    void add(Stamp transaction, boolean isWaiting, Set<RowId> watched) {
+        Encoder out = new Encoder().flag(isWaiting);
+        batch.put(key(transaction), out.list(watched, row -> row.write(out)));
+        watched.forEach(row -> batch.put(transaction.write(prefix(row)), Batch.NOTHING));
+        batch.count(ALL, 1);
+        batch.count(WAITING, isWaiting ? 1 : 0);
+    }
+
+    /** Returns whether it was parked. */
+    boolean remove(Stamp transaction) {
+        byte[] value = isEmpty() ? null : batch.get(key(transaction));
+        if (value != null) {
+            Decoder in = new Decoder(value);
+            batch.count(WAITING, in.flag() ? -1 : 0);
+            batch.count(ALL, -1);
+            in.list(() -> RowId.read(in)).forEach(row -> batch.delete(transaction.write(prefix(row))));
+            batch.delete(key(transaction));
+        }
+        return value != null;
+    }
+
+    List<Stamp> all() {
+        return stampsAfter(Space.PARKED.key());
+    }
+
+    List<Stamp> watching(RowId row) {
+        return stampsAfter(prefix(row));
+    }
+
+    private List<Stamp> stampsAfter(Encoder prefix) {
+        List<Stamp> found = new ArrayList<>(0);
+        if (!isEmpty()) {
+            batch.forEach(prefix, (key, _) -> found.add(Stamp.read(new Decoder(key, prefix.size()))));
+        }
+        return found;
+    }
+
+    private static Encoder key(Stamp transaction) {
+        return transaction.write(Space.PARKED.key());
+    }
+
+    private static Encoder prefix(RowId row) {
+        return row.write(Space.PARKED_ON.key());
+    }
+}
