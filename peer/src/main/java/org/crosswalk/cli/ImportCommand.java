@@ -68,6 +68,12 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--dates", paramLabel = "dmy|mdy", description = "How to read a date such as 01/02/2025.")
     private SheetOptions.@Nullable DateOrder dates;
 
+    @Option(
+            names = "--years-from",
+            paramLabel = "YEAR",
+            description = "Read a date such as 30/06/25 as this year or later.")
+    private @Nullable Integer yearsFrom;
+
     @Option(names = "--null", paramLabel = "TEXT", description = "A text that stands for an empty cell, such as n/a.")
     private @Nullable String nullText;
 
@@ -76,8 +82,11 @@ final class ImportCommand implements Callable<Integer> {
         if (batchRows < 1 || batchRows > RemoteTables.MAX_EDITS) {
             throw new ParameterException(spec.commandLine(), "--batch must be 1 to " + RemoteTables.MAX_EDITS);
         }
+        if (yearsFrom != null && (yearsFrom < 1000 || yearsFrom > 9900)) {
+            throw new ParameterException(spec.commandLine(), "--years-from takes a year of four digits, such as 1950");
+        }
         ignored.forEach(heading -> columns.put(heading, ""));
-        SheetOptions options = new SheetOptions(encoding, columns, decimal, dates, nullText);
+        SheetOptions options = new SheetOptions(encoding, columns, decimal, dates, yearsFrom, nullText);
         PrintWriter err = spec.commandLine().getErr();
         Progress progress = new Progress(err);
         RemoteTables remote = peer.tables();

@@ -22,6 +22,8 @@ import picocli.CommandLine.Spec;
 /** {@code crosswalk sql}. */
 @Command(name = "sql", description = "Runs SELECT, INSERT, UPDATE and DELETE at a peer, or opens a shell for them.")
 final class SqlCommand implements Callable<Integer> {
+    private static final int MAX_SCRIPT_BYTES = 64 << 20;
+
     @Spec
     private CommandSpec spec;
 
@@ -94,10 +96,12 @@ final class SqlCommand implements Callable<Integer> {
     }
 
     private static String standardInput() throws IOException {
+        byte[] script = System.in.readNBytes(MAX_SCRIPT_BYTES + 1);
+        if (script.length > MAX_SCRIPT_BYTES) {
+            throw new IOException("a script may have " + (MAX_SCRIPT_BYTES >> 20) + " MiB; split it, or use import");
+        }
         try {
-            return UTF_8.newDecoder()
-                    .decode(ByteBuffer.wrap(System.in.readAllBytes()))
-                    .toString();
+            return UTF_8.newDecoder().decode(ByteBuffer.wrap(script)).toString();
         } catch (CharacterCodingException e) {
             throw new IOException("standard input is not UTF-8 text", e);
         }

@@ -36,7 +36,7 @@ public final class CheckedSheet {
             throw new NoSuchFileException(file.toString());
         }
         if (!Files.isRegularFile(file) || Files.size(file) > MAX_BYTES) {
-            throw new SheetException(file + " must be a plain file of at most " + (MAX_BYTES >> 30) + " GiB");
+            throw new SheetException("it must be a plain file of at most " + (MAX_BYTES >> 30) + " GiB");
         }
         try (Sheet sheet = new Sheet(file, table, options)) {
             if (sheet.header.line() > 1) {
@@ -50,6 +50,9 @@ public final class CheckedSheet {
             reader.observedAll();
         }
         check(progress);
+        if (reader.firstRounding != null) {
+            progress.note("Numbers are rounded to fit their columns, first on " + reader.firstRounding + ".");
+        }
     }
 
     public long rows() {

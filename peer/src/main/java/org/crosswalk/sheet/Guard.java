@@ -13,6 +13,9 @@ final class Guard {
     private static final String PLACEHOLDER = "?placeholder:";
     private static final String FORMULA_STARTS = "=+-@\uFF1D\uFF0B\uFF0D\uFF20";
 
+    /** The end-of-file mark of DOS, a space without width, two marks of direction, and the byte order mark. */
+    private static final String UNSEEN = "\u001A\u200B\u200E\u200F\uFEFF";
+
     /** Spreadsheets keep leading zeros if a cell is written like this. */
     private static final Pattern TEXT_FORMULA = Pattern.compile("=\"[^\"]*\"");
 
@@ -43,7 +46,7 @@ final class Guard {
         return new Value.Text(formula ? text.substring(2, text.length() - 1) : text);
     }
 
-    /** Unlike {@link String#strip}, this takes off no-break spaces too. */
+    /** Unlike {@link String#strip}, this takes off no-break spaces too, and the unseen marks that copying leaves. */
     static String trim(String text) {
         int start = 0;
         int end = text.length();
@@ -70,6 +73,6 @@ final class Guard {
     }
 
     private static boolean isSpace(char c) {
-        return Character.isWhitespace(c) || Character.isSpaceChar(c);
+        return Character.isWhitespace(c) || Character.isSpaceChar(c) || UNSEEN.indexOf(c) >= 0;
     }
 }

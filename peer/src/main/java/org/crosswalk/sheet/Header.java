@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
 import org.crosswalk.network.Table;
 import org.crosswalk.sql.syntax.SqlText;
 import org.crosswalk.value.Value;
@@ -27,25 +28,28 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
     static final int UNNAMED = -1;
 
     private static final int MAX_TITLE_LINES = 50;
-    private static final Pattern GAPS = Pattern.compile("[\\h_\\-\\uFEFF]+");
+    private static final int MAX_HEADER_LINES = 20;
+    private static final Pattern GAPS = Pattern.compile("[\\h\\v_\\-\\uFEFF]+");
     private static final List<CSVFormat> FORMATS = List.of(format(','), format(';'), format('\t'), format('|'));
 
     /** Leaves the reader at the line after it. */
     static Header find(BufferedReader in, Table table, SheetOptions options) throws IOException {
         Header best = new Header(1, FORMATS.getFirst(), List.of(), List.of());
+        List<String> lines = new ArrayList<>();
         for (int line = 1; line <= MAX_TITLE_LINES; line++) {
             String text = in.readLine();
             if (text == null) {
                 break;
             }
-            if (line == 1 && text.startsWith("PK\3\4")) {
-                throw new SheetException("this is a workbook; save its sheet as CSV");
-            }
-            Sheet.checkEncoding(text, line, options);
-            for (CSVFormat format : FORMATS) {
-                List<String> headings = cells(text, format);
-                Header candidate = new Header(line, format, headings, columns(headings, table, options));
-                best = candidate.known() > best.known() ? candidate : best;
+            SheetText.checkEncoding(text, line, options);
+            lines.add(text);
+            // A heading may be wrapped, and then the header starts some lines above.
+            for (int first = Math.max(0, line - MAX_HEADER_LINES); first < line; first++) {
+                for (CSVFormat format : FORMATS) {
+                    List<String> headings = cells(String.join("\n", lines.subList(first, line)), format);
+                    Header candidate = new Header(line, format, headings, columns(headings, table, options));
+                    best = candidate.known() > best.known() ? candidate : best;
+                }
             }
             if (best.known() > 0 && best.missingKey(table).isEmpty()) {
                 break;
@@ -115,9 +119,11 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
         return GAPS.matcher(heading).replaceAll("").toLowerCase(Locale.ROOT);
     }
 
-    private static List<String> cells(String line, CSVFormat format) throws IOException {
-        try (CSVParser parser = CSVParser.parse(line, format)) {
-            return parser.stream().flatMap(row -> row.stream().map(Guard::trim)).toList();
+    /** None, unless the text is exactly one row. */
+    private static List<String> cells(String text, CSVFormat format) throws IOException {
+        try (CSVParser parser = CSVParser.parse(text, format)) {
+            List<CSVRecord> rows = parser.stream().limit(2).toList();
+            return rows.size() == 1 ? rows.getFirst().stream().map(Guard::trim).toList() : List.of();
         } catch (UncheckedIOException _) {
             // A title may have quotes anywhere.
             return List.of();

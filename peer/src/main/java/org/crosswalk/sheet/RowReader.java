@@ -1,5 +1,7 @@
 package org.crosswalk.sheet;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,8 @@ final class RowReader {
     /** How a spreadsheet saves a long number whose last digits it no longer shows. */
     private static final Pattern SHORTENED = Pattern.compile(".*\\d[eE]\\+?[1-9]\\d+");
 
+    private static final MathContext SHOWN_DIGITS = new MathContext(14);
+
     private final Table table;
     private final Header header;
     private final SheetOptions options;
@@ -28,12 +32,20 @@ final class RowReader {
     private final Convention<DateOrder> dates;
     private boolean commaInNumber;
 
+    /** The first number that had more decimals than its column, if any has been read. */
+    @Nullable
+    String firstRounding;
+
     RowReader(Table table, Header header, SheetOptions options) {
         this.table = table;
         this.header = header;
         this.options = options;
         numbers = new Convention<>("--decimal", DecimalMark.class, options.decimal(), NumberSpelling::read);
-        dates = new Convention<>("--dates", DateOrder.class, options.dates(), TimeSpelling::read);
+        dates = new Convention<>(
+                "--dates",
+                DateOrder.class,
+                options.dates(),
+                (text, order) -> TimeSpelling.read(text, order, options.yearsFrom()));
     }
 
     void observe(Sheet.Row row) {
@@ -76,7 +88,10 @@ final class RowReader {
                 throw new SheetException(
                         row.line(),
                         "cell " + (i + 1) + ", " + quoted(row.cells().get(i))
-                                + ", is under no heading; a separator inside a cell needs quotes round the cell");
+                                + ", is under no heading; "
+                                + (i < header.columns().size()
+                                        ? "give it one, or leave it out with --ignore ''"
+                                        : "a separator inside a cell needs quotes round the cell"));
             }
         }
         table.checks().forEach(check -> check(check, cells, row.line()));
@@ -111,34 +126,61 @@ final class RowReader {
                 return;
             }
             Type type = column.type();
-            cells.put(position, type.fit(value instanceof Value.Text(String text) ? parse(text, type) : value));
+            Value written = value instanceof Value.Text(String text) ? parse(text, type) : value;
+            Value fitted = type.fit(written);
+            if (firstRounding == null && isRounded(written, fitted)) {
+                firstRounding = "line " + row.line() + ": " + column.name() + ": " + Values.plain(written) + " becomes "
+                        + Values.plain(fitted);
+            }
+            cells.put(position, fitted);
         } catch (ValueException e) {
             throw new SheetException(row.line(), column.name() + ": " + e.getMessage());
         }
+    }
+
+    /** Noise in the last digits, which a spreadsheet's arithmetic leaves, does not count. */
+    private static boolean isRounded(Value written, Value fitted) {
+        return written instanceof Value.Decimal(BigDecimal exact)
+                && fitted instanceof Value.Decimal(BigDecimal kept)
+                && exact.compareTo(kept) != 0
+                && exact.round(SHOWN_DIGITS).compareTo(kept) != 0;
     }
 
     private Value parse(String text, Type type) {
         return switch (type.kind()) {
             case TEXT -> new Value.Text(text);
             case BOOLEAN -> new Cast(new Expression.Literal(new Value.Text(text)), type).evaluate(new Value[0]);
-            case DATE, TIMESTAMP ->
-                required(dates.read(text), text, "a date with a year of four digits, such as 2025-06-30");
+            case DATE, TIMESTAMP -> date(text);
             case INTEGER, DECIMAL, REAL -> {
                 if (type.kind() != Type.Kind.REAL
                         && text.indexOf('+') > 0
                         && SHORTENED.matcher(text).matches()) {
                     throw new ValueException(quoted(text) + " has lost digits; save the column with all of them shown");
                 }
-                yield required(numbers.read(text), text, "a number");
+                // An apostrophe is how a spreadsheet keeps an id a text.
+                Value number = numbers.read(text.startsWith("'") ? text.substring(1) : text);
+                if (number == null) {
+                    throw new ValueException(quoted(text) + " is not a number");
+                }
+                yield number;
             }
         };
     }
 
-    private static Value required(@Nullable Value value, String text, String what) {
-        if (value == null) {
-            throw new ValueException(quoted(text) + " is not " + what);
+    private Value date(String text) {
+        Value date = dates.read(text);
+        if (date != null) {
+            return date;
         }
-        return value;
+        if (options.yearsFrom() == null && TimeSpelling.hasShortYear(text)) {
+            throw new ValueException(
+                    quoted(text) + " has a year of two digits; say where such years begin, as in --years-from 1950");
+        }
+        // Spreadsheets count from 1900 or from 1904, and the file does not say which.
+        throw new ValueException(quoted(text)
+                + (text.matches("\\d{5}([.,]\\d+)?")
+                        ? " is a spreadsheet's number for a day; format the column as a date, and save it again"
+                        : " is not a date, such as 2025-06-30"));
     }
 
     private static String quoted(String text) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param encoding counts only if the file has no byte order mark
  * @param columns the table's column for a heading of another name; an empty name leaves that column of the file out
+ * @param yearsFrom the first of the hundred years that two digits may stand for
  * @param nullText a text that stands for an empty cell, such as {@code n/a}
  */
 public record SheetOptions(
@@ -16,6 +17,7 @@ public record SheetOptions(
         Map<String, String> columns,
         @Nullable DecimalMark decimal,
         @Nullable DateOrder dates,
+        @Nullable Integer yearsFrom,
         @Nullable String nullText) {
     public enum DecimalMark {
         POINT,

@@ -13,12 +13,13 @@ import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.crosswalk.sheet.SheetOptions.DateOrder;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** Reads dates, with or without a time of day. A year has four digits, since 55 is as likely a birth as an expiry. */
+/** Reads dates, with or without a time of day. A century is never guessed: 55 is as likely a birth as an expiry. */
 final class TimeSpelling {
     private record Spelling(Pattern start, DateTimeFormatter dayFirst, DateTimeFormatter monthFirst) {
         Spelling(String start, String dayFirst, String monthFirst) {
@@ -32,6 +33,13 @@ final class TimeSpelling {
 
     private static final String GAP = "[-][/][.][,][ ]";
     private static final String MONTH = "[MMMM][MMM]";
+    private static final String WEEKDAY = "[EEEE[,] ][EEE[,] ]";
+
+    /** What people write and no pattern reads: the ends of "1st" and of "Sept". */
+    private static final Pattern FLOURISH = Pattern.compile("(?i)(?<=\\d)(st|nd|rd|th)\\b|(?<=\\bsep)t\\b");
+
+    private static final Pattern SHORT_YEAR = Pattern.compile(
+            "(?:\\d\\d?[-/. ]+(?:\\d\\d?|\\p{L}+)|\\p{L}+\\.? \\d\\d?)[-/., ]+(?<year>\\d\\d)(?![\\d:])");
 
     /** The first whose start fits is the one. Where dots part a date, the day always comes first. */
     private static final List<Spelling> SPELLINGS = List.of(
@@ -40,12 +48,23 @@ final class TimeSpelling {
             new Spelling("\\d\\d?\\. ?\\d", "d.[ ]M.[ ]uuuu[.]"),
             new Spelling("\\d\\d?[-/]\\d", "d[-][/]M[-][/]uuuu", "M[-][/]d[-][/]uuuu"),
             new Spelling("\\d", "d" + GAP + MONTH + GAP + "uuuu"),
-            new Spelling("\\p{L}", "[EEEE, ][EEE, ]" + MONTH + GAP + "d" + GAP + "uuuu"));
+            new Spelling("\\p{L}+,? \\d\\d?\\W+\\p{L}", WEEKDAY + "d" + GAP + MONTH + GAP + "uuuu"),
+            new Spelling("\\p{L}", WEEKDAY + MONTH + GAP + "d" + GAP + "uuuu"));
 
     private TimeSpelling() {}
 
+    static boolean hasShortYear(String text) {
+        return SHORT_YEAR.matcher(text).lookingAt();
+    }
+
     /** A timestamp in UTC, which a time without an offset is taken to be in. */
-    static @Nullable Value read(String text, DateOrder order) {
+    static @Nullable Value read(String written, DateOrder order, @Nullable Integer yearsFrom) {
+        String text = FLOURISH.matcher(written).replaceAll("");
+        Matcher shortYear = SHORT_YEAR.matcher(text);
+        if (yearsFrom != null && shortYear.lookingAt()) {
+            int year = yearsFrom + Math.floorMod(Integer.parseInt(shortYear.group("year")) - yearsFrom, 100);
+            text = text.substring(0, shortYear.start("year")) + year + text.substring(shortYear.end());
+        }
         for (Spelling spelling : SPELLINGS) {
             if (spelling.start().matcher(text).lookingAt()) {
                 return read(

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,7 +39,7 @@ class SheetTest {
             .peer("north")
             .tables()
             .get("grade");
-    private static final SheetOptions PLAIN = new SheetOptions(UTF_8, Map.of(), null, null, null);
+    private static final SheetOptions PLAIN = new SheetOptions(UTF_8, Map.of(), null, null, null, null);
     private static final String CLEAN = "student_id,name,mark,day\n1001,Zoë,8.5,2025-06-30\n1002,Bo,,2025-02-01\n";
     private static final List<String> ROWS = List.of("1001|Zoë|8.500|2025-06-30", "1002|Bo|NULL|2025-02-01");
 
@@ -59,6 +61,10 @@ class SheetTest {
                 CLEAN.replace("2025-06-30", "6/30/2025").replace("2025-02-01", "2/1/2025 0:00"),
                 CLEAN.replace("2025-06-30", "30-Jun-2025").replace("2025-02-01", "\"February 1, 2025\""),
                 CLEAN.replace("2025-06-30", "2025/6/30").replace("2025-02-01", "1.2.2025"),
+                CLEAN.replace("2025-06-30", "Monday 30th June 2025").replace("2025-02-01", "\"Sat, Feb 1st, 2025\""),
+                "Grades\n" + CLEAN.replace("student_id", "\"Student\nID\""),
+                CLEAN.replace("\n1002", "\n\uFEFFstudent_id,name,mark,day\n\u200B1002") + "\u001A",
+                CLEAN.replace("1001", "'1001"),
                 CLEAN.replace("1001", "=\"1001\""));
     }
 
@@ -86,7 +92,9 @@ class SheetTest {
             student_id,day~1,01/02/2025            | line 2: day: '01/02/2025' may mean 2025-02-01T00:00:00 or
             student_id;mark~1;1,234                | line 2: mark: '1,234' may mean 1234 or 1.234; say which with --decimal
             student_id,mark~1,"1,234"              | line 2: mark: '1,234' may mean
-            student_id,day~1,30/06/25              | line 2: day: '30/06/25' is not a date
+            student_id,day~1,30/06/25              | line 2: day: '30/06/25' has a year of two digits
+            student_id,day~1,45838                 | line 2: day: '45838' is a spreadsheet's number for a day
+            ,student_id~0,1                        | line 2: cell 1, '0', is under no heading; give it one
             student_id,day~1,2025-02-30            | line 2: day: '2025-02-30' is not a date
             student_id,mark~1,8~2,8500             | line 3: (8500.000) breaks CHECK (mark <= 2000)
             student_id,mark~1,8,5                  | line 2: cell 3, '5', is under no heading
@@ -114,17 +122,42 @@ class SheetTest {
                 Map.of("Nr", "student_id", "Room", ""),
                 SheetOptions.DecimalMark.COMMA,
                 SheetOptions.DateOrder.MDY,
+                1950,
                 "n/a");
-        String text = "Nr;name;Room;mark;day;passed\n1.001;Zoë;7;1,234;01/02/2025;Yes\n2;n/a;;n/a;;\n";
+        String text =
+                "Nr;name;Room;mark;day;passed\n1.001;Zoë;7;1,234;01/02/2025;Yes\n2;n/a;;n/a;;\n3;;;;1/2/49;\n4;;;;2-Jan-50;\n";
         assertThat(lines(text.getBytes(ISO_8859_1), options))
-                .containsExactly("1001|Zoë|1.234|2025-01-02|true", "2|NULL|NULL|NULL");
+                .containsExactly(
+                        "1001|Zoë|1.234|2025-01-02|true",
+                        "2|NULL|NULL|NULL",
+                        "3|NULL|NULL|2049-01-02",
+                        "4|NULL|NULL|1950-01-02");
     }
 
     @Test
     void anEncodingIsNeverGuessed() throws IOException {
         assertThat(lines(("\uFEFF" + CLEAN).getBytes(UTF_16LE), PLAIN)).isEqualTo(ROWS);
+        assertThat(lines(CLEAN.getBytes(UTF_16LE), PLAIN)).isEqualTo(ROWS);
+        assertThat(lines(("\uFEFF" + CLEAN).getBytes(StandardCharsets.UTF_32LE), PLAIN))
+                .isEqualTo(ROWS);
         assertThatThrownBy(() -> lines(CLEAN.getBytes(ISO_8859_1), PLAIN))
                 .hasMessageStartingWith("line 2: this is not UTF-8 text");
+    }
+
+    @Test
+    void aRowWithoutEndIsRefused() {
+        byte[] file = (CLEAN + "1003,\"" + "x".repeat(51_000_000)).getBytes(UTF_8);
+        assertThatThrownBy(() -> lines(file, PLAIN)).hasMessageStartingWith("line 4: a row may have");
+        assertThatThrownBy(() -> lines(",".repeat(2_000_000).getBytes(UTF_8), PLAIN))
+                .hasMessageStartingWith("there is no header in its first");
+    }
+
+    @Test
+    void roundingIsReported() throws IOException {
+        Path file = Files.writeString(folder.resolve("sheet.csv"), "student_id,mark\n1,8.1000000000000014\n2,8.1235\n");
+        StringWriter said = new StringWriter();
+        new CheckedSheet(file, GRADE, PLAIN, new Progress(new PrintWriter(said)));
+        assertThat(said.toString()).contains("first on line 3: mark: 8.1235 becomes 8.124");
     }
 
     @Test
