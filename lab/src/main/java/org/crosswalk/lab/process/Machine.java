@@ -83,10 +83,13 @@ public final class Machine {
 
     public synchronized void setFrozen(boolean frozen) throws IOException {
         this.frozen = frozen;
-        long id =
-                Objects.requireNonNull(process, () -> name + " is not running").pid();
+        setFrozen(
+                Objects.requireNonNull(process, () -> name + " is not running").toHandle(), frozen);
+    }
+
+    public static void setFrozen(ProcessHandle process, boolean frozen) throws IOException {
         // Java sends no such signal, and not every system has a kill other than the shell's.
-        String command = "kill -" + (frozen ? "STOP " : "CONT ") + id;
+        String command = "kill -" + (frozen ? "STOP " : "CONT ") + process.pid();
         if (new ProcessBuilder("sh", "-c", command).start().onExit().join().exitValue() != 0) {
             throw new IOException(command + " failed");
         }

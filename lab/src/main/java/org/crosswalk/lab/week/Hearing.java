@@ -94,7 +94,8 @@ final class Hearing {
         List<Write> followed =
                 all.stream().filter(write -> write.cell().topic().isFollowed()).toList();
         withSeveralWrites += followed.size() > 1 ? 1 : 0;
-        if (requireWhole(followed, shown(transaction), Breach.Kind.SPLIT) && named < shown(transaction)) {
+        Integer begun = firstWrite.get(transaction);
+        if (begun == null || (requireWhole(followed, begun, Breach.Kind.SPLIT) && named < begun)) {
             requireWhole(followed, named, Breach.Kind.NAMED_EARLY);
         }
     }

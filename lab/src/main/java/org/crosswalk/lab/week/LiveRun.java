@@ -124,7 +124,10 @@ final class LiveRun {
         long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(patience);
         List<Long> activity = List.of();
         while ((live.underWay.get() > 0 || troubles.stream().anyMatch(Trouble::busy)) && System.nanoTime() < deadline) {
-            if (options.audit && down.isEmpty() && sender.hasAllAnswers()) {
+            if (options.audit
+                    && down.isEmpty()
+                    && sender.hasAllAnswers()
+                    && troubles.stream().noneMatch(Trouble::busy)) {
                 List<Long> before = activity;
                 activity = peers.activityAtRest();
                 if (!activity.isEmpty() && activity.equals(before)) {

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.week;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -26,6 +27,12 @@ final class RunOptions {
 
     @Option(names = "--kill-hub", description = "Kill a hub halfway through the load, and restart it afterwards.")
     boolean killHub;
+
+    @Option(
+            names = "--mishaps",
+            paramLabel = "SECONDS",
+            description = "Wipe one campus after another, or kill it, freeze it or take it offline for this long.")
+    int mishapSeconds;
 
     @Option(names = "--laptop-edits", paramLabel = "N", description = "Edits that the laptop returns with.")
     int laptopEdits;
@@ -54,6 +61,9 @@ final class RunOptions {
         }
         if (offlinePercent > 0 || killHub) {
             troubles.add(new Outage(stage, offlinePercent, killHub ? seconds / 2 : -1));
+        }
+        if (mishapSeconds > 0) {
+            troubles.add(new Mishaps(stage, Duration.ofSeconds(mishapSeconds)));
         }
         return troubles;
     }

@@ -152,6 +152,9 @@ public final class WeekCommand implements Callable<Integer> {
         require(
                 !options.audit || (options.laptopEdits == 0 && options.resolvedCells == 0),
                 "--audit goes with neither --laptop-edits nor --resolve");
+        require(
+                options.mishapSeconds == 0 || (options.audit && options.offlinePercent == 0 && !options.killHub),
+                "--mishaps needs --audit, and goes with neither --offline nor --kill-hub");
         require(options.offlinePercent >= 0 && options.offlinePercent <= 50, "--offline must be from 0 to 50");
     }
 

@@ -1,0 +1,45 @@
+package org.crosswalk.lab.week;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.crosswalk.lab.process.Fleet;
+import org.crosswalk.lab.process.Machine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** A small audited grading week on real peers, of which one after another is harmed. */
+class MishapsTest {
+    @Test
+    void everyStepAndEveryFinalRowIsRight(@TempDir Path folder) throws IOException {
+        Path launcher = Files.writeString(
+                folder.resolve("crosswalk"),
+                Machine.launcher().stream().collect(joining("' '", "#!/bin/sh\nexec '", "' \"$@\"\n")));
+        Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+        StringWriter printed = new StringWriter();
+
+        int exit = new CommandLine(new WeekCommand())
+                .setOut(new PrintWriter(printed))
+                .setErr(new PrintWriter(printed))
+                .execute(
+                        "--dir=" + folder,
+                        "--crosswalk=" + launcher,
+                        "--port=" + Fleet.freePort(),
+                        "--peers=12",
+                        "--rows=8000",
+                        "--rate=50",
+                        "--seconds=45",
+                        "--mishaps=6",
+                        "--audit");
+
+        assertThat(exit).as(printed::toString).isZero();
+        assertThat(printed.toString()).contains("WIPE", "KILL", "FREEZE", "OFFLINE", ": 0 differences");
+    }
+}
