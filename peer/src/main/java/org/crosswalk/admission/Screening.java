@@ -1,13 +1,20 @@
 package org.crosswalk.admission;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.crosswalk.exchange.Candidate;
+import org.crosswalk.exchange.Candidates;
+import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Lifetime;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
 
 /**
  * Finds the arrivals that would break a constraint for want of something that has not had its turn. A {@link Trial} could
@@ -32,12 +39,15 @@ public final class Screening {
         released.forEach(stamp -> court.touched().from(stamp, false).forEach((_, rows) -> note(stamp, rows, openers)));
         Map<Unit, Boolean> hidden = new HashMap<>();
         Scene scene = new Scene(court, unit -> hidden.computeIfAbsent(unit, holds::has));
+        List<Fault> faults =
+                new ArrayList<>(new Inspector(scene, court.policy(), scene.refresh(openers.keySet())).faults());
+        faults.removeIf(fault -> fault.involved().stream().noneMatch(row -> isIncomplete(scene.actor(row).history)));
+        openers.keySet().forEach(row -> faults.addAll(flickers(scene.actor(row))));
         Map<Stamp, Objection> objections = new LinkedHashMap<>();
-        for (Fault fault : new Inspector(scene, court.policy(), scene.refresh(openers.keySet())).faults()) {
-            if (fault.involved().stream().anyMatch(row -> isIncomplete(scene.actor(row).history))) {
-                Violation violation = fault.violation();
-                for (Stamp culprit : culprits(fault, openers)) {
-                    objections
+        for (Fault fault : faults) {
+            Violation violation = fault.violation();
+            culprits(fault, openers)
+                    .forEach(culprit -> objections
                             .computeIfAbsent(
                                     culprit,
                                     _ -> new Objection(
@@ -46,11 +56,45 @@ public final class Screening {
                                             fault.row(),
                                             new LinkedHashSet<>()))
                             .involved()
-                            .addAll(fault.involved());
+                            .addAll(fault.involved()));
+        }
+        return objections;
+    }
+
+    /** A value must not go if another derivation of it has come, and is only hidden. */
+    private List<Fault> flickers(Scene.Actor actor) {
+        RowId row = actor.history.id();
+        List<Value> before = actor.states.getFirst();
+        List<Value> after = actor.view.values();
+        if (before == null
+                || before.equals(after)
+                || court.rows().closedGates(row).findAny().isEmpty()) {
+            return List.of();
+        }
+        List<Fault> found = new ArrayList<>(0);
+        for (Candidate candidate : Candidates.of(
+                court.rows().get(row),
+                court.policy(),
+                _ -> true,
+                news -> news.gate().visible())) {
+            Entry entry = candidate.entry();
+            Lifetime life = candidate.standing();
+            boolean goes = entry.column() == Relation.EXISTS
+                    ? after == null
+                    : after != null
+                            && entry.value().equals(before.get(entry.column()))
+                            && !entry.value().equals(after.get(entry.column()));
+            if (goes && !life.isEmpty() && life.end(life.spells() - 1).stamp().equals(Stamp.LAST)) {
+                Unit remover = actor.view.remover(spell -> spell.entry().equals(entry));
+                if (remover != null
+                        && actor.history.spells().stream()
+                                .noneMatch(spell -> spell.entry().equals(entry) && actor.view.isOn(spell))) {
+                    found.add(new Fault(
+                            Violation.supportHeld(actor.history.relation(), row.key()), remover, row, List.of(row)));
                 }
             }
         }
-        return objections;
+        return found;
     }
 
     private static void note(Stamp opener, Set<RowId> rows, Map<RowId, Set<Stamp>> openers) {

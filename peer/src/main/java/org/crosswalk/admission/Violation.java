@@ -87,6 +87,11 @@ public record Violation(Reason reason, List<Integer> columns, String message) {
         return new Violation(Reason.ROW_HELD, List.of(), "it edits " + row + ", whose insert is held");
     }
 
+    static Violation supportHeld(Relation relation, List<Value> key) {
+        String row = describe(relation, relation.table().key(), key);
+        return new Violation(Reason.ROW_HELD, List.of(), "it ends one support of " + row + ", whose other is held");
+    }
+
     /** Such as {@code exam(student = 7, course = 'L101')}. */
     public static String describe(Relation relation, List<Integer> columns, List<Value> values) {
         return IntStream.range(0, columns.size())

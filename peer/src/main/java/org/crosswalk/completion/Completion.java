@@ -17,6 +17,7 @@ import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Network;
+import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.store.Decoder;
@@ -38,6 +39,7 @@ public final class Completion {
 
     private final int self;
     private final Limits limits;
+    private final Catalogue catalogue;
     private final Exchange exchange;
     private final Gatekeeper gatekeeper;
     private final Map<Integer, Link> links = new LinkedHashMap<>();
@@ -59,6 +61,7 @@ public final class Completion {
 
     public Completion(String name, Exchange.Parts parts, Exchange exchange, Gatekeeper gatekeeper, Limits limits) {
         this.limits = limits;
+        catalogue = parts.catalogue();
         this.exchange = exchange;
         this.gatekeeper = gatekeeper;
         self = Ids.of(name);
@@ -256,7 +259,7 @@ public final class Completion {
             due.forEach(this::publish);
         }
         seal(new Stamp(Math.min(launcher.seal().clock(), openRepair - 1), self));
-        gatekeeper.tick(nowMs);
+        gatekeeper.tick(nowMs, id -> links.containsKey(id) && links.get(id).isTalking(nowMs));
     }
 
     /** Sends what is due, and returns whether the turn's writes must be durable before that leaves. */
@@ -335,7 +338,7 @@ public final class Completion {
         }
         link.inbox.remove();
         if (link.take(inbound.sequence()) && errand == null) {
-            Set<Long> edits = Obstacles.arrivalsOf(message);
+            Set<Long> edits = Obstacles.arrivalsOf(message, catalogue);
             follow(link, message.wave(), exchange.receive(message.wave().carrier(), message.deliveries()), edits);
         }
         if (isGathering && message.wave().carrier().isRepair()) {

@@ -3,6 +3,9 @@ package org.crosswalk.completion;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -16,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.crosswalk.admission.Screening;
 import org.crosswalk.exchange.Exchange;
@@ -71,6 +75,10 @@ public final class Gatekeeper {
 
     private final Repairs repairs;
 
+    /** For each neighbour, the transactions that would not wait if it fell silent. */
+    private final SetMultimap<Integer, Stamp> awaitingBacklog = LinkedHashMultimap.create();
+
+    private IntPredicate isTalking = _ -> true;
     private long nowMs;
 
     public Gatekeeper(String self, Exchange.Parts parts, Sightings sightings, Waiting waiting, Screening screening) {
@@ -84,7 +92,10 @@ public final class Gatekeeper {
         // A network without an outage never needs them.
         Supplier<Ways> ways = Suppliers.memoize(() -> new Ways(parts.catalogue(), self));
         obstacles = new Obstacles(
-                parts.batch(), new Reach(parts.catalogue(), ways), new Prospects(parts.catalogue(), ways, sightings));
+                parts.batch(),
+                new Reach(parts.catalogue(), ways),
+                new Prospects(parts.catalogue(), ways, sightings),
+                parts.policy()::isOwn);
         parts.batch().forEach(Space.SEAL.key(), (_, value) -> judged.advance(Stamp.read(new Decoder(value))));
         judged.all().forEach(parts.seals()::advance);
         parcels.forEach((transaction, serial) -> pend(transaction).parcels.add(serial));
@@ -149,7 +160,7 @@ public final class Gatekeeper {
     }
 
     private boolean isInOutage() {
-        return waiting.count() > parking.waiting();
+        return waiting.count() > parking.waiting() || !obstacles.isEmpty();
     }
 
     private Map<RowId, Rows.Opened> open(Map<Stamp, Set<RowId>> cleared) {
@@ -194,8 +205,9 @@ public final class Gatekeeper {
 
     /** Whether a seal is awaited that is not yet overdue. */
     boolean isExpecting() {
-        return pending.values().stream()
-                .anyMatch(ofOrigin -> !ofOrigin.lastEntry().getValue().isListed);
+        return !awaitingBacklog.isEmpty()
+                || pending.values().stream()
+                        .anyMatch(ofOrigin -> !ofOrigin.lastEntry().getValue().isListed);
     }
 
     void arrive(Stamp carrier, Set<Exchange.Arrival> arrivals, Collection<Long> edits, @Nullable Link link) {
@@ -223,8 +235,9 @@ public final class Gatekeeper {
         }
         rows.forEach((transaction, behind) -> {
             long serial = parcels.add(transaction, behind, transaction.equals(carrier) ? edits : List.of());
-            // More of an edit may be right behind this, so what waits is judged again only when a claim is closed.
-            if (!waiting.has(transaction)) {
+            // More of an edit may be right behind this, so what has been judged is judged again only when a claim is
+            // closed.
+            if (hasBeenShown(transaction) ? obstacles.of(transaction).isEmpty() : !waiting.has(transaction)) {
                 Pending entry = pend(transaction);
                 entry.parcels.add(serial);
                 entry.cameBy = transaction.equals(carrier) ? link : entry.cameBy;
@@ -236,7 +249,7 @@ public final class Gatekeeper {
     void claimed(Claim claim) {
         Stamp carrier = claim.carrier();
         boolean matters = carrier.isRepair()
-                || ((isHidden(carrier) || !obstacles.of(carrier).isEmpty())
+                || ((!hasBeenShown(carrier) || !obstacles.of(carrier).isEmpty())
                         && !parts.policy().distrusts(self, carrier));
         if (matters && obstacles.add(claim)) {
             note(claim);
@@ -246,7 +259,7 @@ public final class Gatekeeper {
     private void note(Claim open) {
         if (open.carrier().isRepair()) {
             repairs.claimed(open);
-        } else {
+        } else if (!hasBeenShown(open.carrier())) {
             pend(open.carrier());
         }
     }
@@ -257,6 +270,7 @@ public final class Gatekeeper {
 
     void closed(Claim claim) {
         if (obstacles.remove(claim)) {
+            awaitingBacklog.remove(claim.sender(), claim.carrier());
             (claim.carrier().isRepair() ? repairs.closed(claim) : List.of(claim.carrier())).forEach(this::pend);
         }
     }
@@ -270,8 +284,14 @@ public final class Gatekeeper {
     }
 
     /** Lists as held what came by a link that is now down, or has long had no seal. */
-    void tick(long now) {
+    void tick(long now, IntPredicate talking) {
         nowMs = now;
+        isTalking = talking;
+        for (int neighbour : List.copyOf(awaitingBacklog.keySet())) {
+            if (!talking.test(neighbour)) {
+                awaitingBacklog.removeAll(neighbour).forEach(this::pend);
+            }
+        }
         for (NavigableMap<Stamp, Pending> ofOrigin : pending.values()) {
             Pending last = ofOrigin.lastEntry().getValue();
             Link link = last.cameBy;
@@ -312,41 +332,60 @@ public final class Gatekeeper {
         if (transaction.isRepair()) {
             return judgeRepair(transaction);
         }
-        List<Long> serials = hasWaited || entry == null ? parcels.serials(transaction) : entry.parcels;
-        Parcels.Contents contents = parcels.open(transaction, serials);
         List<Claim> claims = obstacles.of(transaction);
-        Obstacles.Block block = obstacles.block(claims, contents.edits(), entry != null && entry.isLate);
-        Stamp ahead = parts.policy().isStrict(transaction) ? waiting.first(transaction.origin()) : null;
-        RowId row =
-                contents.rows().stream().findFirst().orElse(block == null ? null : RowId.of(block.table(), List.of()));
-        Catalogue catalogue = parts.catalogue();
-        if (row != null && (block != null || (ahead != null && ahead.isBefore(transaction)))) {
-            String message = block != null
-                    ? "a part of it is waiting to get from "
-                            + catalogue.peer(block.claim().sender()) + " to "
-                            + catalogue.peer(block.claim().addressee())
-                    : "strict_order names its origin, and an earlier transaction of that waits for a peer";
-            waiting.add(transaction, message, row);
-            return null;
-        }
-        String delay = entry == null || entry.isLate || parts.policy().isOwn(transaction)
+        boolean isLate = entry == null
+                ? !waiting.has(transaction)
+                : entry.isLate || parts.policy().isOwn(transaction);
+        List<Long> serials = entry == null || hasWaited || entry.isLate ? parcels.serials(transaction) : entry.parcels;
+        Parcels.Contents contents = parcels.open(transaction, serials);
+        Obstacles.Block block = isLate && contents.rows().isEmpty()
                 ? null
-                : repairs.delay(transaction, contents.rows());
-        if (row != null && delay != null) {
-            waiting.add(transaction, delay, row);
-            return null;
+                : obstacles.block(claims, contents.edits(), this::isAboutToDeliver);
+        if (block != null && isAboutToDeliver(block.claim())) {
+            awaitingBacklog.put(block.claim().sender(), transaction);
         }
-        if (!contents.rows().isEmpty()) {
-            // Of a transaction that has brought nothing, the claims are kept in case something comes after all.
-            claims.forEach(obstacles::remove);
+        Stamp ahead = parts.policy().isStrict(transaction) ? waiting.first(transaction.origin()) : null;
+        if (isLate ? block != null : hold(transaction, contents.rows(), block, ahead)) {
+            return null;
         }
         parcels.remove(transaction, serials);
+        if (!claims.isEmpty()) {
+            // What comes when the claims are closed is judged together with what has come already.
+            parcels.add(transaction, List.of(), contents.edits());
+        }
         waiting.remove(transaction);
         Stamp next = transaction.equals(ahead) ? waiting.first(transaction.origin()) : null;
         if (next != null) {
             pend(next);
         }
         return contents.rows();
+    }
+
+    /** Lists a transaction as waiting, and returns true, if there is a reason to. */
+    private boolean hold(Stamp transaction, Set<RowId> rows, Obstacles.@Nullable Block block, @Nullable Stamp ahead) {
+        Catalogue catalogue = parts.catalogue();
+        if (block != null) {
+            String message = "a part of it is waiting to get from %s to %s"
+                    .formatted(
+                            catalogue.peer(block.claim().sender()),
+                            catalogue.peer(block.claim().addressee()));
+            waiting.add(transaction, message, Iterables.getFirst(rows, RowId.of(block.table(), List.of())));
+            return true;
+        }
+        String reason = rows.isEmpty()
+                ? null
+                : ahead != null && ahead.isBefore(transaction)
+                        ? "strict_order names its origin, and an earlier transaction of that waits for a peer"
+                        : repairs.delay(transaction, rows);
+        if (reason != null) {
+            waiting.add(transaction, reason, rows.iterator().next());
+        }
+        return reason != null;
+    }
+
+    /** A neighbour that is sending its backlog is not unreachable, so no live route stands in for it. */
+    private boolean isAboutToDeliver(Claim claim) {
+        return claim.addressee() == parts.policy().self() && isTalking.test(claim.sender());
     }
 
     private Set<RowId> judgeRepair(Stamp repair) {
@@ -377,10 +416,7 @@ public final class Gatekeeper {
         if (parts.policy().isOwn(transaction) && !gate.returned()) {
             return true;
         }
-        NavigableMap<Stamp, Pending> ofOrigin = pending.get(transaction.origin());
-        return parts.seals().has(transaction)
-                && (ofOrigin == null || !ofOrigin.containsKey(transaction))
-                && !waiting.has(transaction);
+        return hasBeenShown(transaction);
     }
 
     /** Whether a transaction has had its turn here, even if it brought nothing. */

@@ -160,6 +160,11 @@ final class Link {
                 || (!(inbox.isEmpty() && owed.isEmpty()) && nowMs - toldAtMs >= GRACE_MS);
     }
 
+    /** Whether it has been heard lately, or has only just lost its connection. */
+    boolean isTalking(long nowMs) {
+        return isConnected ? nowMs - heardAtMs < 2 * GRACE_MS : !isAbsent(nowMs);
+    }
+
     boolean isAbsent(long nowMs) {
         return !isConnected && nowMs - changedAtMs >= GRACE_MS;
     }

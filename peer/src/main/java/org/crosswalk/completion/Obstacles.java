@@ -5,9 +5,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Gate;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Scope;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Way;
 import org.crosswalk.store.Batch;
@@ -16,7 +20,7 @@ import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.jspecify.annotations.Nullable;
 
-/** The open claims on transactions that this peer has not shown, and whether they keep it from showing them. */
+/** The open claims that may concern this peer, and whether they keep it from showing what it has. */
 final class Obstacles {
     /** What is stuck behind this claim may still come to this table. */
     record Block(Claim claim, Relation table) {}
@@ -26,8 +30,10 @@ final class Obstacles {
     private final Batch batch;
     private final Reach reach;
     private final Prospects prospects;
+    private final Predicate<Stamp> isOwn;
 
-    Obstacles(Batch batch, Reach reach, Prospects prospects) {
+    Obstacles(Batch batch, Reach reach, Prospects prospects, Predicate<Stamp> isOwn) {
+        this.isOwn = isOwn;
         this.batch = batch;
         this.reach = reach;
         this.prospects = prospects;
@@ -66,24 +72,32 @@ final class Obstacles {
         return claims;
     }
 
+    boolean isEmpty() {
+        return batch.counter(COUNT) == 0;
+    }
+
     /**
      * A stuck edit does not block if it has arrived here too, and live routes lead to every table that the stuck one leads
      * to. Otherwise the two connected peers of a triangle could exchange nothing.
      *
-     * @param isUnexpected whether it was thought that nothing would come
+     * @param isNear the claims for which that excuse is not needed
      */
     @Nullable
-    Block block(List<Claim> claims, Set<Long> arrived, boolean isUnexpected) {
+    Block block(List<Claim> claims, Set<Long> arrived, Predicate<Claim> isNear) {
         Set<Reach.Cut> cuts = new HashSet<>();
         claims.forEach(claim -> cuts.add(new Reach.Cut(claim.sender(), claim.addressee())));
         for (Claim claim : claims) {
+            boolean hasAll = isOwn.test(claim.carrier());
             for (Claim.Part part : claim.parts()) {
+                boolean hasHarmed = arrived.contains(harmOf(part.edit()));
                 int edited = Gate.tableOf(part.edit());
-                List<Way> ways = isUnexpected && !arrived.isEmpty()
+                List<Way> ways = hasHarmed
                         ? prospects.waysOf(claim, part)
-                        : prospects.of(claim, part, !arrived.isEmpty());
+                        : hasAll ? List.of() : prospects.of(claim, part, !arrived.isEmpty());
                 for (Way way : ways) {
-                    if (!hasArrived(part.edit(), way, arrived)
+                    if (hasHarmed
+                            || isNear.test(claim)
+                            || !hasArrived(part.edit(), way, arrived)
                             || (edited != 0
                                     && !reach.leadsAround(claim.carrier().origin(), edited, way.target(), cuts))) {
                         return new Block(claim, way.target());
@@ -95,7 +109,7 @@ final class Obstacles {
     }
 
     /** What {@link #block} needs to know of the edits that a message brings. */
-    static Set<Long> arrivalsOf(Message message) {
+    static Set<Long> arrivalsOf(Message message, Catalogue catalogue) {
         Set<Long> arrived = new HashSet<>();
         for (Delivery delivery : message.deliveries()) {
             delivery.forEachGate(gate -> gate.edits().forEach(edit -> {
@@ -104,8 +118,33 @@ final class Obstacles {
                     arrived.add(in(delivery.row().owner(), edit));
                 }
             }));
+            if (isCollateral(delivery, catalogue)) {
+                delivery.forEachGate(gate -> gate.edits().forEach(edit -> arrived.add(harmOf(edit))));
+            }
         }
         return arrived;
+    }
+
+    /**
+     * Whether it ends a child only because the row by which its parent was sent has gone. The parent is then sent again by
+     * another row, and the child with it, perhaps on a route that is stuck.
+     */
+    private static boolean isCollateral(Delivery delivery, Catalogue catalogue) {
+        return delivery.adverts().isEmpty()
+                && !delivery.news().isEmpty()
+                && delivery.row().kind() != RowId.Kind.ALIAS
+                && delivery.news().stream()
+                        .flatMap(news -> news.gate().edits().stream())
+                        .allMatch(edit -> Gate.isShare(edit) && Gate.scopeOf(edit) == Scope.ROW)
+                && !catalogue
+                        .relation(delivery.row().owner())
+                        .table()
+                        .foreignKeys()
+                        .isEmpty();
+    }
+
+    private static long harmOf(long edit) {
+        return ~Gate.wholeOf(edit);
     }
 
     /** A course that has come with another exam does not stand for this one, but only for what it says of the course. */
