@@ -1,9 +1,7 @@
 package org.crosswalk.lab.rivals;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.crosswalk.lab.process.Patience;
 
 /** Each server subscribes to the one before it. It cannot rename a column, so all have the same table. */
@@ -14,12 +12,8 @@ final class LogicalReplication extends PostgresChain implements Chain.Severable 
     /** Without the second, a subscription that is enabled again may take five seconds to start. */
     private static final List<String> SETTINGS = List.of("wal_level = logical", "wal_retrieve_retry_interval = 10ms");
 
-    LogicalReplication(Yard yard, int peers, Path programs, List<String> settings, String options) throws IOException {
-        super(
-                yard,
-                peers,
-                programs,
-                Stream.concat(SETTINGS.stream(), settings.stream()).toList());
+    LogicalReplication(Yard yard, int peers, Postgres.Installation installation, String options) throws IOException {
+        super(yard, peers, installation.with(SETTINGS));
         for (int peer = 0; peer < peers; peer++) {
             query(peer, Exam.table("grade") + "CREATE PUBLICATION exams FOR TABLE exam");
             if (peer > 0) {

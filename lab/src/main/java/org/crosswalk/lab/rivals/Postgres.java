@@ -1,11 +1,13 @@
 package org.crosswalk.lab.rivals;
 
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
-import java.sql.DriverManager;
+import java.sql.Driver;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -13,11 +15,24 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Properties;
+import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.Stream;
 import org.crosswalk.lab.process.Fleet;
 
 /** One PostgreSQL server on loopback, with its own data and log, as each Crosswalk peer has. */
 final class Postgres {
+    /** {@code programs} is the folder with {@code pg_ctl}, and {@code settings} are lines of postgresql.conf. */
+    record Installation(Path programs, Driver driver, List<String> settings) {
+        Installation with(List<String> defaults) {
+            return new Installation(
+                    programs,
+                    driver,
+                    Stream.concat(defaults.stream(), settings.stream()).toList());
+        }
+    }
+
     static final String USER = "bench";
 
     /** Commits wait for the disk, as they do by default. */
@@ -31,10 +46,11 @@ final class Postgres {
 
     final int port = Fleet.freePort();
 
+    private final Driver driver;
     private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();
 
-    /** {@code programs} is the folder with {@code initdb} and {@code pg_ctl}. */
-    Postgres(Yard yard, Path programs, List<String> settings) throws IOException {
+    Postgres(Yard yard, Installation installation) throws IOException {
+        driver = installation.driver();
         String name = "postgres-" + port;
         Path data = Files.createDirectory(yard.folder.resolve(name));
         List<String> asOwner = new ArrayList<>();
@@ -43,14 +59,27 @@ final class Postgres {
             yard.run(name, List.of("chown", "nobody", data.toString()));
             asOwner.addAll(List.of("runuser", "-u", "nobody", "--"));
         }
-        asOwner.addAll(List.of(programs.resolve("pg_ctl").toAbsolutePath().toString(), "-D", data.toString()));
+        Path control = installation.programs().resolve("pg_ctl").toAbsolutePath();
+        asOwner.addAll(List.of(control.toString(), "-D", data.toString()));
         yard.run(name, with(asOwner, "initdb", "-o", "--no-sync --no-locale -E UTF8 -A trust -U " + USER));
         Files.writeString(
                 data.resolve("postgresql.conf"),
-                SETTINGS + "port = " + port + "\n" + String.join("\n", settings) + "\n",
+                SETTINGS + "port = " + port + "\n" + String.join("\n", installation.settings()) + "\n",
                 StandardOpenOption.APPEND);
         yard.run(name, with(asOwner, "start"));
         yard.atClose(() -> yard.run(name, with(asOwner, "stop", "-m", "immediate")));
+    }
+
+    /** The JDBC driver comes from a folder of jars, so that the build does not need it. */
+    static Driver driverIn(Path jars) throws IOException {
+        try (Stream<Path> files = Files.list(jars)) {
+            Path jar = files.filter(file -> file.getFileName().toString().startsWith("postgresql-"))
+                    .findAny()
+                    .orElseThrow(() -> new IOException(jars + " has no postgresql-*.jar"));
+            ClassLoader loader =
+                    new URLClassLoader(new URL[] {jar.toUri().toURL()}, ClassLoader.getPlatformClassLoader());
+            return ServiceLoader.load(Driver.class, loader).findFirst().orElseThrow();
+        }
     }
 
     String url() {
@@ -97,7 +126,7 @@ final class Postgres {
     private void use(Work work) throws IOException {
         try {
             Connection pooled = idle.poll();
-            Connection connection = pooled != null ? pooled : DriverManager.getConnection(url(), USER, "");
+            Connection connection = pooled != null ? pooled : driver.connect(url() + "?user=" + USER, new Properties());
             work.on(connection);
             idle.push(connection);
         } catch (SQLException e) {

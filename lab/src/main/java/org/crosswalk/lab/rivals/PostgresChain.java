@@ -1,7 +1,6 @@
 package org.crosswalk.lab.rivals;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,9 +8,9 @@ import java.util.List;
 abstract class PostgresChain implements Chain {
     final List<Postgres> servers = new ArrayList<>();
 
-    PostgresChain(Yard yard, int peers, Path programs, List<String> settings) throws IOException {
+    PostgresChain(Yard yard, int peers, Postgres.Installation installation) throws IOException {
         while (servers.size() < peers) {
-            servers.add(new Postgres(yard, programs, settings));
+            servers.add(new Postgres(yard, installation));
         }
     }
 

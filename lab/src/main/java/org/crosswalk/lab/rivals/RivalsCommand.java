@@ -1,5 +1,7 @@
 package org.crosswalk.lab.rivals;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +37,13 @@ public final class RivalsCommand {
     private @Nullable Path postgresql;
 
     @Option(
+            names = "--jars",
+            scope = ScopeType.INHERIT,
+            paramLabel = "DIR",
+            description = "The folder with SymmetricDS's jars, among which is PostgreSQL's JDBC driver.")
+    private @Nullable Path jars;
+
+    @Option(
             names = "--postgresql-set",
             scope = ScopeType.INHERIT,
             paramLabel = "NAME=VALUE",
@@ -44,9 +53,6 @@ public final class RivalsCommand {
     @Command(showDefaultValues = true, description = "Rows a second and latency along a chain, against SymmetricDS.")
     void chain(
             @Mixin ChainCase work,
-            @Option(names = "--symmetricds", paramLabel = "DIR", description = "The folder with SymmetricDS's jars.")
-                    @Nullable
-                    Path jars,
             @Option(names = "--symmetricds-java", paramLabel = "FILE", defaultValue = "java", description = "Its JVM.")
                     String java,
             @Option(
@@ -58,15 +64,12 @@ public final class RivalsCommand {
             throws IOException, InterruptedException {
         require(work.peers >= 2, "--peers must be 2 or more");
         require(work.rate > 0 && work.seconds > 0 && work.rows > 0, "--rate, --seconds and --rows must be 1 or more");
-        require((jars == null) == (postgresql == null), "--symmetricds and --postgresql go together");
-        require(jars == null || Files.isDirectory(jars), "--symmetricds names no folder");
         Map<String, Contest.Entrant> entrants = new LinkedHashMap<>();
-        Path programs = postgresql;
-        if (programs != null && jars != null) {
-            var installation = new SymmetricDs.Installation(java, jars, changes == null ? Map.of() : changes);
-            entrants.put(
-                    "SymmetricDS",
-                    yard -> work.run(new SymmetricDs(yard, work.peers, programs, postgresqlSettings, installation)));
+        Postgres.Installation postgres = postgres();
+        if (postgres != null) {
+            var installation =
+                    new SymmetricDs.Installation(java, requireNonNull(jars), changes == null ? Map.of() : changes);
+            entrants.put("SymmetricDS", yard -> work.run(new SymmetricDs(yard, work.peers, postgres, installation)));
         }
         hold(entrants, yard -> work.run(new Crosswalk(yard, work.peers)));
     }
@@ -85,19 +88,26 @@ public final class RivalsCommand {
             throws IOException, InterruptedException {
         require(work.rows > 0 && work.transaction > 0, "--rows and --transaction must be 1 or more");
         Map<String, Contest.Entrant> entrants = new LinkedHashMap<>();
-        Path programs = postgresql;
-        if (programs != null) {
+        Postgres.Installation postgres = postgres();
+        if (postgres != null) {
             entrants.put(
-                    "PostgreSQL",
-                    yard -> work.run(
-                            new LogicalReplication(yard, BacklogCase.PEERS, programs, postgresqlSettings, options)));
+                    "PostgreSQL", yard -> work.run(new LogicalReplication(yard, BacklogCase.PEERS, postgres, options)));
         }
         hold(entrants, yard -> work.run(new Crosswalk(yard, BacklogCase.PEERS)));
     }
 
+    private Postgres.@Nullable Installation postgres() throws IOException {
+        require((postgresql == null) == (jars == null), "--postgresql and --jars go together");
+        if (postgresql == null || jars == null) {
+            return null;
+        }
+        require(Files.isExecutable(postgresql.resolve("pg_ctl")), "--postgresql has no pg_ctl");
+        require(Files.isDirectory(jars), "--jars names no folder");
+        return new Postgres.Installation(postgresql, Postgres.driverIn(jars), postgresqlSettings);
+    }
+
     private void hold(Map<String, Contest.Entrant> entrants, Contest.Entrant crosswalk)
             throws IOException, InterruptedException {
-        require(postgresql == null || Files.isExecutable(postgresql.resolve("pg_ctl")), "--postgresql has no pg_ctl");
         require(runs > 0, "--runs must be 1 or more");
         require(postgresql != null || !rivalOnly, "--rival-only needs --postgresql");
         if (!rivalOnly) {

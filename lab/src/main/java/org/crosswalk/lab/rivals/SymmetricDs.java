@@ -27,9 +27,8 @@ final class SymmetricDs extends PostgresChain {
     private final Installation installation;
     private final List<Integer> ports;
 
-    SymmetricDs(Yard yard, int peers, Path programs, List<String> settings, Installation installation)
-            throws IOException {
-        super(yard, peers, programs, settings);
+    SymmetricDs(Yard yard, int peers, Postgres.Installation postgres, Installation installation) throws IOException {
+        super(yard, peers, postgres);
         this.installation = installation;
         ports = IntStream.range(0, peers).mapToObj(_ -> Fleet.freePort()).toList();
         for (int peer = 0; peer < peers; peer++) {
