@@ -22,7 +22,7 @@ final class ChainCase {
     int seconds = 20;
 
     @Option(names = "--rows", description = "Rows in the flood, in transactions of 100. A quarter as many warm up.")
-    int rows = 200_000;
+    int rows = 300_000;
 
     List<Figure> run(Chain chain) throws IOException, InterruptedException {
         Register register = new Register(chain, 0);

@@ -20,11 +20,15 @@ import org.crosswalk.network.Network;
 
 /** A chain of Crosswalk peers, which talk to each other directly and are used through the HTTP API. */
 final class Crosswalk implements Chain.Severable {
+    /** The defaults suit a hundred peers on one machine. These suit a few, with the heap that SymmetricDS gets. */
+    static final String OPTIONS =
+            "-Xms2g -XX:-UseSerialGC -XX:+UseParallelGC -Dcrosswalk.cacheMiB=1024 -Dcrosswalk.framePatienceMs=0";
+
     private static final int RETRY_MS = 10;
 
     private final List<PeerClient> clients = new ArrayList<>();
 
-    Crosswalk(Yard yard, int peers) throws IOException {
+    Crosswalk(Yard yard, int peers, String options) throws IOException {
         Map<String, String> files = files(peers);
         Network network = NetworkReader.read(files);
         Path folder = yard.folder.resolve("network");
@@ -39,7 +43,9 @@ final class Crosswalk implements Chain.Severable {
                     name,
                     "--data",
                     yard.folder.resolve(name).toString()));
-            yard.start(name, new ProcessBuilder(command));
+            ProcessBuilder process = new ProcessBuilder(command);
+            process.environment().put("CROSSWALK_JAVA_OPTS", options);
+            yard.start(name, process);
             clients.add(PeerClient.of(folder, network.peer(name)));
         }
         for (PeerClient client : clients) {

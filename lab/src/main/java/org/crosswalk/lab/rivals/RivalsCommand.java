@@ -30,6 +30,13 @@ public final class RivalsCommand {
     private boolean rivalOnly;
 
     @Option(
+            names = "--crosswalk-options",
+            scope = ScopeType.INHERIT,
+            paramLabel = "OPTIONS",
+            description = "For each peer's JVM.")
+    private String crosswalkOptions = Crosswalk.OPTIONS;
+
+    @Option(
             names = "--postgresql",
             scope = ScopeType.INHERIT,
             paramLabel = "DIR",
@@ -53,8 +60,6 @@ public final class RivalsCommand {
     @Command(showDefaultValues = true, description = "Rows a second and latency along a chain, against SymmetricDS.")
     void chain(
             @Mixin ChainCase work,
-            @Option(names = "--symmetricds-java", paramLabel = "FILE", defaultValue = "java", description = "Its JVM.")
-                    String java,
             @Option(
                             names = "--symmetricds-set",
                             paramLabel = "NAME=VALUE",
@@ -67,11 +72,10 @@ public final class RivalsCommand {
         Map<String, Contest.Entrant> entrants = new LinkedHashMap<>();
         Postgres.Installation postgres = postgres();
         if (postgres != null) {
-            var installation =
-                    new SymmetricDs.Installation(java, requireNonNull(jars), changes == null ? Map.of() : changes);
+            var installation = new SymmetricDs.Installation(requireNonNull(jars), changes == null ? Map.of() : changes);
             entrants.put("SymmetricDS", yard -> work.run(new SymmetricDs(yard, work.peers, postgres, installation)));
         }
-        hold(entrants, yard -> work.run(new Crosswalk(yard, work.peers)));
+        hold(entrants, yard -> work.run(new Crosswalk(yard, work.peers, crosswalkOptions)));
     }
 
     @Command(
@@ -93,7 +97,7 @@ public final class RivalsCommand {
             entrants.put(
                     "PostgreSQL", yard -> work.run(new LogicalReplication(yard, BacklogCase.PEERS, postgres, options)));
         }
-        hold(entrants, yard -> work.run(new Crosswalk(yard, BacklogCase.PEERS)));
+        hold(entrants, yard -> work.run(new Crosswalk(yard, BacklogCase.PEERS, crosswalkOptions)));
     }
 
     private Postgres.@Nullable Installation postgres() throws IOException {

@@ -20,7 +20,10 @@ import org.crosswalk.lab.process.Patience;
 /** Beside each PostgreSQL server, one SymmetricDS process, which renames the grade on its way to the next. */
 final class SymmetricDs extends PostgresChain {
     /** {@code changes} replace settings of {@code symmetricds.properties}. */
-    record Installation(String java, Path jars, Map<String, String> changes) {}
+    record Installation(Path jars, Map<String, String> changes) {}
+
+    /** Its queue tables start empty, and a plan that is made then would go on scanning them as they grow. */
+    private static final List<String> POSTGRES_SETTINGS = List.of("enable_seqscan = off");
 
     private static final String CHANNEL = "channel.";
 
@@ -28,7 +31,7 @@ final class SymmetricDs extends PostgresChain {
     private final List<Integer> ports;
 
     SymmetricDs(Yard yard, int peers, Postgres.Installation postgres, Installation installation) throws IOException {
-        super(yard, peers, postgres);
+        super(yard, peers, postgres.with(POSTGRES_SETTINGS));
         this.installation = installation;
         ports = IntStream.range(0, peers).mapToObj(_ -> Fleet.freePort()).toList();
         for (int peer = 0; peer < peers; peer++) {
@@ -97,7 +100,8 @@ final class SymmetricDs extends PostgresChain {
         }
 
         // The web server reads its settings from the system's properties, and the engine from its file.
-        List<String> command = new ArrayList<>(List.of(installation.java(), "-Xmx2g", "-Djava.io.tmpdir=" + home));
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        List<String> command = new ArrayList<>(List.of(java, "-Xms2g", "-Xmx2g", "-Djava.io.tmpdir=" + home));
         settings.forEach((key, value) -> command.add("-D" + key + "=" + value));
         command.addAll(
                 List.of("-cp", installation.jars().toAbsolutePath() + "/*", "org.jumpmind.symmetric.SymmetricBoot"));

@@ -14,7 +14,7 @@ class RivalsTest {
         BacklogCase work = new BacklogCase();
         work.rows = 2_500;
         try (Yard yard = new Yard()) {
-            Crosswalk chain = new Crosswalk(yard, BacklogCase.PEERS);
+            Crosswalk chain = new Crosswalk(yard, BacklogCase.PEERS, "");
 
             assertThat(work.run(chain)).allMatch(figure -> Double.isFinite(figure.value()));
             assertThat(chain.query(2, "SELECT grade2 FROM exam WHERE id = 7500"))
@@ -25,7 +25,7 @@ class RivalsTest {
     @Test
     void anExtraAWrongOrAMissingRowVoidsARun() throws Exception {
         try (Yard yard = new Yard()) {
-            Crosswalk chain = new Crosswalk(yard, 2);
+            Crosswalk chain = new Crosswalk(yard, 2, "");
             Register right = new Register(chain, 0);
             new Load(right, 1).flood(2, 4, 5);
             Register.check(2, List.of(right));
