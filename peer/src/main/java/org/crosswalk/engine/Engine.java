@@ -176,11 +176,6 @@ public final class Engine {
                 core.completion.status());
     }
 
-    /** Whether a dispute here was too tangled to follow to its end, so that tables may differ from the exact meaning. */
-    public boolean hasGivenUp() {
-        return core.exchange.hasGivenUp();
-    }
-
     public List<Hold> held(@Nullable String afterCursor, int limit) {
         return core.holds.page(afterCursor, limit);
     }

@@ -31,6 +31,7 @@ public final class Candidates {
         }
         Comparator<Entry> order = policy.order(row.id);
         List<Advert> adverts = new ArrayList<>(row.adverts);
+        adverts.removeIf(advert -> !counts.test(advert.gate));
         adverts.sort((a, b) -> {
             int byEntry = order.compare(a.entry, b.entry);
             int byBirth = byEntry != 0 ? byEntry : a.born.compareTo(b.born);
@@ -39,7 +40,7 @@ public final class Candidates {
         List<Candidate> candidates = new ArrayList<>(adverts.size());
         boolean hasMarkers = false;
         for (Advert advert : adverts) {
-            Lifetime life = counts.test(advert.gate) ? Lifetime.of(advert.born, advert.end(closed)) : Lifetime.NONE;
+            Lifetime life = Lifetime.of(advert.born, advert.end(closed));
             if (!life.isEmpty()) {
                 if (candidates.isEmpty() || !candidates.getLast().entry.equals(advert.entry)) {
                     candidates.add(new Candidate(advert.entry));

@@ -99,7 +99,10 @@ final class Conclusions {
                 || comesHome
                 || (carrier.column() != EXISTS && !value.equals(carrier.value()));
         int conversions = carrier.conversions() + (converts ? 1 : 0);
-        if (depth > Rule.MAX_DEPTH || conversions > Entry.MAX_CONVERSIONS) {
+        boolean isEcho = cell.column() == EXISTS
+                && depth > 0
+                && rule.echoes().contains(carrier.source().origin());
+        if (isEcho || depth > Rule.MAX_DEPTH || conversions > Entry.MAX_CONVERSIONS) {
             stops.add(rule.mapping());
             return null;
         }

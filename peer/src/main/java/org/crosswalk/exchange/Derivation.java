@@ -75,8 +75,13 @@ final class Derivation {
         if (row.ends(pass).isEmpty()) {
             return Time.NEVER;
         }
-        Gate least = carrier.and(pass.gate, seals);
-        return row.end(pass, pass.isNew ? row.news.size() : row.oldNews, gate -> gate.isWithin(least, seals));
+        if (pass.endKnownTo != this) {
+            Gate least = carrier.and(pass.gate, seals);
+            pass.knownEnd =
+                    row.end(pass, pass.isNew ? row.news.size() : row.oldNews, gate -> gate.isWithin(least, seals));
+            pass.endKnownTo = this;
+        }
+        return pass.knownEnd;
     }
 
     List<Pass> passes() {

@@ -52,7 +52,7 @@ public final class Exchange {
 
         indexes = new Indexes(parts.batch());
         stops = new Stops(parts.batch());
-        picker = new Picker(parts.policy(), plan.distinctions(), parts.seals(), stops, nonce);
+        picker = new Picker(parts.policy(), plan.distinctions(), parts.seals(), nonce);
         Conclusions conclusions = new Conclusions(parts.catalogue(), names, parts.policy(), stops);
         exports = new Exports(parts.rows(), picker, parts.seals(), conclusions);
         chase = new Chase(self, plan.rules(), parts.rows(), indexes, conclusions, exports);
@@ -130,10 +130,6 @@ public final class Exchange {
                 .toList();
     }
 
-    public boolean hasGivenUp() {
-        return stops.hasGivenUp();
-    }
-
     private Result run(Gate carrier, Mail mail) {
         Set<Arrival> arrivals = new LinkedHashSet<>();
         for (List<Delivery> next = mail.take(self); !next.isEmpty(); next = mail.take(self)) {
@@ -147,7 +143,10 @@ public final class Exchange {
                 }
             }
             derive(changed, carrier, new Derivation(parts.seals(), carrier, since), mail);
-            changed.forEach(Row::endRound);
+            for (Row row : changed) {
+                row.endRound();
+                Litter.clear(row, parts.seals());
+            }
         }
         Map<String, List<Delivery>> outgoing = new LinkedHashMap<>();
         Derivation afterwards = new Derivation(parts.seals(), carrier, Time.FIRST);

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -102,11 +102,7 @@ final class Exports {
 
     private boolean isCovered(Row row, Advert advert) {
         for (Pass pass : row.passes) {
-            Entry passed = pass.entry();
-            boolean isEarlier =
-                    passed.source().origin() == advert.entry.source().origin()
-                            && passed.source().isBefore(advert.entry.source());
-            if ((passed.equals(advert.entry) || (isEarlier && Passing.restates(advert.entry, passed)))
+            if (standsFor(pass.entry(), advert.entry)
                     && !advert.born.next().isBefore(pass.born)
                     && pass.gate.isWithin(advert.gate, seals)
                     && row.end(pass, row.news.size(), _ -> true).equals(Time.NEVER)) {
@@ -123,10 +119,7 @@ final class Exports {
                 .forEach(row.adverts::add);
         offer.news().forEach(news -> row.hear(news, row.oldNews, seals));
         picker.pick(row, carrier);
-        Set<Advert> passed = new HashSet<>();
-        row.passes.forEach(pass -> passed.add(pass.advert));
-        row.adverts.retainAll(passed);
-        row.forget(news -> row.passes.stream().noneMatch(pass -> pass.isEndedBy(news)));
+        dropNeedless(row);
         row.stir();
         RowId head = conclusions.key(rule, slots).row();
         Derivation shared = round.shared();
@@ -138,5 +131,37 @@ final class Exports {
                     () -> mail.to(requireNonNull(rule.target()).peer(), Mail.address(head, pass.entry())));
         }
         row.endRound();
+        Litter.clear(row, seals);
+    }
+
+    /**
+     * Keeps what is passed, and what no other advert outlasts. Even one that is too brief to pass decides when another may
+     * start: without it, that start would be taken back and tried again one phase later, without end.
+     */
+    private void dropNeedless(Row row) {
+        Map<Long, Time> closed = new HashMap<>();
+        row.news.forEach(news -> closed.merge(news.token(), news.at(), Time::min));
+        Set<Advert> kept = new LinkedHashSet<>();
+        row.passes.forEach(pass -> kept.add(pass.advert));
+        for (Advert advert : row.adverts) {
+            Time end = advert.end(closed);
+            if (advert.born.isBefore(end)
+                    && kept.stream()
+                            .noneMatch(other -> standsFor(other.entry, advert.entry)
+                                    && !advert.born.isBefore(other.born)
+                                    && !other.end(closed).isBefore(end))) {
+                kept.add(advert);
+            }
+        }
+        row.adverts.retainAll(kept);
+        row.forget(news -> kept.stream().noneMatch(advert -> advert.restsOn(news.token()))
+                && row.passes.stream().noneMatch(pass -> pass.token == news.token()));
+    }
+
+    private static boolean standsFor(Entry kept, Entry later) {
+        return kept.equals(later)
+                || (kept.source().origin() == later.source().origin()
+                        && kept.source().isBefore(later.source())
+                        && Passing.restates(later, kept));
     }
 }

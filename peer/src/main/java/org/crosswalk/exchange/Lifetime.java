@@ -75,19 +75,31 @@ public record Lifetime(List<Time> bounds) {
         return started;
     }
 
-    /** Without the spells by which an entry keeps coming back within one transaction, so that every dispute ends. */
-    Lifetime forceful(int maxSpells) {
-        if (spells() <= maxSpells) {
+    /** The times after a phase in this set, up to the end of the round in which its spell ends. */
+    Lifetime remembered() {
+        if (isEmpty()) {
             return this;
         }
-        List<Time> kept = new ArrayList<>();
+        List<Time> later = new ArrayList<>(bounds.size());
         for (int i = 0; i < spells(); i++) {
-            if (i < maxSpells || !start(i - maxSpells).stamp().equals(start(i).stamp())) {
-                kept.add(start(i));
-                kept.add(end(i));
+            Time start = start(i).next();
+            if (later.isEmpty() || later.getLast().isBefore(start)) {
+                later.add(start);
+            } else {
+                later.removeLast();
             }
+            later.add(end(i).nextRound());
         }
-        return new Lifetime(kept);
+        return new Lifetime(later);
+    }
+
+    /** The spells that begin before this round of their transaction. */
+    Lifetime begunBefore(int round) {
+        Lifetime kept = this;
+        for (int i = 0; i < spells(); i++) {
+            kept = start(i).round() < round ? kept : kept.minus(of(start(i), end(i)));
+        }
+        return kept;
     }
 
     /** As it is at the ends of transactions: every bound moves to phase 0. */

@@ -1,6 +1,7 @@
 package org.crosswalk.exchange;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One peer's passing an advert on, from {@code born} until news closes its token or one that the advert rests on. */
 final class Pass {
@@ -24,6 +25,12 @@ final class Pass {
     List<Integer> ends = List.of();
 
     int heard;
+
+    /** A search asks for its end very often, so the answer is kept for as long as the same one asks. */
+    @Nullable
+    Derivation endKnownTo;
+
+    Time knownEnd = Time.NEVER;
 
     Pass(Advert advert, long token, Time born, int roles, Gate gate) {
         this.advert = advert;

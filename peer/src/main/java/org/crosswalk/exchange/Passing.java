@@ -9,11 +9,13 @@ import org.crosswalk.plan.Distinctions;
 import org.crosswalk.plan.Relation;
 
 /**
- * Decides when each entry of a row should pass. An entry is only ever stopped by what was there a phase before, so the
- * decision never depends on itself, and is the same in whatever order things arrive.
+ * Decides when each entry of a row should pass. An entry is only ever held back by what was there in an earlier phase, so the
+ * decision never depends on itself, and is the same in whatever order things arrive. It is then held back for the rest of
+ * the round. Were it let go a phase later, a wrong guess about that phase could stay one step ahead of its correction for ever.
  */
 final class Passing {
-    private static final int FORCEFUL_SPELLS = 3;
+    /** What begins after these rounds of a transaction stops nothing, so that every dispute ends. */
+    private static final int TIMELY_ROUNDS = 3;
 
     private Passing() {}
 
@@ -36,7 +38,13 @@ final class Passing {
             // is not stopped by a more direct twin, whose route it may itself have opened.
             Lifetime ready =
                     isTable && entry.conversions() + entry.depth() > 0 ? candidate.live.settled() : candidate.live;
-            Lifetime free = ready.startingOutside(candidate.outdone.after());
+            Lifetime outdone = candidate.outdone.remembered();
+            Lifetime clear = candidate.live.minus(outdone);
+            Lifetime timely = clear.begunBefore(TIMELY_ROUNDS);
+            Lifetime late = clear.minus(timely);
+            Lifetime yielding =
+                    late.isEmpty() ? late : late.and(opposed(entry, contest.subList(force.size() + 1, contest.size())));
+            Lifetime free = ready.startingOutside(outdone.or(yielding));
             candidate.carries = entry.kind().staysHere() ? Lifetime.NONE : free;
             candidate.joins = entry.isMarker() ? Lifetime.NONE : free;
             for (int i = 0; i < force.size(); i++) {
@@ -50,9 +58,18 @@ final class Passing {
                 }
             }
             if (force.size() + 1 < contest.size()) {
-                force.add(candidate.standing.forceful(FORCEFUL_SPELLS).after());
+                force.add(timely.and(candidate.standing).remembered());
             }
         }
+    }
+
+    /** When a late entry must leave the cell to a worse one, which it may well have come from. */
+    private static Lifetime opposed(Entry entry, List<Candidate> worse) {
+        return worse.stream()
+                .filter(other -> !other.entry.agreesWith(entry))
+                .map(other -> other.live)
+                .reduce(Lifetime.NONE, Lifetime::or)
+                .remembered();
     }
 
     /** Whether the loser may go on beside a winner from another origin, which every later peer will prefer for itself. */
@@ -98,8 +115,8 @@ final class Passing {
                 candidate.carries = candidate
                         .live
                         .settled()
-                        .minus(shadows.get(i).or(added[i]).after());
-                added[i] = added[i].or(candidate.live.forceful(FORCEFUL_SPELLS));
+                        .startingOutside(shadows.get(i).or(added[i]).remembered());
+                added[i] = added[i].or(candidate.live);
             }
             for (int i = 0; i < statements.size(); i++) {
                 Lifetime shadow = shadows.get(i);

@@ -11,16 +11,12 @@ import org.crosswalk.plan.Distinctions;
  */
 final class Picker {
 
-    private static final int MAX_RETRACTED_PASSES = 64;
-
     private final Policy policy;
     private final Distinctions distinctions;
     private final Seals seals;
-    private final Stops stops;
     private long lastToken;
 
-    Picker(Policy policy, Distinctions distinctions, Seals seals, Stops stops, long nonce) {
-        this.stops = stops;
+    Picker(Policy policy, Distinctions distinctions, Seals seals, long nonce) {
         this.policy = policy;
         this.distinctions = distinctions;
         this.seals = seals;
@@ -80,10 +76,6 @@ final class Picker {
 
     private void open(Row row, Gate world, Offer offer, Lifetime times, int roles, Cover cover) {
         for (int spell = 0; spell < times.spells(); spell++) {
-            if (isThrashing(row, times.start(spell).stamp())) {
-                stops.giveUp(offer.advert().route);
-                continue;
-            }
             Pass pass = new Pass(offer.advert(), ++lastToken, times.start(spell), roles, world);
             pass.isNew = true;
             row.passes.add(pass);
@@ -92,25 +84,6 @@ final class Picker {
                 row.news.add(new News(pass.token, times.end(spell), world));
             }
         }
-    }
-
-    /**
-     * Every dispute ends, but guessing one's way through a tangled one can take exponential time. A row that has taken back
-     * this many passes within one transaction passes nothing more in it, so that its peer stays alive.
-     */
-    private static boolean isThrashing(Row row, Stamp transaction) {
-        return row.passes.size() > MAX_RETRACTED_PASSES
-                && row.passes.stream()
-                                .filter(pass -> pass.born.stamp().equals(transaction))
-                                .filter(pass -> row.end(pass, row.news.size(), _ -> true)
-                                        .stamp()
-                                        .equals(transaction))
-                                .count()
-                        > (long) MAX_RETRACTED_PASSES
-                                * row.passes.stream()
-                                        .map(pass -> pass.entry().column())
-                                        .distinct()
-                                        .count();
     }
 
     private static boolean endsAnAdvert(Row row, int firstNews) {

@@ -1,6 +1,5 @@
 package org.crosswalk.exchange;
 
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.crosswalk.store.Batch;
@@ -9,8 +8,6 @@ import org.crosswalk.store.Space;
 
 /** The ids of the mappings at which the chase has ever been stopped. */
 final class Stops {
-    private static final String GIVEN_UP = "passes given up";
-
     private final Batch batch;
     private final Set<Integer> mappings = new TreeSet<>();
 
@@ -25,16 +22,6 @@ final class Stops {
             batch.onUndo(() -> mappings.remove(mapping));
             batch.put(Space.STOPPED.key().fixed32(mapping), Batch.NOTHING);
         }
-    }
-
-    /** Notes that an entry which came by this route was not passed on, although the meaning says that it is. */
-    void giveUp(List<Integer> route) {
-        route.forEach(this::add);
-        batch.count(GIVEN_UP, 1);
-    }
-
-    boolean hasGivenUp() {
-        return batch.counter(GIVEN_UP) > 0;
     }
 
     Set<Integer> mappings() {

@@ -5,9 +5,21 @@ public record Time(Stamp stamp, int phase) implements Comparable<Time> {
     static final Time FIRST = new Time(Stamp.FIRST, 0);
     static final Time NEVER = new Time(Stamp.LAST, 0);
 
+    /** The high bits of a phase number its round. Unused phases cost nothing, so a round has far more than any chase needs. */
+    private static final int ROUND_BITS = 20;
+
     /** The phase after. What has always been so, or will never be, has no such thing. */
     Time next() {
         return equals(NEVER) || equals(FIRST) ? this : new Time(stamp, phase + 1);
+    }
+
+    int round() {
+        return phase >> ROUND_BITS;
+    }
+
+    /** The first phase of the next round. */
+    Time nextRound() {
+        return equals(NEVER) || equals(FIRST) ? this : new Time(stamp, (round() + 1) << ROUND_BITS);
     }
 
     boolean isBefore(Time other) {

@@ -1,5 +1,6 @@
 package org.crosswalk.plan;
 
+import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** How values flow between the columns of the whole network: which lie on cycles, and which can hold placeholders. */
 final class Flows {
@@ -36,6 +38,7 @@ final class Flows {
     private final Map<Integer, Boolean> cyclesWithKeys = new HashMap<>();
 
     private final Map<Integer, Set<Object>> makersOnCycle = new HashMap<>();
+    private final Map<Integer, Set<Node>> downstream = new HashMap<>();
 
     Flows(Map<Body, List<Head>> mappings) {
         mappings.forEach((body, heads) -> heads.forEach(head -> add(body, head)));
@@ -159,16 +162,27 @@ final class Flows {
         }
     }
 
-    /** A cycle makes new rows if the rows that it passes through are keyed by what it carries. */
+    /** A cycle makes new rows if the rows that it passes through are keyed by what it carries, or by something made from that. */
     private void noteKeyedCycles(Body body, Head head) {
-        for (int column : head.terms().keySet()) {
-            if (Term.slotsOf(head.key()).stream().anyMatch(slot -> returns(body, slot, head.relation(), column))) {
-                cyclesWithKeys.merge(
-                        node(head.relation(), column).cycle,
-                        head.ifPlaceholder().isEmpty(),
-                        Boolean::logicalOr);
+        List<Integer> key = Term.slotsOf(head.key());
+        head.terms().forEach((column, term) -> {
+            Node node = node(head.relation(), column);
+            Predicate<Integer> returns = slot -> returns(body, slot, head.relation(), column);
+            if (key.stream().anyMatch(returns)
+                    || (term.slots().stream().anyMatch(returns)
+                            && key.stream().anyMatch(slot -> feeds(node, body, slot)))) {
+                cyclesWithKeys.merge(node.cycle, head.ifPlaceholder().isEmpty(), Boolean::logicalOr);
             }
-        }
+        });
+    }
+
+    /** Whether anything that goes round the cycle of this node can end up in the slot. */
+    private boolean feeds(Node node, Body body, int slot) {
+        Set<Node> fed = downstream.computeIfAbsent(
+                node.cycle,
+                _ -> Sets.newHashSet(
+                        Traverser.<Node>forGraph(from -> from.successors).breadthFirst(node)));
+        return sources(body, slot).stream().map(this::node).anyMatch(fed::contains);
     }
 
     private void spreadPlaceholders(Map<Body, List<Head>> mappings) {

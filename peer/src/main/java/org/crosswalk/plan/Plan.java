@@ -25,7 +25,7 @@ public record Plan(
         List<Identifier> identifiers,
         Map<Relation, Set<Integer>> nullable,
         Distinctions distinctions) {
-    private static final int SELF_JOIN_COST = 34;
+    private static final int SELF_JOIN_COST = Rule.MAX_DEPTH / 2 + 1;
     private static final int MAX_BRANCHING_COST = 16;
 
     public static Plan of(Catalogue catalogue, String peer) {
@@ -41,6 +41,7 @@ public record Plan(
         Flows flows = new Flows(drafts);
         Echoes echoes = new Echoes(flows, inventedKeys);
         inventedKeys.stream().filter(key -> key.relation().peer().equals(peer)).forEach(echoes::rename);
+        Lineage lineage = new Lineage(drafts, flows);
         List<Rule> rules = new ArrayList<>();
         List<Mapping> own = catalogue.network().mappings().stream()
                 .filter(m -> m.source().equals(peer))
@@ -50,7 +51,7 @@ public record Plan(
             List<Head> heads = Heads.of(mapping, body, catalogue, echoes);
             for (int i = 0; i < heads.size(); i++) {
                 if (flows.fires(body, heads.get(i))) {
-                    rules.add(compile(mapping, i, body, heads.get(i), flows, own.size()));
+                    rules.add(compile(mapping, i, body, heads.get(i), flows, lineage, own.size()));
                 }
             }
         }
@@ -66,7 +67,8 @@ public record Plan(
                 new Distinctions(rules, catalogue.relationsOf(peer), flows));
     }
 
-    private static Rule compile(Mapping mapping, int number, Body body, Head head, Flows flows, int mappings) {
+    private static Rule compile(
+            Mapping mapping, int number, Body body, Head head, Flows flows, Lineage lineage, int mappings) {
         int cost = 0;
         List<Integer> reinvented = new ArrayList<>();
         for (Map.Entry<Integer, Term> cell : head.terms().entrySet()) {
@@ -79,19 +81,32 @@ public record Plan(
                     .filter(slot -> flows.returns(body, slot, head.relation(), column))
                     .toList();
             reinvented.addAll(returning);
-            if (!(term instanceof Term.Computed) || !flows.makesRowsFromRealValues(head.relation(), column)) {
+            if (!flows.makesRowsFromRealValues(head.relation(), column)) {
                 continue;
             }
-            if (body.atoms().stream().noneMatch(atom -> atom.slots().toList().containsAll(returning))) {
+            if (squaresRows(body, returning)) {
                 cost = Math.max(cost, SELF_JOIN_COST);
-            } else {
+            } else if (term instanceof Term.Computed) {
                 // The more ways there are to go on, the sooner the chase is stopped: after some thousand rows.
                 int ways = Math.min(mappings, flows.makers(head.relation(), column));
                 cost = Math.max(cost, Math.clamp(Math.round(8 * Math.log(ways) / Math.log(2)), 1, MAX_BRANCHING_COST));
             }
         }
         return Rules.compile(
-                Ids.of(mapping.name() + "#" + number), Ids.of(mapping.name()), body, head, cost, reinvented);
+                Ids.of(mapping.name() + "#" + number),
+                Ids.of(mapping.name()),
+                body,
+                head,
+                cost,
+                reinvented,
+                lineage.echoes(body, head));
+    }
+
+    /** Whether each lap would combine the rows of the last with each other. */
+    private static boolean squaresRows(Body body, List<Integer> returning) {
+        return body.atoms().stream().noneMatch(atom -> atom.slots().toList().containsAll(returning))
+                || body.atoms().stream().map(Body.Atom::relation).distinct().count()
+                        < body.atoms().size();
     }
 
     private static List<Identifier> identifiers(List<Relation> relations, Flows flows, Echoes echoes) {

@@ -2,6 +2,7 @@ package org.crosswalk.plan;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param erases whether one head row stands for one body row, so that a delete can travel
  * @param computingCost what it adds to an entry's depth; 0 unless it computes values that could make rows without end
  * @param reinvented the slots that it makes a value from, and that this value can come back into
+ * @param echoes if it closes a cycle that computes keys, the origins whose rows can reach it only by way of its target
  */
 public record Rule(
         int id,
@@ -29,16 +31,17 @@ public record Rule(
         @Nullable List<Integer> group,
         boolean erases,
         int computingCost,
-        List<Integer> reinvented) {
+        List<Integer> reinvented,
+        Set<Integer> echoes) {
 
     /** The chase is stopped beyond this depth. */
     public static final int MAX_DEPTH = 100;
 
-    /** What one match adds to the depth. Only once may a cycle make a value from a placeholder. */
+    /** What one match adds to the depth. Only once may a cycle make a value from a placeholder, and that takes all there is. */
     public int cost(Value[] slots) {
         for (int slot : reinvented) {
             if (slots[slot] instanceof Value.Placeholder) {
-                return MAX_DEPTH / 2 + 1;
+                return MAX_DEPTH;
             }
         }
         return computingCost;

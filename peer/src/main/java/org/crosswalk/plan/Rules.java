@@ -52,7 +52,8 @@ final class Rules {
         driver = driver(head);
     }
 
-    static Rule compile(int id, int mapping, Body body, Head head, int cost, List<Integer> reinvented) {
+    static Rule compile(
+            int id, int mapping, Body body, Head head, int cost, List<Integer> reinvented, Set<Integer> echoes) {
         Rules rules = new Rules(body, head, head.key());
         List<Rule.Cell> cells = new ArrayList<>(List.of(rules.cell(EXISTS, TRUE, false, cost > 0)));
         head.terms().forEach((column, term) -> {
@@ -75,7 +76,13 @@ final class Rules {
                 group,
                 erases,
                 cost,
-                reinvented);
+                reinvented,
+                echoes);
+    }
+
+    /** The table of the body row that the head row stands for, and whose source its existence inherits. */
+    static Relation driver(Body body, Head head) {
+        return body.atoms().get(new Rules(body, head, head.key()).driver).relation();
     }
 
     /** Each row offers the value of its key column {@code id} to the placeholder {@code name}. */
@@ -86,7 +93,19 @@ final class Rules {
         Rule.Cell cell =
                 new Rule.Cell(0, value, rules.reads(new Read(0, EXISTS, -1), value), false, true, Rule.Sharing.NONE);
         return new Rule(
-                0, 0, body, null, List.of(name), List.of(cell), rules.structural, List.of(), null, false, 0, List.of());
+                0,
+                0,
+                body,
+                null,
+                List.of(name),
+                List.of(cell),
+                rules.structural,
+                List.of(),
+                null,
+                false,
+                0,
+                List.of(),
+                Set.of());
     }
 
     /** The body row that the head row stands for. */

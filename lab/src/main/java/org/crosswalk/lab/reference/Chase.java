@@ -70,13 +70,21 @@ final class Chase {
                     .filter(Entry::isMarker)
                     .forEach(marker -> origin.rowFor(write.row(), marker).logMarker(marker));
         }
-        do {
-            sites.values().forEach(Site::beginPhase);
-            deriveFromNothing();
-        } while (rows().stream().anyMatch(Row::changed));
-
+        for (int round = 0; runPhase(round, true); round++) {
+            boolean goesOn;
+            do {
+                goesOn = runPhase(round, false);
+            } while (goesOn);
+        }
         Set<Fact> direct = new Unification(origin, setting.names(), setting.onTry()).inTables(transaction);
         rows().forEach(row -> row.endTransaction(transaction.stamp(), direct));
+    }
+
+    /** Returns whether anything has changed. */
+    private boolean runPhase(int round, boolean beginsRound) {
+        sites.values().forEach(site -> site.beginPhase(round, beginsRound));
+        deriveFromNothing();
+        return rows().stream().anyMatch(Row::changed);
     }
 
     /** The least fixpoint. What passes depends only on the phase before, so the order of these steps does not matter. */

@@ -81,7 +81,10 @@ record Firing(Catalogue catalogue, Names names, Rule rule, Match match) {
                 || (carrier.column() != Relation.EXISTS && !carrier.value().equals(value));
         int conversions = carrier.conversions() + (converted ? 1 : 0);
         int depth = match.read().stream().mapToInt(Entry::depth).max().orElseThrow() + rule.cost(match.values());
-        if (depth > Rule.MAX_DEPTH || conversions > Entry.MAX_CONVERSIONS) {
+        boolean isEcho = cell.column() == Relation.EXISTS
+                && depth > 0
+                && rule.echoes().contains(carrier.source().origin());
+        if (isEcho || depth > Rule.MAX_DEPTH || conversions > Entry.MAX_CONVERSIONS) {
             return Optional.empty();
         }
         Rule.Sharing sharing = sharingRose ? cell.sharing() : carrier.sharing();

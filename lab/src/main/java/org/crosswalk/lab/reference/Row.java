@@ -7,6 +7,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.RowId;
@@ -16,7 +18,10 @@ import org.crosswalk.value.Value;
 
 /** One row through the phases: what arrives in it now, what it had before, and so what passes. */
 final class Row {
-    private static final int FORCEFUL_SPELLS = 3;
+    private static final int TIMELY_ROUNDS = 3;
+
+    /** What one phase leaves behind to hold other entries back. */
+    private record Memory(Set<Entry> live, Set<Entry> forceful) {}
 
     private final Site site;
     private final RowId id;
@@ -33,10 +38,12 @@ final class Row {
     private Set<Entry> arrivedBefore = Set.of();
     private Set<Entry> liveBefore = Set.of();
     private Set<Entry> freeBefore = Set.of();
-    /** For each entry that stood before (in an export: was live), which spell of its transaction that was. */
-    private Map<Entry, Integer> spellBefore = Map.of();
+    /** The entries that are clear, and for each whether its spell is timely. */
+    private Map<Entry, Boolean> clear = new HashMap<>();
 
-    private final Map<Entry, Integer> spellsBegun = new HashMap<>();
+    private Map<Entry, Boolean> clearBefore = Map.of();
+    private final Set<Memory> memories = new LinkedHashSet<>();
+
     private final Set<Value> everArrived = new LinkedHashSet<>();
 
     Row(Site site, RowId id) {
@@ -46,6 +53,7 @@ final class Row {
         cuts = new Cuts(site, id);
         history = new History(site, id, cuts);
         arriveByDefault();
+        memories.add(new Memory(Set.copyOf(live), Set.of()));
     }
 
     /** A copy for another site, as it is between two transactions. */
@@ -60,7 +68,7 @@ final class Row {
         arrived = other.arrived;
         live = other.live;
         free = other.free;
-        spellBefore = other.spellBefore;
+        clear = other.clear;
         everArrived.addAll(other.everArrived);
     }
 
@@ -102,7 +110,10 @@ final class Row {
     }
 
     boolean changed() {
-        return !arrived.equals(arrivedBefore) || !live.equals(liveBefore) || !free.equals(freeBefore);
+        return !arrived.equals(arrivedBefore)
+                || !live.equals(liveBefore)
+                || !free.equals(freeBefore)
+                || !clear.equals(clearBefore);
     }
 
     void logMarker(Entry marker) {
@@ -110,13 +121,17 @@ final class Row {
     }
 
     /** Makes the present phase the one before, and empties the row. */
-    void beginPhase() {
-        Map<Entry, Integer> spells = new HashMap<>();
-        for (Entry entry : id.kind() == RowId.Kind.EXPORT ? live : standing()) {
-            Integer going = spellBefore.get(entry);
-            spells.put(entry, going != null ? going : spellsBegun.merge(entry, 1, Integer::sum));
+    void beginPhase(boolean beginsRound) {
+        if (beginsRound) {
+            memories.clear();
         }
-        spellBefore = spells;
+        memories.add(new Memory(
+                live,
+                standing().stream()
+                        .filter(entry -> clear.getOrDefault(entry, false))
+                        .collect(Collectors.toSet())));
+        clearBefore = clear;
+        clear = new HashMap<>();
         arrived.forEach(cuts::remember);
         arrivedBefore = arrived;
         liveBefore = live;
@@ -130,7 +145,6 @@ final class Row {
     }
 
     void endTransaction(Stamp stamp, Set<Fact> direct) {
-        spellsBegun.clear();
         if (id.kind() == RowId.Kind.TABLE) {
             history.record(stamp, standing(), direct);
         }
@@ -148,6 +162,9 @@ final class Row {
     private void takeIn(Entry entry) {
         live.add(entry);
         everArrived.add(entry.value());
+        if (!remembers(other -> isBetterTwin(other, entry))) {
+            clear.put(entry, clearBefore.getOrDefault(entry, site.round() < TIMELY_ROUNDS));
+        }
         if (isFree(entry)) {
             free.add(entry);
         }
@@ -167,31 +184,41 @@ final class Row {
     }
 
     private boolean isFree(Entry entry) {
+        if (id.kind() == RowId.Kind.EXPORT) {
+            return liveBefore.contains(entry)
+                    && (freeBefore.contains(entry)
+                            || memories.stream().noneMatch(memory -> isShadowed(entry, memory.live())));
+        }
         boolean isReady = liveBefore.contains(entry)
                 || id.kind() == RowId.Kind.ALIAS
                 || (entry.conversions() == 0 && entry.depth() == 0);
-        return isReady
-                && (freeBefore.contains(entry)
-                        || liveBefore.stream()
-                                .noneMatch(other -> other.source().equals(entry.source()) && beats(other, entry)));
+        boolean mayStart = clear.containsKey(entry)
+                && (clear.getOrDefault(entry, false)
+                        || !remembers(other -> beats(entry, other) && !Order.agree(entry, other)));
+        return isReady && (freeBefore.contains(entry) || mayStart);
+    }
+
+    private boolean remembers(Predicate<Entry> test) {
+        return memories.stream().anyMatch(memory -> memory.live().stream().anyMatch(test));
     }
 
     private boolean passes(Entry entry, boolean asCarrier) {
         return switch (id.kind()) {
             case STAGED, SCOUT -> true;
-            case EXPORT -> liveBefore.contains(entry) && liveBefore.stream().noneMatch(other -> shadowed(entry, other));
+            case EXPORT -> free.contains(entry);
             case TABLE, ALIAS ->
                 !entry.kind().staysHere()
                         && (entry.kind() != Entry.Kind.ERASE || asCarrier)
                         && free.contains(entry)
-                        && liveBefore.stream().noneMatch(other -> blocked(entry, other, asCarrier));
+                        && memories.stream()
+                                .flatMap(memory -> memory.forceful().stream())
+                                .noneMatch(other -> blocked(entry, other, asCarrier));
         };
     }
 
     private boolean blocked(Entry entry, Entry by, boolean asCarrier) {
         return beats(by, entry)
                 && !Order.agree(by, entry)
-                && wasForceful(by)
                 && !isAsGood(entry, by)
                 && !(asCarrier
                         && !sameOrigin(by, entry)
@@ -208,7 +235,11 @@ final class Row {
                         .tellApart(site.catalogue().relation(id.owner()), entry.column(), entry.value(), by.value());
     }
 
-    private boolean shadowed(Entry entry, Entry by) {
+    private boolean isShadowed(Entry entry, Set<Entry> among) {
+        return among.stream().anyMatch(other -> shadows(other, entry, among));
+    }
+
+    private boolean shadows(Entry by, Entry entry, Set<Entry> among) {
         return by.column() == entry.column()
                 && sameOrigin(by, entry)
                 && by.value().equals(entry.value())
@@ -216,8 +247,7 @@ final class Row {
                 && by.patch() == entry.patch()
                 && by.target().equals(entry.target())
                 && (by.source().isBefore(entry.source()) || (by.source().equals(entry.source()) && beats(by, entry)))
-                && wasForceful(by)
-                && liveBefore.stream()
+                && among.stream()
                         .noneMatch(between -> between.column() == entry.column()
                                 && sameOrigin(between, entry)
                                 && !Order.agree(between, entry)
@@ -228,13 +258,12 @@ final class Row {
 
     private List<Entry> standing() {
         return live.stream()
-                .filter(entry ->
-                        live.stream().noneMatch(other -> other.source().equals(entry.source()) && beats(other, entry)))
+                .filter(entry -> live.stream().noneMatch(other -> isBetterTwin(other, entry)))
                 .toList();
     }
 
-    private boolean wasForceful(Entry entry) {
-        return spellBefore.getOrDefault(entry, Integer.MAX_VALUE) <= FORCEFUL_SPELLS;
+    private boolean isBetterTwin(Entry one, Entry other) {
+        return one.source().equals(other.source()) && beats(one, other);
     }
 
     private boolean beats(Entry one, Entry other) {

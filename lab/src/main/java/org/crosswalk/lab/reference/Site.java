@@ -31,6 +31,8 @@ final class Site {
     /** For each table in which nothing has arrived since it was last asked. */
     private final Map<Integer, Passing> passing = new HashMap<>();
 
+    private int round;
+
     Site(Catalogue catalogue, String name, Plan plan) {
         this.catalogue = catalogue;
         this.name = name;
@@ -87,9 +89,14 @@ final class Site {
         return passing.computeIfAbsent(relation.id(), _ -> Passing.in(rows(RowId.Kind.TABLE, relation)));
     }
 
-    void beginPhase() {
+    void beginPhase(int inRound, boolean beginsRound) {
+        round = inRound;
         passing.clear();
-        rows.values().forEach(Row::beginPhase);
+        rows.values().forEach(row -> row.beginPhase(beginsRound));
+    }
+
+    int round() {
+        return round;
     }
 
     Row row(RowId id) {

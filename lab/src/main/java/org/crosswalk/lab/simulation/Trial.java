@@ -54,7 +54,7 @@ final class Trial {
         try {
             return Watchdog.run(trial::play, mostEngineMs);
         } catch (TimeoutException e) {
-            return new Verdict(plan.with(List.copyOf(trial.played)), List.of(), e, false, Map.of());
+            return new Verdict(plan.with(List.copyOf(trial.played)), List.of(), e, Map.of());
         }
     }
 
@@ -75,9 +75,7 @@ final class Trial {
                 .count();
         count("transactions committed", committed);
         count("transactions refused", scene.attempts().size() - committed);
-        boolean hasGivenUp = cluster.hosts().stream()
-                .anyMatch(host -> host.isUp() && host.engine().hasGivenUp());
-        return new Verdict(plan.with(played), scene.attempts(), failure, hasGivenUp, tally);
+        return new Verdict(plan.with(played), scene.attempts(), failure, tally);
     }
 
     private void act(Action action) {

@@ -19,18 +19,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param played the case as far as it was played, with the edits that were drawn; it replays exactly
  * @param failure what was wrong, if anything
- * @param hasGivenUp whether some engine cut a dispute short
  * @param tally what the run got to test, for telling a strong run from an idle one
  */
 record Verdict(
-        Case played, List<Attempt> attempts, @Nullable Throwable failure, boolean hasGivenUp, Map<String, Long> tally) {
+        Case played, List<Attempt> attempts, @Nullable Throwable failure, Map<String, Long> tally) {
     /** Why the case is neither a pass nor a failure; empty if it is one of them. */
     Optional<String> undecided() {
         return switch (failure) {
             case TooLargeException _ -> Optional.of("are too large for the reference");
             case OrderMattersException _ -> Optional.of("depend on which placeholders happened to be sent");
-            case null -> Optional.of("trip the breaker, and break no checker").filter(_ -> hasGivenUp);
-            default -> Optional.empty();
+            case null, default -> Optional.empty();
         };
     }
 
@@ -39,7 +37,7 @@ record Verdict(
         if (failure == null || undecided().isPresent()) {
             return "";
         } else if (failure instanceof Violation violation) {
-            return violation.checker() + (hasGivenUp ? " after the breaker" : "");
+            return violation.checker();
         } else if (failure instanceof TimeoutException) {
             return "TooSlow";
         }

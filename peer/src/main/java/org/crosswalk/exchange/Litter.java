@@ -1,0 +1,60 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Clears a crowded row of wrong guesses: the adverts and passes that were taken back from their very birth. Left in, they would be
+ * tried again with every later guess, and a dispute would cost the square of its length.
+ */
+final class Litter {
+    private static final int CROWDED = 12;
+
+    private Litter() {}
+
+    /** Must follow the end of a round, when all that rests on them has been told. The news stays, for what is still on its way. */
+    static void clear(Row row, Seals seals) {
+        if (row.news.isEmpty() || row.adverts.size() + row.passes.size() < CROWDED) {
+            return;
+        }
+        row.passes.removeIf(
+                pass -> !pass.born.isBefore(row.end(pass, row.news.size(), gate -> gate.isWithin(pass.gate, seals))));
+        Set<Advert> passed = new HashSet<>();
+        row.passes.forEach(pass -> passed.add(pass.advert));
+        Map<Long, List<News>> closed = new HashMap<>();
+        row.news.forEach(news ->
+                closed.computeIfAbsent(news.token(), _ -> new ArrayList<>(1)).add(news));
+        row.adverts.removeIf(advert -> !passed.contains(advert)
+                && isVoid(
+                        advert,
+                        closed,
+                        gate -> row.id.kind() == RowId.Kind.TABLE
+                                ? showsNoLater(gate, advert.gate)
+                                : gate.isWithin(advert.gate, seals)));
+    }
+
+    private static boolean isVoid(Advert advert, Map<Long, List<News>> closed, Predicate<Gate> counts) {
+        for (long token : advert.witness) {
+            for (News news : closed.getOrDefault(token, List.of())) {
+                if (!advert.born.isBefore(news.at()) && counts.test(news.gate())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** A table shows an advert until the news against it shows, whatever is sealed. */
+    private static boolean showsNoLater(Gate news, Gate advert) {
+        return news.visible()
+                || (!advert.visible()
+                        && news.carrier().equals(advert.carrier())
+                        && advert.needs().containsAll(news.needs())
+                        && (advert.returned() || !news.returned()));
+    }
+}
