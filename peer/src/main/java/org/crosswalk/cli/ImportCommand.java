@@ -47,8 +47,11 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--dry-run", description = "Only check the file.")
     private boolean dryRun;
 
-    @Option(names = "--batch", paramLabel = "ROWS", description = "Rows in one transaction (${DEFAULT-VALUE}).")
-    private int batchRows = 10_000;
+    @Option(
+            names = "--batch",
+            paramLabel = "ROWS",
+            description = "Rows in one transaction. The default is all of a sheet of up to 10,000, and else 1,000.")
+    private @Nullable Integer batchRows;
 
     @Option(names = "--from-line", paramLabel = "LINE", description = "Go on from this line after a failure.")
     private long fromLine;
@@ -79,7 +82,7 @@ final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (batchRows < 1 || batchRows > RemoteTables.MAX_EDITS) {
+        if (batchRows != null && (batchRows < 1 || batchRows > RemoteTables.MAX_EDITS)) {
             throw new ParameterException(spec.commandLine(), "--batch must be 1 to " + RemoteTables.MAX_EDITS);
         }
         if (yearsFrom != null && (yearsFrom < 1000 || yearsFrom > 9900)) {
@@ -103,6 +106,9 @@ final class ImportCommand implements Callable<Integer> {
             spec.commandLine().getOut().println(job.committed());
             return 0;
         } catch (IOException | RuntimeException e) {
+            if (onCtrlC.getState() != Thread.State.NEW) {
+                return 1;
+            }
             String where = e instanceof SheetException ? file + ": " : "";
             throw new IOException(where + Main.describe(e) + "\n" + job.stop(), e);
         } finally {

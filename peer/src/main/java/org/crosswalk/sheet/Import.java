@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.crosswalk.client.ApiException;
 import org.crosswalk.client.RemoteTables;
@@ -12,11 +13,18 @@ import org.crosswalk.client.UnknownOutcomeException;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Commits a sheet's rows in their order, a batch at a time, and can say at any moment which are committed. */
 public final class Import {
-    /** {@code upsert} also changes rows that are there. Rows above {@code fromLine} are left out. */
-    public record Plan(boolean upsert, int batchRows, long fromLine) {}
+    /** {@code upsert} also changes rows that are there. Rows above {@code fromLine} are left out. Without {@code batchRows}, the sheet's size decides. */
+    public record Plan(boolean upsert, @Nullable Integer batchRows, long fromLine) {}
+
+    /** A sheet of up to this many rows goes in whole or not at all. */
+    private static final int WHOLE_ROWS = 10_000;
+
+    /** A larger one goes in small pieces, because other clients' edits wait while the peer commits one. */
+    private static final int PIECE_ROWS = 1000;
 
     private final RemoteTables remote;
     private final Plan plan;
@@ -37,12 +45,14 @@ public final class Import {
     }
 
     public void run(CheckedSheet sheet) throws IOException {
+        int batchRows =
+                Objects.requireNonNullElse(plan.batchRows(), sheet.rows() <= WHOLE_ROWS ? WHOLE_ROWS : PIECE_ROWS);
         sheet.forEach((line, cells) -> {
             passedRows++;
             if (line >= plan.fromLine()) {
                 batch.put(line, cells);
             }
-            if (batch.size() == plan.batchRows()) {
+            if (batch.size() == batchRows) {
                 commit(sheet.table);
                 progress.show("Importing", passedRows, sheet.rows());
             }

@@ -8,6 +8,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.client.RemoteTables;
 import org.crosswalk.network.Peer;
@@ -49,6 +50,19 @@ class ImportCommandTest extends WithRegistry {
         assertThat(csv.toString().lines().skip(1))
                 .hasSize(6)
                 .containsExactlyElementsOf(registry.rows("south", "SELECT * FROM seat ORDER BY desk, visitor"));
+    }
+
+    @Test
+    void aUsualSheetIsOneTransactionAndALargerOneGoesInPieces() throws IOException {
+        assertThat(registry.ok("import", "north", "student", students(10_000))).contains("10001) as north:");
+        assertThat(registry.ok("import", "north", "student", students(10_001), "--upsert"))
+                .contains("as 11 transactions");
+    }
+
+    private Path students(int count) throws IOException {
+        return sheet(IntStream.rangeClosed(0, count)
+                .mapToObj(id -> id == 0 ? "id,name" : id + ",x")
+                .toArray(String[]::new));
     }
 
     @Test
