@@ -2,6 +2,7 @@ package org.crosswalk.cli;
 
 import java.io.PrintWriter;
 import java.util.List;
+import org.jline.utils.WCWidth;
 
 /** Prints rows of text in columns that line up. */
 final class Columns {
@@ -12,16 +13,23 @@ final class Columns {
         int[] widths = new int[rows.getFirst().size()];
         for (List<String> row : rows) {
             for (int i = 0; i < row.size(); i++) {
-                widths[i] = Math.max(widths[i], row.get(i).length());
+                widths[i] = Math.max(widths[i], width(row.get(i)));
             }
         }
         for (List<String> row : rows) {
             StringBuilder line = new StringBuilder();
             for (int i = 0; i < row.size(); i++) {
-                line.append(row.get(i)).repeat(' ', widths[i] - row.get(i).length() + 2);
+                line.append(row.get(i)).repeat(' ', widths[i] - width(row.get(i)) + 2);
             }
             line(line.toString(), out);
         }
+    }
+
+    /** An accent may take no cell of the terminal, and a Chinese letter takes two. A control becomes a space. */
+    private static int width(String text) {
+        return text.codePoints()
+                .map(letter -> Character.isISOControl(letter) ? 1 : WCWidth.wcwidth(letter))
+                .sum();
     }
 
     /** Another peer's data must not be able to steer this terminal. */

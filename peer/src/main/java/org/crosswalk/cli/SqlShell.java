@@ -31,6 +31,9 @@ record SqlShell(Peer peer, Session session, Runner runner) {
                     // JLine would otherwise give ! and \ the meanings that they have in a Unix shell.
                     .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
                     .build();
+            // At the prompt JLine takes Ctrl-C itself. During a statement it gives up on that, and not on the session.
+            Thread shell = Thread.currentThread();
+            terminal.handle(Terminal.Signal.INT, _ -> shell.interrupt());
             PrintWriter out = terminal.writer();
             out.println(HELP);
             for (String input = read(reader); !input.equals(".quit"); input = read(reader)) {
@@ -71,6 +74,8 @@ record SqlShell(Peer peer, Session session, Runner runner) {
             }
         } catch (IOException | RuntimeException e) {
             out.println("Error: " + String.valueOf(e.getMessage()).replaceAll("\\p{Cc}", " "));
+        } finally {
+            var _ = Thread.interrupted();
         }
     }
 

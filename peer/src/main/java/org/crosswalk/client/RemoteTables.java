@@ -84,7 +84,8 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
                 }
                 mayHaveArrived |= !(e instanceof ApiException answer
                         && List.of("overloaded", "recovering").contains(answer.code()));
-                if (System.nanoTime() - startNs > patience.toNanos()) {
+                if (System.nanoTime() - startNs > patience.toNanos()
+                        || Thread.currentThread().isInterrupted()) {
                     throw mayHaveArrived ? new UnknownOutcomeException(e) : e;
                 }
                 LockSupport.parkNanos(PAUSE.toNanos());

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The endpoints with which a client follows a transaction forwards, or a value backwards, from peer to peer. */
 record InquiryEndpoints(Network network, String peer, Keeper keeper) {
-    private static final int ROWS_PER_TURN = 250;
+    private static final int ROWS_PER_VISIT = 10;
+
+    /** What a row costs depends on the joins behind it, so a turn is bounded by time. */
+    private static final long TURN_NS = 10_000_000;
 
     /** {@code GET /v1/receipt}. */
     CompletableFuture<Reply> receipt(Request request) {
@@ -98,9 +101,19 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
         if (from >= rows.size()) {
             return completedFuture(null);
         }
-        List<RowId> some = rows.subList(from, Math.min(rows.size(), from + ROWS_PER_TURN));
         return keeper.instance()
-                .read(engine -> isDone.test(engine.inquire(transaction), some))
-                .thenCompose(done -> search(transaction, rows, done ? rows.size() : from + ROWS_PER_TURN, isDone));
+                .read(engine -> visit(engine.inquire(transaction), rows, from, isDone))
+                .thenCompose(next -> search(transaction, rows, next, isDone));
+    }
+
+    /** Returns where to go on. */
+    private static int visit(Inquiry inquiry, List<RowId> rows, int from, BiPredicate<Inquiry, List<RowId>> isDone) {
+        long startNs = System.nanoTime();
+        int next = from;
+        do {
+            int end = Math.min(rows.size(), next + ROWS_PER_VISIT);
+            next = isDone.test(inquiry, rows.subList(next, end)) ? rows.size() : end;
+        } while (next < rows.size() && System.nanoTime() - startNs < TURN_NS);
+        return next;
     }
 }
