@@ -50,6 +50,17 @@ paths:
               additionalProperties: false
               properties:
                 sql: {type: array, minItems: 1, items: {type: string}}
+                pending:
+                  type: object
+                  description: By table, what the statements are to see in place of the rows with these keys.
+                  additionalProperties:
+                    type: array
+                    items:
+                      type: object
+                      required: [key]
+                      properties:
+                        key: {$ref: "#/components/schemas/Cells"}
+                        row: {$ref: "#/components/schemas/Row"}
       responses:
         "200":
           description: One result for each statement.
@@ -121,23 +132,69 @@ paths:
       responses:
         "200":
           description: The row, and where it and its values came from.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/premises:
+    get:
+      operationId: premises
+      summary: Explain the rows here from which a mapping made a value elsewhere
+      parameters:
+        - {name: transaction, in: query, required: true, schema: {type: string}}
+        - {name: mapping, in: query, required: true, schema: {type: string}}
+        - {name: witness, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: One row for each atom of the body, or none if they cannot be named.
           content:
             application/json:
               schema:
-                allOf:
-                  - $ref: "#/components/schemas/KeyedRow"
-                  - type: object
-                    required: [existence, cells]
-                    properties:
-                      existence: {$ref: "#/components/schemas/Sources"}
-                      cells:
-                        type: array
-                        items:
-                          type: object
-                          required: [column, sources]
-                          properties:
-                            column: {type: string}
-                            sources: {$ref: "#/components/schemas/Sources"}
+                type: object
+                required: [rows]
+                properties:
+                  rows: {type: array, items: {$ref: "#/components/schemas/Explanation"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/conflicts:
+    get:
+      operationId: conflicts
+      summary: Search a stretch of a table for values that lost or were overridden
+      parameters:
+        - {name: table, in: query, required: true, schema: {type: string}}
+        - name: after
+          in: query
+          description: The next of the stretch before.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cells"}}}
+      responses:
+        "200":
+          description: The contested rows of that stretch.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, searched]
+                properties:
+                  rows: {type: array, items: {$ref: "#/components/schemas/Explanation"}}
+                  searched: {type: integer}
+                  next: {$ref: "#/components/schemas/Cells"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/receipt:
+    get:
+      operationId: receipt
+      summary: Say how far a transaction has come here
+      parameters:
+        - {name: transaction, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Its state here, and the neighbours that it goes on to.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [transaction, state, passes_to]
+                properties:
+                  transaction: {type: string}
+                  state: {enum: [shown, held, unaffected, not_yet]}
+                  hold: {$ref: "#/components/schemas/Hold"}
+                  passes_to: {$ref: "#/components/schemas/Names"}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
@@ -166,8 +223,8 @@ paths:
       summary: Describe this peer's tables and the network's mappings
       responses:
         "200":
-          description: See console.md.
-          content: {application/json: {schema: {type: object, required: [peer, tables, peers, mappings]}}}
+          description: The definition that the peer runs.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Network"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/health:
     get:
@@ -228,6 +285,7 @@ components:
       type: object
       description: Values by column name.
       additionalProperties: {$ref: "#/components/schemas/Value"}
+    Row: {oneOf: [{$ref: "#/components/schemas/Cells"}, {type: "null"}]}
     Edit:
       oneOf:
         - type: object
@@ -252,34 +310,101 @@ components:
             op: {const: delete}
             table: {type: string}
             key: {$ref: "#/components/schemas/Cells"}
+        - type: object
+          required: [op, transaction]
+          dependentRequired: {table: [key], key: [table]}
+          additionalProperties: false
+          properties:
+            op: {const: undo}
+            transaction: {type: string}
+            table: {type: string}
+            key: {$ref: "#/components/schemas/Cells"}
     KeyedRow:
       type: object
       required: [table, key, row]
       properties:
         table: {type: string}
         key: {$ref: "#/components/schemas/Cells"}
-        row: {oneOf: [{$ref: "#/components/schemas/Cells"}, {type: "null"}]}
+        row: {$ref: "#/components/schemas/Row"}
+    Explanation:
+      type: object
+      required: [table, key, row, existence, cells]
+      properties:
+        table: {type: string}
+        key: {$ref: "#/components/schemas/Cells"}
+        row: {$ref: "#/components/schemas/Row"}
+        existence: {$ref: "#/components/schemas/Sources"}
+        cells:
+          type: array
+          items:
+            type: object
+            required: [column, sources]
+            properties:
+              column: {type: string}
+              sources: {$ref: "#/components/schemas/Sources"}
     Hold:
       type: object
-      required: [transaction, reason, message, table, key]
+      required: [transaction, reason, message, lifts_when, table, key]
       properties:
         transaction: {type: string}
         reason: {enum: [foreign_key, unique, not_null, check, type, row_held, waiting_for_peer]}
         message: {type: string}
+        lifts_when: {type: string}
         table: {type: string}
         key: {$ref: "#/components/schemas/Cells"}
     Sources:
       type: array
       items:
         type: object
-        required: [value, origin, transaction, stamp, route, state]
+        required: [value, origin, transaction, stamp, time, route, witness, state]
         properties:
           value: {$ref: "#/components/schemas/Value"}
           origin: {type: string}
           transaction: {type: string}
           stamp: {type: string}
+          time: {type: string, format: date-time}
           route: {$ref: "#/components/schemas/Names"}
-          state: {enum: [shown, agrees, lost, overridden, held, arriving]}
+          witness: {type: string}
+          state: {enum: [shown, agrees, lost, overridden, filled, hidden, removed, held, arriving]}
+          by: {type: string}
+          because: {type: string}
+          used: {const: true}
+    Network:
+      type: object
+      required: [peer, tables, peers, apis, mappings]
+      properties:
+        peer: {type: string}
+        tables:
+          type: array
+          items:
+            type: object
+            required: [name, key, columns]
+            properties:
+              name: {type: string}
+              key: {$ref: "#/components/schemas/Names"}
+              columns:
+                type: array
+                items:
+                  type: object
+                  required: [name, type, not_null, default]
+                  properties:
+                    name: {type: string}
+                    type: {type: string}
+                    not_null: {type: boolean}
+                    default: {$ref: "#/components/schemas/Value"}
+        peers: {$ref: "#/components/schemas/Names"}
+        apis: {type: object, description: Each peer's address., additionalProperties: {type: string}}
+        mappings:
+          type: array
+          items:
+            type: object
+            required: [name, source, target, reads, writes]
+            properties:
+              name: {type: string}
+              source: {type: string}
+              target: {type: string}
+              reads: {$ref: "#/components/schemas/Names"}
+              writes: {$ref: "#/components/schemas/Names"}
     Status:
       type: object
       required: [peer, state, waiting_for, behind, ahead, offline, held, placeholders, stopped, on_one_disk, idle, activity, links]
@@ -301,11 +426,12 @@ components:
           type: array
           items:
             type: object
-            required: [peer, connected, backlog]
+            required: [peer, connected, backlog, incoming]
             properties:
               peer: {type: string}
               connected: {type: boolean}
               backlog: {type: integer}
+              incoming: {type: integer}
     Offline:
       type: object
       required: [offline]
