@@ -49,18 +49,23 @@ final class Restatements {
         List<Value> parent = new ArrayList<>(row.key());
         parent.remove(spill.subject());
         Encoder key = Space.STATEMENT.key().fixed32(row.owner()).tuple(parent);
-        Encoder statement = new Encoder();
-        entries.stream()
-                .filter(entry -> !entry.isMarker() && spill.columns().contains(entry.column()))
-                .forEach(entry -> statement.number(entry.column()).value(entry.value()));
+        List<Entry> said = entries.stream()
+                .filter(entry -> !entry.isMarker()
+                        && (entry.column() == Relation.EXISTS || spill.columns().contains(entry.column())))
+                .toList();
         byte[] before = batch.get(key);
-        if (statement.size() == 0) {
+        if (said.isEmpty()) {
             return before == null || before.length > 0;
         }
+        Encoder statement = new Encoder().flag(true);
+        said.stream()
+                .filter(entry -> entry.column() != Relation.EXISTS)
+                .forEach(entry -> statement.number(entry.column()).value(entry.value()));
+        // The first statement can upset only other origins' rows, and a peer knows whether it has any.
         boolean repeats = Arrays.equals(before, statement.toBytes());
         if (!repeats) {
             batch.put(key, before == null ? statement.toBytes() : CONTRADICTED);
         }
-        return repeats;
+        return repeats || (before == null && said.stream().anyMatch(entry -> entry.column() == Relation.EXISTS));
     }
 }

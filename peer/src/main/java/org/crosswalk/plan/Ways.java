@@ -110,7 +110,11 @@ public final class Ways {
             return;
         }
         if (way.isIndirect()) {
-            step.body().atoms().forEach(atom -> add(atom.relation(), way));
+            // Rows that only bring a parent along open no route by themselves.
+            boolean givesParent = step.body().atoms().stream()
+                    .anyMatch(atom -> atom.key().size() > step.head().key().size());
+            Way earlier = givesParent ? way.indirect(Way.Manner.SPILLS) : way;
+            step.body().atoms().forEach(atom -> add(atom.relation(), earlier));
             return;
         }
         Guard guard = step.guard();
