@@ -180,14 +180,21 @@ public final class PeerClient {
     }
 
     public JsonNode get(String path) throws IOException {
-        return JSON.readTree(open(request(path)));
+        return parse(open(request(path)));
     }
 
     /** Throws {@link ApiException} if the peer answers with an error. */
     public JsonNode send(String method, String path, byte[] json) throws IOException {
-        return JSON.readTree(open(request(path)
+        return parse(open(request(path)
                 .header("Content-Type", "application/json")
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(json))));
+    }
+
+    /** Closing a stream before its end cancels its connection, which may by then carry another thread's request. */
+    private static JsonNode parse(InputStream body) throws IOException {
+        try (body) {
+            return JSON.readTree(body.readAllBytes());
+        }
     }
 
     private static String encoded(String parameter) {
@@ -209,7 +216,7 @@ public final class PeerClient {
             throw new InterruptedIOException("interrupted while waiting for " + peer);
         }
         if (response.statusCode() != 200) {
-            JsonNode error = JSON.readTree(response.body()).path("error");
+            JsonNode error = parse(response.body()).path("error");
             throw new ApiException(
                     response.statusCode(),
                     error.path("code").asText(),

@@ -184,11 +184,8 @@ public final class Engine {
         return core.admission.explain(RowId.of(catalogue.relation(self, table.name()), key), Set.of());
     }
 
-    /** The same for the next rows that a table has or had, in the store's order. */
-    public List<Explanation> whyEach(Table table, @Nullable List<Value> afterKey, int limit) {
-        return page(table, afterKey, limit, _ -> true).stream()
-                .map(row -> core.admission.explain(row.id(), Set.of()))
-                .toList();
+    public Conflicts conflicts(Table table, @Nullable List<Value> afterKey) {
+        return Conflicts.among(page(table, afterKey, Conflicts.MOST_SEARCHED, _ -> true), core.admission);
     }
 
     /** It is good until the next turn. */

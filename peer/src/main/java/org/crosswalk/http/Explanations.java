@@ -3,8 +3,10 @@ package org.crosswalk.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
+import org.crosswalk.engine.Conflicts;
 import org.crosswalk.json.Json;
 import org.crosswalk.json.ValueJson;
+import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Explanation;
 
 /** How the explanation of a row looks in JSON. */
@@ -17,14 +19,13 @@ final class Explanations {
         out.writeEndObject();
     }
 
-    static void conflicts(JsonGenerator out, List<Explanation> searched, boolean more) throws IOException {
+    static void conflicts(JsonGenerator out, Table table, Conflicts found) throws IOException {
         out.writeStartObject();
-        rows(out, searched.stream().filter(Explanation::isContested).toList());
-        out.writeNumberField("searched", searched.size());
-        if (more) {
+        rows(out, found.rows());
+        out.writeNumberField("searched", found.searched());
+        if (found.next() != null) {
             out.writeFieldName("next");
-            ValueJson.writeKey(
-                    out, searched.getLast().table(), searched.getLast().key());
+            ValueJson.writeKey(out, table, found.next());
         }
         out.writeEndObject();
     }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 record StateEndpoints(Peer peer, Keeper keeper) {
     private static final int DEFAULT_PAGE = 1000;
     private static final int MAX_PAGE = 10_000;
-    private static final int ROWS_SEARCHED = 500;
 
     /** The same endpoint, except that it answers 503 while the peer recovers its data. */
     Route.Endpoint whenReady(Route.Endpoint endpoint) {
@@ -97,16 +96,14 @@ record StateEndpoints(Peer peer, Keeper keeper) {
                 .thenApply(explanation -> Reply.json(200, out -> Explanations.why(out, explanation)));
     }
 
-    /** Conflicts have no index, which every edit would pay for, so each call searches a stretch of the table. */
     CompletableFuture<Reply> conflicts(Request request) throws IOException {
         request.allowParameters("table", "after");
         Table table = RowReader.table(peer, request.requiredParameter("table"));
         String after = request.parameter("after");
         List<Value> key = after == null ? null : key(table, after);
         return keeper.instance()
-                .read(engine -> engine.whyEach(table, key, ROWS_SEARCHED))
-                .thenApply(rows ->
-                        Reply.json(200, out -> Explanations.conflicts(out, rows, rows.size() == ROWS_SEARCHED)));
+                .read(engine -> engine.conflicts(table, key))
+                .thenApply(found -> Reply.json(200, out -> Explanations.conflicts(out, table, found)));
     }
 
     private static List<Value> key(Table table, String json) throws IOException {

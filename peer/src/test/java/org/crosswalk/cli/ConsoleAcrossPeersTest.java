@@ -60,6 +60,23 @@ class ConsoleAcrossPeersTest extends WithConsortium {
     }
 
     @Test
+    void conflictsFarIntoATableAreFoundAndPaged() throws IOException {
+        registry.commit("north", """
+                INSERT INTO exam WITH RECURSIVE n(i) AS (SELECT 1000 UNION ALL SELECT i + 1 FROM n WHERE i < 5499)
+                SELECT 2, 'LAW' || i, 5 FROM n""");
+        registry.commit("laptop", "UPDATE grade SET grade = 9 WHERE course >= 'LAW5470'");
+        try (Browser browser = new Browser()) {
+            browser.signIn(registry, "north");
+            browser.click("Conflicts");
+            browser.awaitText("td", "LAW5494");
+            assertThat(browser.places("td .lost")).hasSize(25);
+            browser.click("Next");
+            browser.awaitText(".note", "4,503 rows searched, which is all");
+            assertThat(browser.places("td .lost")).hasSize(5);
+        }
+    }
+
+    @Test
     void aReturningLaptopSaysHowMuchIsStillToCome() throws IOException {
         int missed = 30_000;
         Path sheet = Files.write(

@@ -1,0 +1,56 @@
+package org.crosswalk.engine;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.admission.Admission;
+import org.crosswalk.exchange.Advert;
+import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Row;
+import org.crosswalk.protocol.Explanation;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contested rows in one stretch of a table. They have no index, which every edit would pay for.
+ *
+ * @param next the key after which to go on, unless the table has ended
+ */
+public record Conflicts(
+        List<Explanation> rows, int searched, @Nullable List<Value> next) {
+    static final int MOST_SEARCHED = 2000;
+    private static final int MOST_FOUND = 25;
+
+    static Conflicts among(List<Row> stretch, Admission admission) {
+        List<Explanation> found = new ArrayList<>();
+        int searched = 0;
+        while (searched < stretch.size() && found.size() < MOST_FOUND) {
+            Row row = stretch.get(searched++);
+            Explanation explanation = isPlain(row) ? null : admission.explain(row.id(), Set.of());
+            if (explanation != null && explanation.isContested()) {
+                found.add(explanation);
+            }
+        }
+        boolean hasEnded = searched == stretch.size() && searched < MOST_SEARCHED;
+        return new Conflicts(
+                found,
+                searched,
+                hasEnded ? null : stretch.get(searched - 1).id().key());
+    }
+
+    /** Nothing can have lost in a row without a marker and with one value for each cell, and most rows are such. */
+    private static boolean isPlain(Row row) {
+        Map<Integer, Value> values = new HashMap<>();
+        for (Advert advert : row.adverts()) {
+            Entry entry = advert.entry();
+            if (entry.isMarker()
+                    || !values.computeIfAbsent(entry.column(), _ -> entry.value())
+                            .equals(entry.value())) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
