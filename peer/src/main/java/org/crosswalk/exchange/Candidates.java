@@ -40,7 +40,7 @@ public final class Candidates {
         List<Candidate> candidates = new ArrayList<>(adverts.size());
         boolean hasMarkers = false;
         for (Advert advert : adverts) {
-            Lifetime life = Lifetime.of(advert.born, advert.end(closed));
+            Lifetime life = Lifetime.of(row.start(advert), advert.end(closed));
             if (!life.isEmpty()) {
                 if (candidates.isEmpty() || !candidates.getLast().entry.equals(advert.entry)) {
                     candidates.add(new Candidate(advert.entry));

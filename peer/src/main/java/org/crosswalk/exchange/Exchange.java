@@ -37,6 +37,7 @@ public final class Exchange {
     private final Exports exports;
     private final Chase chase;
     private final Aliases aliases;
+    private final Introductions introductions;
     private final Unifier.Context unifying;
     private final Resender resender;
     private final Tracer tracer;
@@ -58,6 +59,7 @@ public final class Exchange {
         chase = new Chase(self, plan.rules(), parts.rows(), indexes, conclusions, exports);
         tracer = new Tracer(parts, chase, conclusions);
         aliases = new Aliases(parts.catalogue(), parts.rows(), parts.policy());
+        introductions = new Introductions(self, parts);
         unifying = new Unifier.Context(self, parts.batch(), parts.rows(), names, plan.identifiers());
         sightings = new Sightings(parts.batch(), names, Spill.parentPositions(parts.catalogue(), self));
         scouts = new Scouts(self, parts, plan.identifiers(), sightings);
@@ -154,7 +156,7 @@ public final class Exchange {
         return new Result(arrivals, outgoing);
     }
 
-    /** Adds a delivery to its row and picks anew. Returns null if it held nothing new. */
+    /** Adds a delivery to its row and picks anew. Returns null if it held nothing new, unless {@link Introductions} may have sent it. */
     private @Nullable Row take(Delivery delivery, Gate carrier, Set<Arrival> arrivals, Mail mail) {
         Row row = parts.rows().get(delivery.row());
         if (row.parts > 0) {
@@ -175,7 +177,7 @@ public final class Exchange {
             }
         }
         delivery.news().forEach(news -> row.hear(news, row.oldNews, parts.seals()));
-        if (row.adverts.size() == known && row.news.size() == row.oldNews) {
+        if (row.adverts.size() == known && row.news.size() == row.oldNews && row.id.kind() != RowId.Kind.ALIAS) {
             return null;
         }
         parts.rows().change(row.id);
@@ -211,9 +213,10 @@ public final class Exchange {
         }
     }
 
-    /** An echo rests on the passing of an entry that is at least as good, so it can never matter, and is not kept. */
+    /** An echo rests on the passing of an entry that is at least as good, so it is not kept unless it names a placeholder. */
     private boolean isNew(Row row, int known, Advert advert) {
-        for (Pass pass : row.passes) {
+        boolean mayIntroduce = advert.way == Advert.Way.RECEIVED && row.id.kind() != RowId.Kind.TABLE;
+        for (Pass pass : mayIntroduce ? List.<Pass>of() : row.passes) {
             Entry passed = pass.entry();
             if (Policy.contest(passed, advert.entry) == 0
                     && passed.source().equals(advert.entry.source())
@@ -269,6 +272,11 @@ public final class Exchange {
         for (RowId id : staged) {
             Row row = parts.rows().get(id);
             new Unifier(unifying, relation(row), row, round, mail).resolve();
+        }
+        for (Row row : changed) {
+            if (row.id.kind() != RowId.Kind.TABLE) {
+                introductions.follow(row, mail);
+            }
         }
         exports.settle(carrier, round, mail);
     }

@@ -62,7 +62,7 @@ final class Picker {
             }
         }
         // The earliest goes first, since it may cover the others and they cannot cover it.
-        offers.sort((a, b) -> a.advert().born.compareTo(b.advert().born));
+        offers.sort((a, b) -> a.life().start(0).compareTo(b.life().start(0)));
         for (Offer offer : offers) {
             Lifetime carried = cover.toPass(offer.candidate(), offer.life(), Pass.CARRIES);
             Lifetime joined = cover.toPass(offer.candidate(), offer.life(), Pass.JOINS);

@@ -46,6 +46,9 @@ public final class Reader {
         row.shown = shown.isEmpty() ? null : shown;
         row.isRead = in.flag();
         row.toldTo = List.copyOf(in.list(in::fixed32));
+        for (int left = id.kind() == RowId.Kind.ALIAS ? in.count() : 0; left > 0; left--) {
+            row.hearFrom(in.fixed32(), time());
+        }
         row.parts = in.integer();
         if (row.parts > 0) {
             row.horizon = Stamp.read(in);

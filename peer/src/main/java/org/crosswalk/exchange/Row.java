@@ -2,7 +2,9 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -18,6 +20,9 @@ public final class Row {
     final List<Pass> passes = new ArrayList<>();
     /** For an alias, the neighbours that have been sent its placeholder. */
     List<Integer> toldTo = List.of();
+    /** For an alias, from when the bindings that neighbours have sent count, by the last mapping of their route. */
+    Map<Integer, Time> heardFrom = Map.of();
+
     /** For a table's row, whether a staged row has read it. */
     boolean isRead;
 
@@ -47,10 +52,6 @@ public final class Row {
     /** The values in the visible table, or null if it is not there. */
     public @Nullable List<Value> shown() {
         return shown;
-    }
-
-    public List<Integer> toldTo() {
-        return toldTo;
     }
 
     public List<Advert> adverts() {
@@ -101,6 +102,23 @@ public final class Row {
                     .forEach(item -> found.add(new Overtaking(earlier, item.at().stamp())));
         }
         return found;
+    }
+
+    void hearFrom(int mapping, Time from) {
+        heardFrom = new TreeMap<>(heardFrom);
+        heardFrom.put(mapping, from);
+    }
+
+    /** From when an advert counts here. */
+    Time start(Advert advert) {
+        return id.kind() == RowId.Kind.ALIAS && advert.way == Advert.Way.RECEIVED
+                ? advert.born.max(heardFrom.getOrDefault(advert.route.getLast(), Time.NEVER))
+                : advert.born;
+    }
+
+    /** Whether no news, shown or not, has ended an advert by this time. */
+    boolean hasLasted(Advert advert, Time until) {
+        return news.stream().noneMatch(item -> !until.isBefore(item.at()) && advert.restsOn(item.token()));
     }
 
     /** Adds news, unless the row already has as much behind no more of a gate. */

@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -30,6 +31,9 @@ final class Unifier {
 
     private record Reading(RowId row, int role) {}
 
+    /** In place of a role: the row names the placeholder of an alias, and may never have read it. */
+    static final int NAMES = 0;
+
     private final Context context;
     private final Relation relation;
     private final Row staged;
@@ -49,10 +53,25 @@ final class Unifier {
     static void findReaders(Row row, Batch batch, Set<RowId> readers) {
         for (int role : new int[] {Pass.CARRIES, Pass.JOINS}) {
             if (row.passes.stream().anyMatch(pass -> pass.isStirred && pass.has(role))) {
-                Encoder prefix = row.id.write(Space.READER.key()).octet(role);
-                batch.forEach(prefix, (key, _) -> readers.add(RowId.read(new Decoder(key, prefix.size()))));
+                addReaders(row.id, role, batch, readers);
             }
         }
+    }
+
+    /** The rows that have read this one in any role, or name it. */
+    static Set<RowId> readers(RowId row, Batch batch) {
+        Set<RowId> readers = new LinkedHashSet<>();
+        List.of(NAMES, Pass.CARRIES, Pass.JOINS).forEach(role -> addReaders(row, role, batch, readers));
+        return readers;
+    }
+
+    static void noteReader(RowId row, int role, RowId reader, Batch batch) {
+        batch.put(reader.write(row.write(Space.READER.key()).octet(role)), Batch.NOTHING);
+    }
+
+    private static void addReaders(RowId row, int role, Batch batch, Set<RowId> readers) {
+        Encoder prefix = row.write(Space.READER.key()).octet(role);
+        batch.forEach(prefix, (key, _) -> readers.add(RowId.read(new Decoder(key, prefix.size()))));
     }
 
     void resolve() {
@@ -69,8 +88,14 @@ final class Unifier {
                 });
             }
         }
-        readings.forEach(read -> context.batch()
-                .put(staged.id.write(read.row().write(Space.READER.key()).octet(read.role())), Batch.NOTHING));
+        for (Advert advert : staged.adverts) {
+            Introductions.names(staged, advert).stream()
+                    .map(RowId::alias)
+                    .filter(alias -> !readings.contains(new Reading(alias, Pass.JOINS))
+                            && !readings.contains(new Reading(alias, Pass.CARRIES)))
+                    .forEach(alias -> readings.add(new Reading(alias, NAMES)));
+        }
+        readings.forEach(read -> noteReader(read.row(), read.role(), staged.id, context.batch()));
     }
 
     private void move(Pass pass, RowId row) {

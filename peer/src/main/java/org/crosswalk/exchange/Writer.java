@@ -38,6 +38,12 @@ public final class Writer {
         UnaryOperator<Gate> unlessSealed = gate -> gate.isSealed(seals) ? Gate.OPEN : gate;
         boolean isTable = row.id.kind() == RowId.Kind.TABLE;
         out.values(row.shown == null ? List.of() : row.shown).flag(row.isRead).list(row.toldTo, out::fixed32);
+        if (row.id.kind() == RowId.Kind.ALIAS) {
+            out.list(row.heardFrom.entrySet(), heard -> {
+                out.fixed32(heard.getKey());
+                time(heard.getValue());
+            });
+        }
         out.number(row.parts);
         if (row.parts > 0) {
             row.lastMarked.write(row.horizon.write(out));

@@ -18,28 +18,32 @@ import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Rule;
+import org.crosswalk.value.Value;
 
 /** Runs transactions one at a time, each in phases, over the rows of all peers. */
 final class Chase {
     /** What all chases of one network share. {@code onTry} throws when the work has become too much. */
     record Setting(Catalogue catalogue, Names names, Map<String, Plan> plans, Firings firings, Runnable onTry) {}
 
+    /** One peer has sent another an entry that names this placeholder. */
+    private record Told(String from, String to, Value placeholder) {}
+
     private final Setting setting;
     private final Map<String, Site> sites = new TreeMap<>();
-    private final Set<Told> told;
+    /** What had been sent before this phase, and what has been by now. */
+    private final Set<Told> told = new LinkedHashSet<>();
+
     private final Set<Told> sent = new LinkedHashSet<>();
     private final List<Transaction> logged = new ArrayList<>();
     private final Map<Transaction, Chase> sequels = new HashMap<>();
 
-    Chase(Setting setting, Set<Told> told) {
+    Chase(Setting setting) {
         this.setting = setting;
-        this.told = told;
         setting.plans().forEach((peer, plan) -> sites.put(peer, new Site(setting.catalogue(), peer, plan)));
     }
 
     private Chase(Chase earlier) {
         setting = earlier.setting;
-        told = earlier.told;
         earlier.sites.forEach((peer, site) -> sites.put(peer, new Site(site)));
         sent.addAll(earlier.sent);
         logged.addAll(earlier.logged);
@@ -47,10 +51,6 @@ final class Chase {
 
     Collection<Site> sites() {
         return sites.values();
-    }
-
-    Set<Told> sent() {
-        return sent;
     }
 
     /** The chase after one more transaction. This one stays as it is, so histories share their common start. */
@@ -83,8 +83,9 @@ final class Chase {
     /** Returns whether anything has changed. */
     private boolean runPhase(int round, boolean beginsRound) {
         sites.values().forEach(site -> site.beginPhase(round, beginsRound));
+        told.addAll(sent);
         deriveFromNothing();
-        return rows().stream().anyMatch(Row::changed);
+        return !told.equals(sent) || rows().stream().anyMatch(Row::changed);
     }
 
     /** The least fixpoint. What passes depends only on the phase before, so the order of these steps does not matter. */

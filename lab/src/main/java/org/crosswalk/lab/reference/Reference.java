@@ -1,13 +1,9 @@
 package org.crosswalk.lab.reference;
 
-import com.google.common.collect.ImmutableSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Transaction;
@@ -19,8 +15,7 @@ import org.crosswalk.plan.Plan;
 /** Gives every peer's tables and holds from the logs of all peers. It is not for use by several threads. */
 public final class Reference {
     private final Catalogue catalogue;
-    private final Chase.Setting setting;
-    private final Map<Set<Told>, Chase> beginnings = new HashMap<>();
+    private final Chase beginning;
     private long triesLeft;
 
     /** {@code mostTries} is how often all histories together may try a row, an entry or an alias. A million take about a second. */
@@ -30,7 +25,8 @@ public final class Reference {
         Names names = new Names(networkKey);
         Map<String, Plan> plans = new TreeMap<>();
         network.peers().keySet().forEach(peer -> plans.put(peer, Plan.of(catalogue, peer)));
-        setting = new Chase.Setting(catalogue, names, plans, new Firings(catalogue, names), this::countTry);
+        beginning =
+                new Chase(new Chase.Setting(catalogue, names, plans, new Firings(catalogue, names), this::countTry));
     }
 
     /**
@@ -39,25 +35,13 @@ public final class Reference {
      * @throws TooLargeException if the chase takes too many tries
      */
     public Map<String, Meaning> of(Collection<Transaction> transactions) {
-        return of(transactions, Set.of());
-    }
-
-    /** The same, given that these placeholders have been sent, whether or not this history sends them. */
-    public Map<String, Meaning> of(Collection<Transaction> transactions, Set<Told> given) {
         List<Transaction> inOrder = transactions.stream()
                 .sorted(Comparator.comparing(Transaction::stamp))
                 .toList();
-        // A neighbour that is ever sent a placeholder hears of its alias at all times, so history is run until no more
-        // are.
-        Set<Told> told = new LinkedHashSet<>(given);
-        Chase chase;
-        do {
-            chase = beginnings.computeIfAbsent(ImmutableSet.copyOf(told), known -> new Chase(setting, known));
-            for (Transaction transaction : inOrder) {
-                chase = chase.then(transaction);
-            }
-        } while (told.addAll(chase.sent()));
-
+        Chase chase = beginning;
+        for (Transaction transaction : inOrder) {
+            chase = chase.then(transaction);
+        }
         Map<String, Meaning> meanings = new TreeMap<>();
         chase.sites().forEach(site -> meanings.put(site.name(), new Holds(site).settle()));
         return meanings;

@@ -9,7 +9,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.crosswalk.lab.reference.TooLargeException;
 import org.crosswalk.lab.simulation.check.Attempt;
-import org.crosswalk.lab.simulation.check.OrderMattersException;
 import org.crosswalk.lab.simulation.check.Violation;
 import org.crosswalk.lab.simulation.script.Case;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +24,7 @@ record Verdict(
         Case played, List<Attempt> attempts, @Nullable Throwable failure, Map<String, Long> tally) {
     /** Why the case is neither a pass nor a failure; empty if it is one of them. */
     Optional<String> undecided() {
-        return switch (failure) {
-            case TooLargeException _ -> Optional.of("are too large for the reference");
-            case OrderMattersException _ -> Optional.of("depend on which placeholders happened to be sent");
-            case null, default -> Optional.empty();
-        };
+        return Optional.of("are too large for the reference").filter(_ -> failure instanceof TooLargeException);
     }
 
     /** The checker that objected, or where the engine threw. Shrinking keeps to one kind. Empty if nothing failed. */

@@ -22,8 +22,7 @@ class SimulationTest {
 
     @Test
     void aFixedSetOfSeedsKeepsEveryPromise() {
-        // No checker objects to seed 368, but the reference gives up on its three self-joins.
-        assertEquals("399 passed, 1 undecided, 0 failed", play(SEEDS, MENU).score());
+        requirePasses(SEEDS, MENU);
     }
 
     @Test
@@ -41,11 +40,6 @@ class SimulationTest {
     }
 
     private static void requirePasses(int seeds, Menu menu) {
-        assertEquals(seeds + " passed, 0 undecided, 0 failed", play(seeds, menu).score());
-    }
-
-    /** Fails with a shrunk case if any checker objects. */
-    private static Findings play(int seeds, Menu menu) {
         Findings findings = new Findings(1);
         LongStream.range(0, seeds)
                 .parallel()
@@ -56,7 +50,7 @@ class SimulationTest {
                 () -> findings.examples().stream()
                         .map(Findings::report)
                         .collect(Collectors.joining("\n", "", findings.toString())));
-        return findings;
+        assertEquals(seeds + " passed, 0 undecided, 0 failed", findings.score(), findings::toString);
     }
 
     @Test

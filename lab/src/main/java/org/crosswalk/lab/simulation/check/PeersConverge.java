@@ -15,13 +15,6 @@ record PeersConverge(Scene scene) implements Checker {
         for (Host host : scene.cluster().hosts()) {
             String difference = difference(scene.meaning(logs, host.name()), host);
             if (!difference.isEmpty()) {
-                boolean isRightAsSent = scene.meaningsAsSent(logs).entrySet().stream()
-                        .allMatch(peer -> difference(
-                                        peer.getValue(), scene.cluster().host(peer.getKey()))
-                                .isEmpty());
-                if (isRightAsSent) {
-                    throw new OrderMattersException();
-                }
                 throw new Violation(this, host.name() + " differs from the reference:" + difference);
             }
         }

@@ -4,28 +4,17 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.crosswalk.engine.Engine;
-import org.crosswalk.exchange.RowId;
-import org.crosswalk.exchange.Rows;
-import org.crosswalk.exchange.Seals;
 import org.crosswalk.lab.reference.Meaning;
 import org.crosswalk.lab.reference.Reference;
-import org.crosswalk.lab.reference.Told;
 import org.crosswalk.lab.sim.Cluster;
-import org.crosswalk.lab.sim.Host;
 import org.crosswalk.log.Transaction;
 import org.crosswalk.network.Network;
-import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Hold;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Space;
 
 /** What checkers may look at: the network, the transactions that were sent, and what the reference makes of logs. */
 public final class Scene {
@@ -80,24 +69,6 @@ public final class Scene {
     Meaning meaning(Collection<Transaction> transactions, String peer) {
         return Objects.requireNonNull(meanings.computeIfAbsent(Set.copyOf(transactions), reference::of)
                 .get(peer));
-    }
-
-    /** The same, given the placeholders that the engines have in fact sent each other. */
-    Map<String, Meaning> meaningsAsSent(Collection<Transaction> transactions) {
-        Catalogue catalogue = new Catalogue(network);
-        Set<Told> told = new LinkedHashSet<>();
-        for (Host host : cluster.hosts()) {
-            Batch disk = new Batch(host.disk());
-            Rows rows = new Rows(disk, new Seals(), Ids.of(host.name()));
-            disk.forEach(Space.ROW.key().octet(RowId.Kind.ALIAS.ordinal()), (key, _) -> {
-                RowId alias = RowId.read(Decoder.ofKey(key));
-                rows.get(alias)
-                        .toldTo()
-                        .forEach(peer -> told.add(new Told(
-                                host.name(), catalogue.peer(peer), alias.key().getFirst())));
-            });
-        }
-        return reference.of(transactions, told);
     }
 
     /** Whether the marks that an origin makes on one side are copied to a peer, by peers that all trust it. */
