@@ -96,6 +96,11 @@ public final class Admission {
         return new Result(shown, new ArrayList<>(changes.values()), changes.keySet(), wereHeld, newlyHeld);
     }
 
+    /** Drops what it has in memory, after another admission has written to its batch. */
+    public void forget() {
+        disputes.reload();
+    }
+
     /** Why the edits of an own transaction are held; null if they are not. */
     public Outcome.@Nullable Refused holdOnEdits(Stamp transaction) {
         Holds.Reason reason = holds.get(transaction);

@@ -17,7 +17,7 @@ import org.crosswalk.value.Value;
  */
 record Footprint(Set<Long> watches, Set<Long> probes) {
     private enum Kind {
-        TRANSACTION,
+        ORIGIN,
         ROW,
         /** A row is in this slot at some times and not at others. */
         FILLED,
@@ -30,21 +30,23 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
         this(new HashSet<>(), new HashSet<>());
     }
 
-    /** Under strict order, an origin's transactions stand or fall together. */
+    /**
+     * Under strict order, an origin's transactions stand or fall together. Any other is known by its clock, unhashed, since a
+     * large own one gets that filled in afterwards.
+     */
     void add(Stamp stamp, Policy policy) {
-        Encoder fact = start(Kind.TRANSACTION);
-        addBoth(policy.isStrict(stamp) ? fact.fixed32(stamp.origin()) : stamp.write(fact));
+        addBoth(policy.isStrict(stamp) ? hash(start(Kind.ORIGIN).fixed32(stamp.origin())) : stamp.clock());
     }
 
     void add(Scene.Actor actor, Tables tables) {
         RowId row = actor.history.id();
         Relation relation = actor.history.relation();
-        addBoth(row.write(start(Kind.ROW)));
+        addBoth(hash(row.write(start(Kind.ROW))));
         for (List<Value> state : actor.states) {
             for (List<Integer> unique : relation.table().uniques()) {
                 Slot slot = Slot.of(relation, unique, state);
                 if (slot != null) {
-                    addBoth(slot.write(start(Kind.UNIQUE)));
+                    addBoth(hash(slot.write(start(Kind.UNIQUE))));
                 }
             }
             for (Reference reference : tables.toParents(relation)) {
@@ -72,10 +74,9 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
         probes.add(hash(slot.write(start(probed))));
     }
 
-    private void addBoth(Encoder fact) {
-        long hash = hash(fact);
-        watches.add(hash);
-        probes.add(hash);
+    private void addBoth(long fact) {
+        watches.add(fact);
+        probes.add(fact);
     }
 
     private static Encoder start(Kind kind) {

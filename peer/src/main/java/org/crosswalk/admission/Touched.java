@@ -1,5 +1,6 @@
 package org.crosswalk.admission;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,10 +22,13 @@ final class Touched {
     }
 
     void add(Map<Stamp, Set<RowId>> rows) {
-        long serial = batch.count("touched", 1);
         rows.forEach((stamp, ids) -> {
             Encoder out = new Encoder();
-            batch.put(stamp.writeByOrigin(Space.TOUCHED.key()).number(serial), out.list(ids, id -> id.write(out)));
+            byte[] bytes = out.list(ids, id -> id.write(out)).toBytes();
+            batch.put(
+                    stamp.writeByOrigin(Space.TOUCHED.key())
+                            .fixed64(Hashing.komihash5_0().hashBytesToLong(bytes)),
+                    bytes);
         });
     }
 

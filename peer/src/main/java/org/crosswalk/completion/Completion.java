@@ -12,9 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Network;
 import org.crosswalk.plan.Catalogue;
@@ -30,6 +32,11 @@ public final class Completion {
         void send(String neighbour, Encoder frame);
     }
 
+    /** Has exchange take in a message, in this turn or a later one, and hands on the result. */
+    public interface Intake {
+        void receive(Stamp carrier, List<Delivery> deliveries, Consumer<Exchange.Result> then);
+    }
+
     /** What one part of an errand counts as. */
     private static final int DELIVERIES_PER_ERRAND = 500;
 
@@ -40,7 +47,8 @@ public final class Completion {
     private final int self;
     private final Limits limits;
     private final Catalogue catalogue;
-    private final Exchange exchange;
+    private final Sightings sightings;
+    private final Intake intake;
     private final Gatekeeper gatekeeper;
     private final Map<Integer, Link> links = new LinkedHashMap<>();
     private final Queue<Link> rota = new ArrayDeque<>();
@@ -59,10 +67,17 @@ public final class Completion {
     private boolean isGathering;
     private long openRepair = Long.MAX_VALUE;
 
-    public Completion(String name, Exchange.Parts parts, Exchange exchange, Gatekeeper gatekeeper, Limits limits) {
+    public Completion(
+            String name,
+            Exchange.Parts parts,
+            Sightings sightings,
+            Intake intake,
+            Gatekeeper gatekeeper,
+            Limits limits) {
         this.limits = limits;
         catalogue = parts.catalogue();
-        this.exchange = exchange;
+        this.sightings = sightings;
+        this.intake = intake;
         this.gatekeeper = gatekeeper;
         self = Ids.of(name);
         customs = new Customs(parts.catalogue(), name);
@@ -118,7 +133,7 @@ public final class Completion {
         Link link = link(neighbour);
         Frame frame = Frame.read(in);
         customs.check(frame, link);
-        List<Link.Inbound> messages = new ArrayList<>();
+        List<Inbox.Inbound> messages = new ArrayList<>();
         for (Frame.Numbered numbered : frame.messages()) {
             Message message = Message.read(numbered.message());
             customs.check(message, link);
@@ -128,11 +143,11 @@ public final class Completion {
             Escort.Errand errand = message.errand().length == 0
                     ? null
                     : escort.read(neighbour, message.wave().carrier(), message.errand());
-            messages.add(new Link.Inbound(numbered.sequence(), message, errand));
+            messages.add(new Inbox.Inbound(numbered.sequence(), numbered.isExpress(), message, errand));
         }
         return () -> {
             receive(link, frame);
-            link.inbox.addAll(messages);
+            messages.forEach(link.inbox::add);
             return frame.clock();
         };
     }
@@ -239,8 +254,9 @@ public final class Completion {
         for (int budget = limits.deliveriesPerTurn(), empty = 0; budget > 0 && empty < rota.size(); ) {
             Link link = rota.remove();
             rota.add(link);
-            empty = link.inbox.isEmpty() ? empty + 1 : 0;
-            budget -= link.inbox.isEmpty() ? 0 : take(link, link.inbox.element());
+            Inbox.Inbound next = link.inbox.next();
+            empty = next == null ? empty + 1 : 0;
+            budget -= next == null ? 0 : take(link, next);
         }
         if (connections > 0) {
             launcher.launchQueued(this::send);
@@ -282,7 +298,7 @@ public final class Completion {
     public long wakeAtMs() {
         long wake = isSettled() ? Long.MAX_VALUE : nowMs + TICK_MS;
         for (Link link : links.values()) {
-            wake = Math.min(wake, link.inbox.isEmpty() ? gossipAtMs(link) : nowMs);
+            wake = Math.min(wake, link.inbox.next() == null ? gossipAtMs(link) : nowMs);
         }
         return gatekeeper.hasDue() || (connections > 0 && launcher.queued() > 0 && launcher.hasRoom()) ? nowMs : wake;
     }
@@ -317,7 +333,7 @@ public final class Completion {
         frame.closings().forEach(this::publish);
         frame.seals().forEach(this::seal);
         for (long sequence : frame.acknowledged()) {
-            Outbox.Unsettled settled = link.outbox.acknowledge(sequence);
+            Outbox.Unsettled settled = link.outbox.acknowledge(sequence, sequence > frame.taken());
             if (settled != null) {
                 debts.settled(settled.wave());
             }
@@ -327,30 +343,42 @@ public final class Completion {
     }
 
     /** Returns how much work that was. */
-    private int take(Link link, Link.Inbound inbound) {
+    private int take(Link link, Inbox.Inbound inbound) {
         Message message = inbound.message();
         Escort.Errand errand = inbound.errand();
+        boolean isNew = inbound.sequence() > link.taken() && !message.isBlank();
         changed();
-        if (errand != null
-                && inbound.sequence() > link.taken()
-                && !errand.run(result -> follow(link, message.wave(), result, Set.of()))) {
+        if (isNew && errand == null && link.inbox.begin(inbound)) {
+            Set<Long> edits = Obstacles.arrivalsOf(message, catalogue);
+            intake.receive(message.wave().carrier(), message.deliveries(), result -> {
+                follow(link, message.wave(), result, edits);
+                link.follow(message.wave().carrier().origin());
+                link.inbox.end(inbound);
+                if (!link.inbox.isFirst(inbound)) {
+                    debts.taken(link, inbound.sequence(), message.wave());
+                }
+                changed();
+            });
+        } else if (isNew && errand != null && !errand.run(result -> follow(link, message.wave(), result, Set.of()))) {
             return DELIVERIES_PER_ERRAND;
         }
-        link.inbox.remove();
-        if (link.take(inbound.sequence()) && errand == null) {
-            Set<Long> edits = Obstacles.arrivalsOf(message, catalogue);
-            follow(link, message.wave(), exchange.receive(message.wave().carrier(), message.deliveries()), edits);
+        if (link.inbox.pass(inbound)) {
+            link.take(inbound.sequence());
+            if (isGathering && message.wave().carrier().isRepair()) {
+                // It goes no further until this peer has recovered.
+                publishForRepair(new Claim(
+                                link.id,
+                                self,
+                                inbound.sequence(),
+                                message.wave().carrier(),
+                                Claim.partsOf(message))
+                        .coarse());
+            }
+            link.follow(message.wave().carrier().origin());
+            debts.taken(link, inbound.sequence(), message.wave());
+            link.untoldSinceMs = link.untoldDeliveries == 0 ? nowMs : link.untoldSinceMs;
+            link.untoldDeliveries += message.deliveries().size() + 1;
         }
-        if (isGathering && message.wave().carrier().isRepair()) {
-            // It goes no further until this peer has recovered.
-            publishForRepair(
-                    new Claim(link.id, self, inbound.sequence(), message.wave().carrier(), Claim.partsOf(message))
-                            .coarse());
-        }
-        link.follow(message.wave().carrier().origin());
-        debts.taken(link, inbound.sequence(), message.wave());
-        link.untoldSinceMs = link.untoldDeliveries == 0 ? nowMs : link.untoldSinceMs;
-        link.untoldDeliveries += message.deliveries().size() + 1;
         return errand == null ? message.deliveries().size() + 1 : DELIVERIES_PER_ERRAND;
     }
 
@@ -393,12 +421,12 @@ public final class Completion {
     private void claimAll(Link link) {
         link.claimedAtMs = nowMs;
         Map<Stamp, Claim> ofRepairs = new LinkedHashMap<>();
-        for (Outbox.Unsettled message : link.outbox.claimAll(!link.isConnected)) {
+        for (Outbox.Unsettled message : link.outbox.claimAll(!link.isConnected, link.sparedAfterMs(nowMs))) {
             if (!link.isLeaf && message.wave().carrier().isRepair()) {
                 ofRepairs.merge(message.wave().carrier(), message.claim().coarse(), Claim::andThen);
             } else if (!link.isLeaf) {
                 publish(message.claim()
-                        .precise(link.outbox.message(message.claim().sequence()), exchange.sightings()));
+                        .precise(link.outbox.message(message.claim().sequence()), sightings));
             }
             debts.settled(message.wave());
             changed();
@@ -442,11 +470,11 @@ public final class Completion {
     }
 
     private static List<Frame.Numbered> depart(Link link, Escort escort) {
-        if (!link.outbox.canSend() || !escort.clear(link.name)) {
+        if (!link.outbox.hasUnsent()) {
             return List.of();
         }
         List<Frame.Numbered> messages = new ArrayList<>();
-        link.outbox.send(messages);
+        link.outbox.send(messages, () -> escort.clear(link.name));
         for (Frame.Numbered numbered : messages) {
             Message.Wave wave = Message.Wave.read(new Decoder(numbered.message()));
             if (wave.isLaunched()) {

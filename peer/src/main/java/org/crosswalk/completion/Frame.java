@@ -25,8 +25,9 @@ record Frame(
         List<Claim> wills,
         List<Numbered> messages) {
 
+    /** An express message is sent ahead of its turn, and comes again in it. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Numbered(long sequence, byte[] message) {}
+    record Numbered(long sequence, boolean isExpress, byte[] message) {}
 
     /** A frame to be filled. */
     Frame(long clock, long taken, long unsent) {
@@ -52,7 +53,7 @@ record Frame(
                 in.list(() -> Stamp.read(in)),
                 in.list(in::number),
                 in.list(() -> Claim.read(in)),
-                in.list(() -> new Numbered(in.number(), in.bytes())));
+                in.list(() -> new Numbered(in.number(), in.flag(), in.bytes())));
     }
 
     Encoder write(Encoder out) {
@@ -64,6 +65,10 @@ record Frame(
                 .list(seals, seal -> seal.write(out))
                 .list(acknowledged, out::number)
                 .list(wills, will -> will.write(out))
-                .list(messages, numbered -> out.number(numbered.sequence()).bytes(numbered.message()));
+                .list(
+                        messages,
+                        numbered -> out.number(numbered.sequence())
+                                .flag(numbered.isExpress())
+                                .bytes(numbered.message()));
     }
 }

@@ -1,9 +1,6 @@
 package org.crosswalk.completion;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
@@ -19,13 +16,11 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import org.crosswalk.admission.Screening;
 import org.crosswalk.exchange.Exchange;
-import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.RowId;
-import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
@@ -36,11 +31,8 @@ import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.jspecify.annotations.Nullable;
 
-/** Opens the gates of a transaction once it is sealed, in its origin's order, unless a part that may come here is stuck. */
+/** Clears a transaction to be shown once it is sealed, in its origin's order, unless a part that may come here is stuck. */
 public final class Gatekeeper {
-    /** The rows whose history has grown, the transactions that this is due to, and those of them that had waited. */
-    public record Opening(Map<RowId, Rows.Opened> rows, List<Stamp> released) {}
-
     /** A transaction that has something behind its gate, or a claim on it, and has yet to be judged. */
     private static final class Pending {
         final List<Long> parcels = new ArrayList<>(2);
@@ -63,8 +55,8 @@ public final class Gatekeeper {
     private final Parcels parcels;
     private final Obstacles obstacles;
     private final Waiting waiting;
-    private final Screening screening;
     private final Parking parking;
+    private final Gates gates;
     private final Map<Integer, NavigableMap<Stamp, Pending>> pending = new HashMap<>();
     /** The first pending transaction of each origin, if it is sealed. Repairs go first, since they may bring parts of others. */
     private final TreeSet<Stamp> due = new TreeSet<>(
@@ -81,14 +73,14 @@ public final class Gatekeeper {
     private IntPredicate isTalking = _ -> true;
     private long nowMs;
 
-    public Gatekeeper(String self, Exchange.Parts parts, Sightings sightings, Waiting waiting, Screening screening) {
-        this.screening = screening;
+    public Gatekeeper(String self, Exchange.Parts parts, Sightings sightings, Waiting waiting) {
         parking = new Parking(parts.batch());
         this.self = self;
         this.parts = parts;
         this.waiting = waiting;
         parcels = new Parcels(parts.batch());
-        repairs = new Repairs(parts, this::mayOpen);
+        gates = new Gates(parts, waiting, this::isUnjudged, this::isRepairStuck);
+        repairs = new Repairs(parts, gates);
         // A network without an outage never needs them.
         Supplier<Ways> ways = Suppliers.memoize(() -> new Ways(parts.catalogue(), self));
         obstacles = new Obstacles(
@@ -109,47 +101,37 @@ public final class Gatekeeper {
         arrive(transaction, arrivals, List.of(), null);
     }
 
-    /** Opens the rest of it at once. This changes only the rows. */
-    public Opening openOwn(Stamp transaction, Set<Exchange.Arrival> arrivals) {
-        Map<RowId, Rows.Opened> opened = new LinkedHashMap<>();
-        arrivals.forEach(arrival -> open(arrival.row(), transaction, opened));
-        return new Opening(opened, List.of());
+    public Gates gates() {
+        return gates;
+    }
+
+    /** Notes what is pending now, and returns how to make gates that go by that, for a branch of the store. */
+    public BiFunction<Exchange.Parts, Waiting, Gates> freeze() {
+        Set<Stamp> all = new HashSet<>();
+        pending.values()
+                .forEach(ofOrigin ->
+                        ofOrigin.keySet().stream().filter(this::isUnjudged).forEach(all::add));
+        boolean isRepairStuck = isRepairStuck();
+        return (branch, waitingThere) -> new Gates(branch, waitingThere, all::contains, () -> isRepairStuck);
     }
 
     /** Judges the transactions that are due, the oldest first, until that makes a large step. */
-    public Opening next() {
-        Map<Stamp, Set<RowId>> cleared = new LinkedHashMap<>();
-        List<Stamp> released = new ArrayList<>();
-        Set<Stamp> late = new HashSet<>();
-        Set<Stamp> unparked = new HashSet<>();
+    public List<Cleared> next() {
+        List<Cleared> cleared = new ArrayList<>();
         for (int rows = 0; !due.isEmpty() && rows < ROWS_PER_STEP; ) {
             Stamp transaction = due.removeFirst();
             boolean hasWaited = waiting.has(transaction);
             boolean wasParked = parking.remove(transaction);
-            boolean isLate = parts.policy().isOwn(transaction) || hasBeenShown(transaction);
+            boolean isLate = hasBeenShown(transaction);
             Set<RowId> behind = judge(transaction, hasWaited || wasParked);
             rows += behind == null ? 1 : behind.size() + 1;
             if (behind != null) {
-                cleared.computeIfAbsent(transaction, _ -> new LinkedHashSet<>()).addAll(behind);
-                released.addAll(hasWaited ? List.of(transaction) : List.of());
-                late.addAll(isLate ? List.of(transaction) : List.of());
-                if (wasParked) {
-                    unparked.add(transaction);
-                } else {
-                    changed(behind);
-                }
+                cleared.add(new Cleared(transaction, behind, hasWaited, wasParked, isLate));
+                changed(wasParked ? Set.of() : behind);
             }
             sealed(transaction.origin());
         }
-        Map<RowId, Rows.Opened> opened = open(cleared);
-        while (isInOutage() && park(cleared, released, late, opened)) {
-            opened = open(cleared);
-        }
-        unparked.forEach(transaction -> changed(cleared.getOrDefault(transaction, Set.of())));
-        if (!isInOutage()) {
-            parking.all().forEach(this::pend);
-        }
-        return new Opening(opened, released);
+        return cleared;
     }
 
     /** Gives what is parked on these rows another turn. */
@@ -159,35 +141,11 @@ public final class Gatekeeper {
         }
     }
 
-    private boolean isInOutage() {
-        return waiting.count() > parking.waiting() || !obstacles.isEmpty();
-    }
-
-    private Map<RowId, Rows.Opened> open(Map<Stamp, Set<RowId>> cleared) {
-        Map<RowId, Rows.Opened> opened = new LinkedHashMap<>();
-        cleared.forEach((transaction, rows) -> rows.forEach(row -> open(row, transaction, opened)));
-        return opened;
-    }
-
-    /** Takes out of the step what cannot show without something that waits. If there is any, all gates are closed again. */
-    private boolean park(
-            Map<Stamp, Set<RowId>> cleared, List<Stamp> released, Set<Stamp> late, Map<RowId, Rows.Opened> opened) {
-        Map<Stamp, Screening.Objection> objections = screening.objections(cleared, released);
-        // Under strict order, later transactions would wait behind it as if for a peer.
-        objections.keySet().removeIf(stamp -> stamp.isRepair() || parts.policy().isStrict(stamp));
-        if (objections.isEmpty()) {
-            return false;
+    /** Gives all that is parked another turn, if nothing is left that it could wait for. */
+    public void unpark() {
+        if (!gates.isInOutage()) {
+            parking.all().forEach(this::pend);
         }
-        opened.values().forEach(row -> row.closing().forEach(Runnable::run));
-        objections.forEach((transaction, objection) -> {
-            parcels.add(transaction, requireNonNull(cleared.remove(transaction)), List.of());
-            released.remove(transaction);
-            parking.add(transaction, !late.contains(transaction), objection.involved());
-            if (!late.contains(transaction)) {
-                waiting.add(transaction, objection.code(), objection.message(), objection.row());
-            }
-        });
-        return true;
     }
 
     /** Judges all that waits again, since a change of definition may have removed what it waited for. */
@@ -219,13 +177,15 @@ public final class Gatekeeper {
             arrivals.stream()
                     .map(Exchange.Arrival::row)
                     .distinct()
-                    .forEach(row -> repairs.attribute(row, this::isHidden)
+                    .forEach(row -> repairs.attribute(
+                                    row,
+                                    doer -> isHidden(doer) || gates.docket().hides(doer))
                             .forEach(doer -> rows.computeIfAbsent(doer, _ -> new LinkedHashSet<>())
                                     .add(row)));
         }
         for (Exchange.Arrival arrival : arrivals) {
             for (Stamp need : arrival.gate().needs()) {
-                if ((link == null || !need.equals(carrier)) && !isShown(need, arrival.gate())) {
+                if ((link == null || !need.equals(carrier)) && !gates.isShown(need, arrival.gate())) {
                     rows.computeIfAbsent(need, _ -> new LinkedHashSet<>()).add(arrival.row());
                 }
             }
@@ -369,7 +329,7 @@ public final class Gatekeeper {
                     .formatted(
                             catalogue.peer(block.claim().sender()),
                             catalogue.peer(block.claim().addressee()));
-            waiting.add(transaction, message, Iterables.getFirst(rows, RowId.of(block.table(), List.of())));
+            waiting.add(transaction, message, rows.stream().findFirst().orElse(RowId.of(block.table(), List.of())));
             return true;
         }
         String reason = rows.isEmpty()
@@ -400,26 +360,17 @@ public final class Gatekeeper {
         return rows;
     }
 
-    private void open(RowId row, Stamp transaction, Map<RowId, Rows.Opened> opened) {
-        Rows.Opened more = parts.rows().open(row, repairs.opening(row));
-        if (!more.carriers().isEmpty()) {
-            more.carriers().add(transaction);
-            opened.merge(row, more, Rows.Opened::with);
-        }
+    private boolean isRepairStuck() {
+        return repairs.isAnyStuck();
     }
 
-    private boolean mayOpen(Gate gate) {
-        return isShown(gate.carrier(), gate) && gate.needs().stream().allMatch(need -> isShown(need, gate));
+    private boolean isUnjudged(Stamp transaction) {
+        NavigableMap<Stamp, Pending> ofOrigin = pending.get(transaction.origin());
+        Pending entry = ofOrigin == null ? null : ofOrigin.get(transaction);
+        return entry != null && !entry.isLate;
     }
 
-    private boolean isShown(Stamp transaction, Gate gate) {
-        if (parts.policy().isOwn(transaction) && !gate.returned()) {
-            return true;
-        }
-        return hasBeenShown(transaction);
-    }
-
-    /** Whether a transaction has had its turn here, even if it brought nothing. */
+    /** Whether a transaction has had its turn here, even if it brought nothing or is still on the {@link Docket}. */
     public boolean hasBeenShown(Stamp transaction) {
         NavigableMap<Stamp, Pending> ofOrigin = pending.get(transaction.origin());
         Pending entry = ofOrigin == null ? null : ofOrigin.get(transaction);

@@ -7,8 +7,16 @@ package org.crosswalk.completion;
  * @param unsealedDeliveries how much of its own transactions an origin has under way
  * @param untakenBytes how much is sent on a link before the neighbour has taken it in
  * @param fewClaims with no more open claims than this, everybody is told, and need not rely on one route for the news
+ * @param accessesPerTask how many keys a transaction or a message may read and write within a turn
+ * @param slowMs how long a neighbour that is heard from may leave a message untaken
  */
 public record Limits(
-        int deliveriesPerMessage, int deliveriesPerTurn, int unsealedDeliveries, int untakenBytes, int fewClaims) {
-    public static final Limits USUAL = new Limits(200, 600, 2_000, 256 * 1024, 64);
+        int deliveriesPerMessage,
+        int deliveriesPerTurn,
+        int unsealedDeliveries,
+        int untakenBytes,
+        int fewClaims,
+        int accessesPerTask,
+        long slowMs) {
+    public static final Limits USUAL = new Limits(200, 600, 2_000, 256 * 1024, 64, 40_000, 4_000);
 }

@@ -1,12 +1,10 @@
 package org.crosswalk.completion;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
@@ -14,15 +12,12 @@ import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Space;
-import org.jspecify.annotations.Nullable;
 
 /** One peer's side of its dealings with one neighbour. */
 final class Link {
-    record Inbound(long sequence, Message message, Escort.@Nullable Errand errand) {}
-
     /** How long a lost connection has to come back before it counts as an absence. */
     static final long GRACE_MS = 1_000;
-    /** How long a connected neighbour may leave a message untaken, or say nothing while it owes an acknowledgement. */
+    /** How long a connected neighbour may say nothing while it owes an acknowledgement. */
     private static final long PATIENCE_MS = 4_000;
 
     private static final int RECEIPT_DELIVERIES = 100;
@@ -33,12 +28,13 @@ final class Link {
     final boolean isLeaf;
 
     final Outbox outbox;
-    final Queue<Inbound> inbox = new ArrayDeque<>();
+    final Inbox inbox = new Inbox();
     /** The messages that have been taken in on this connection, and wait for others to be acknowledged. */
     final Set<Long> owed = new HashSet<>();
 
     final List<Long> toAcknowledge = new ArrayList<>();
     private final Batch batch;
+    private final long slowMs;
     private final String takenCounter;
     private final Set<Integer> followed = new HashSet<>();
 
@@ -77,6 +73,7 @@ final class Link {
         this.isLeaf = isLeaf;
         this.batch = batch;
         id = Ids.of(name);
+        slowMs = limits.slowMs();
         outbox = new Outbox(batch, self, id, limits.untakenBytes());
         takenCounter = "taken " + id;
         followed.addAll(List.of(self, id));
@@ -130,6 +127,7 @@ final class Link {
         skipped.clear();
         owed.clear();
         closings.clear();
+        inbox.dropExpress();
         outbox.rewind();
     }
 
@@ -143,14 +141,10 @@ final class Link {
         return isConnected ? unsentThere + inbox.size() : 0;
     }
 
-    /** Notes that a message is being taken in, and returns false if it was before. */
-    boolean take(long sequence) {
+    /** Notes that a message has been taken in, and all before it. */
+    void take(long sequence) {
         takenOnConnection = sequence;
-        boolean isNew = sequence > taken();
-        if (isNew) {
-            batch.setCounter(takenCounter, sequence);
-        }
-        return isNew;
+        batch.setCounter(takenCounter, Math.max(sequence, taken()));
     }
 
     /** A receipt normally goes with the acknowledgement. It gets a frame of its own before the neighbour must stop or worry. */
@@ -178,7 +172,12 @@ final class Link {
             // New messages queue behind its backlog, however briskly it works through that.
             return nowMs - claimedAtMs >= GRACE_MS;
         }
-        return nowMs - Math.max(changedAtMs, Math.min(outbox.oldestUntakenMs(), Math.max(heardAtMs, outbox.oldestMs())))
-                >= PATIENCE_MS;
+        return nowMs - Math.max(changedAtMs, outbox.oldestUntakenMs()) >= slowMs
+                || nowMs - Math.max(changedAtMs, Math.max(heardAtMs, outbox.oldestMs())) >= PATIENCE_MS;
+    }
+
+    /** A neighbour that is heard from gets its time to acknowledge what overtakes, if that was queued after this. */
+    long sparedAfterMs(long nowMs) {
+        return isConnected && !isRecovering && nowMs - heardAtMs < PATIENCE_MS ? nowMs - 2 * slowMs : Long.MAX_VALUE;
     }
 }

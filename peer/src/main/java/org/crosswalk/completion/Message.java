@@ -41,6 +41,11 @@ record Message(Wave wave, List<Delivery> deliveries, byte[] errand) {
         return new Message(Wave.read(in), in.list(new Reader(in)::delivery), in.bytes());
     }
 
+    /** It only keeps the place of one that was taken in ahead of its turn. */
+    boolean isBlank() {
+        return deliveries.isEmpty() && errand.length == 0;
+    }
+
     byte[] toBytes() {
         Encoder out = new Encoder();
         return wave.carrier()

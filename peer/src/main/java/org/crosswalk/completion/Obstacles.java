@@ -72,8 +72,8 @@ final class Obstacles {
         return claims;
     }
 
-    boolean isEmpty() {
-        return batch.counter(COUNT) == 0;
+    static boolean areAny(Batch batch) {
+        return batch.counter(COUNT) > 0;
     }
 
     /**

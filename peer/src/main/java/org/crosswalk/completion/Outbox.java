@@ -3,11 +3,13 @@ package org.crosswalk.completion;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -17,11 +19,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The messages for one neighbour. Each stays in the store until it is acknowledged. It is <em>settled</em> once it is
  * acknowledged or claimed, and only the unsettled are in memory, so a long absence costs none.
+ *
+ * <p>They are sent in order. While the window is full, those of other origins than the one that holds it up are also sent
+ * <em>express</em>, so that a large transaction delays only its own origin.
  */
 final class Outbox {
-    record Unsettled(Message.Wave wave, Claim claim, long queuedAtMs) {}
+    record Unsettled(Message.Wave wave, Claim claim, long queuedAtMs) {
+        int origin() {
+            return wave.carrier().origin();
+        }
+    }
 
-    private record InFlight(long sequence, int bytes) {}
+    private record InFlight(long sequence, int origin, int bytes) {}
+
+    private static final int EXPRESS_SHARE = 4;
 
     private final Batch batch;
     private final int windowBytes;
@@ -37,6 +48,13 @@ final class Outbox {
     private long sent;
     private long taken;
 
+    /** The sizes of the unsettled messages that have been sent express. */
+    private final Map<Long, Integer> expressed = new HashMap<>();
+    /** No message overtakes one of its origin that was claimed. */
+    private final Map<Integer, Long> lastClaimed = new HashMap<>();
+    /** Nor a repair, or what was queued before this start. */
+    private long barrier;
+
     Outbox(Batch batch, int self, int neighbour, int windowBytes) {
         this.windowBytes = windowBytes;
         this.batch = batch;
@@ -47,9 +65,12 @@ final class Outbox {
         sizeCounter = "outbox size " + neighbour;
         batch.scan(prefix(), key(batch.counter(claimedCounter) + 1), (key, bytes) -> {
             Message message = Message.read(bytes);
-            note(sequence(key), message, 0);
+            if (!message.isBlank()) {
+                note(sequence(key), message, 0);
+            }
             return true;
         });
+        barrier = size() == 0 ? 0 : last();
     }
 
     static String lastCounter(int neighbour) {
@@ -72,14 +93,24 @@ final class Outbox {
         long sequence = batch.count(lastCounter, 1);
         batch.count(sizeCounter, 1);
         batch.put(key(sequence), bytes);
+        barrier = message.wave().carrier().isRepair() ? sequence : barrier;
         return note(sequence, message, nowMs);
     }
 
-    /** Returns the message if that settles it. */
+    /**
+     * Returns the message if that settles it.
+     *
+     * @param isEarly its turn has not come at the neighbour. A blank then keeps its place, since closings go by that.
+     */
     @Nullable
-    Unsettled acknowledge(long sequence) {
+    Unsettled acknowledge(long sequence, boolean isEarly) {
         Unsettled message = unsettled.remove(sequence);
-        if (message != null || batch.get(key(sequence)) != null) {
+        expressed.remove(sequence);
+        if (isEarly) {
+            if (message != null) {
+                batch.put(key(sequence), new Message(message.wave(), List.of()).toBytes());
+            }
+        } else if (message != null || batch.get(key(sequence)) != null) {
             batch.delete(key(sequence));
             batch.count(sizeCounter, -1);
         }
@@ -100,13 +131,19 @@ final class Outbox {
         batch.setCounter(lastCounter, Math.max(last(), sequence));
     }
 
-    /** Settles the messages without an acknowledgement, perhaps but for those of repairs, and returns them. */
-    List<Unsettled> claimAll(boolean withRepairs) {
+    /**
+     * Settles the messages without an acknowledgement, perhaps but for those of repairs, and returns them. It stops at one
+     * that may overtake, if that was queued after the given time.
+     */
+    List<Unsettled> claimAll(boolean withRepairs, long sparedAfterMs) {
         List<Unsettled> claimed = unsettled.values().stream()
+                .takeWhile(message -> message.queuedAtMs() <= sparedAfterMs || !mayOvertake(message))
                 .filter(message -> withRepairs || !message.wave().carrier().isRepair())
                 .toList();
         for (Unsettled message : claimed) {
             unsettled.remove(message.claim().sequence());
+            expressed.remove(message.claim().sequence());
+            lastClaimed.put(message.origin(), message.claim().sequence());
             batch.setCounter(
                     claimedCounter,
                     Math.max(batch.counter(claimedCounter), message.claim().sequence()));
@@ -117,6 +154,7 @@ final class Outbox {
     /** A new connection starts again from the first message that is not acknowledged. */
     void rewind() {
         inFlight.clear();
+        expressed.clear();
         inFlightBytes = 0;
         sent = first() - 1;
         taken = sent;
@@ -149,22 +187,50 @@ final class Outbox {
         return taken < batch.counter(claimedCounter);
     }
 
-    boolean canSend() {
-        return sent < last() && inFlightBytes < windowBytes;
+    boolean hasUnsent() {
+        return sent < last();
     }
 
-    void send(List<Frame.Numbered> frame) {
-        while (canSend()) {
+    /** Adds to a frame what the window has room for, and what is to go express. The neighbour may first need a deposit. */
+    void send(List<Frame.Numbered> frame, BooleanSupplier isClear) {
+        if (hasUnsent() && inFlightBytes < windowBytes && !isClear.getAsBoolean()) {
+            return;
+        }
+        while (hasUnsent() && inFlightBytes < windowBytes) {
             byte[] bytes = batch.get(key(++sent));
             if (bytes == null) {
                 sent = next(sent) - 1;
                 noteTaken(0);
             } else {
-                frame.add(new Frame.Numbered(sent, bytes));
-                inFlight.add(new InFlight(sent, bytes.length));
+                frame.add(new Frame.Numbered(sent, false, bytes));
+                int origin = Message.Wave.read(new Decoder(bytes)).carrier().origin();
+                inFlight.add(new InFlight(sent, origin, bytes.length));
                 inFlightBytes += bytes.length;
             }
         }
+        sendExpress(frame, isClear);
+    }
+
+    /** Each origin has a window of its own for that. */
+    private void sendExpress(List<Frame.Numbered> frame, BooleanSupplier isClear) {
+        Map<Integer, Integer> bytesByOrigin = new HashMap<>();
+        unsettled.tailMap(sent, false).forEach((sequence, message) -> {
+            if (!expressed.containsKey(sequence)
+                    && mayOvertake(message)
+                    && bytesByOrigin.getOrDefault(message.origin(), 0) <= windowBytes / EXPRESS_SHARE
+                    && isClear.getAsBoolean()) {
+                byte[] bytes = requireNonNull(batch.get(key(sequence)));
+                frame.add(new Frame.Numbered(sequence, true, bytes));
+                expressed.put(sequence, bytes.length);
+            }
+            bytesByOrigin.merge(message.origin(), expressed.getOrDefault(sequence, 0), Integer::sum);
+        });
+    }
+
+    private boolean mayOvertake(Unsettled message) {
+        return !inFlight.isEmpty()
+                && inFlight.element().origin() != message.origin()
+                && taken >= Math.max(barrier, lastClaimed.getOrDefault(message.origin(), 0L));
     }
 
     /** The first stored message from this one on, or the one after the last. */

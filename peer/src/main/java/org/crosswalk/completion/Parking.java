@@ -31,6 +31,7 @@ final class Parking {
     }
 
     void add(Stamp transaction, boolean isWaiting, Set<RowId> watched) {
+        remove(transaction);
         Encoder out = new Encoder().flag(isWaiting);
         batch.put(key(transaction), out.list(watched, row -> row.write(out)));
         watched.forEach(row -> batch.put(transaction.write(prefix(row)), Batch.NOTHING));

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Exchange;
-import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Swaps;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Repairs {
     private final Catalogue catalogue;
     private final Swaps swaps;
-    private final Predicate<Gate> mayOpen;
+    private final Gates gates;
 
     /** Those that have come and are not yet judged. */
     private final Set<Stamp> pending = new HashSet<>();
@@ -37,8 +36,8 @@ final class Repairs {
     /** The repairs that have rows left, and the transactions that wait. */
     private final Set<Stamp> postponed = new LinkedHashSet<>();
 
-    Repairs(Exchange.Parts parts, Predicate<Gate> mayOpen) {
-        this.mayOpen = mayOpen;
+    Repairs(Exchange.Parts parts, Gates gates) {
+        this.gates = gates;
         catalogue = parts.catalogue();
         swaps = new Swaps(parts.rows());
     }
@@ -69,16 +68,15 @@ final class Repairs {
 
     /** Those rows of a repair that cannot show yet. */
     List<RowId> postpone(Stamp repair, Collection<RowId> rows) {
-        List<RowId> left = rows.stream().filter(this::isHalfDone).toList();
+        List<RowId> left = rows.stream().filter(gates::isHalfDone).toList();
         if (!left.isEmpty()) {
             postponed.add(repair);
         }
         return left;
     }
 
-    /** Which gates of a row may open now. */
-    Predicate<Gate> opening(RowId row) {
-        return isHalfDone(row) ? gate -> !Swaps.needsRepair(gate) && mayOpen.test(gate) : mayOpen;
+    boolean isAnyStuck() {
+        return !cuts.isEmpty();
     }
 
     /** Why a transaction must wait for a repair, or null. */
@@ -99,13 +97,13 @@ final class Repairs {
 
     private @Nullable String delay(Stamp transaction, RowId row) {
         List<Swaps.Survivor> survivors =
-                swaps.survivors(transaction, row, mayOpen).toList();
+                swaps.survivors(transaction, row, gates::mayOpen).toList();
         for (Reach.Cut cut : cuts.elementSet()) {
             if (survivors.stream().anyMatch(survivor -> crosses(survivor.route(), cut))) {
                 return stuckAt(cut);
             }
         }
-        if (isHalfDone(row)) {
+        if (gates.isHalfDone(row)) {
             return stuckAt(cuts.iterator().next());
         }
         return Stream.concat(
@@ -127,10 +125,6 @@ final class Repairs {
                 .map(catalogue::mapping)
                 .anyMatch(mapping ->
                         Ids.of(mapping.source()) == cut.sender() && Ids.of(mapping.target()) == cut.addressee());
-    }
-
-    private boolean isHalfDone(RowId row) {
-        return !cuts.isEmpty() && swaps.isHalfDone(row, mayOpen);
     }
 
     private List<Stamp> release(Predicate<Stamp> isDue) {

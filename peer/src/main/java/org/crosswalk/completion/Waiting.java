@@ -37,6 +37,11 @@ public final class Waiting {
         return remembered.computeIfAbsent(transaction, _ -> batch.get(key(transaction)) != null);
     }
 
+    /** Drops what it has in memory, after its batch was changed by other means. */
+    void forget() {
+        remembered.clear();
+    }
+
     long count() {
         return batch.counter(COUNT);
     }
@@ -76,6 +81,11 @@ public final class Waiting {
     /** A {@link Handover} keeps the transactions and not their count. */
     void recount() {
         batch.setCounter(COUNT, all().size());
+    }
+
+    /** Undoes {@link #list}. */
+    void unlist(Stamp transaction) {
+        holds.removeWaiting(transaction);
     }
 
     /** The earliest of an origin. */

@@ -2,10 +2,14 @@ package org.crosswalk.driver;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosswalk.engine.Engine;
+import org.crosswalk.engine.Job;
 import org.crosswalk.engine.Ready;
 import org.crosswalk.link.Links;
 import org.crosswalk.link.Receiver;
@@ -16,7 +20,10 @@ import org.crosswalk.rocks.StoreException;
 import org.crosswalk.store.Store;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one engine on one thread: it hands it all the inputs that have come, takes a turn, and passes the result on. */
+/**
+ * Runs one engine on one thread: it hands it all the inputs that have come, takes a turn, and passes the result on. The
+ * engine's jobs have another.
+ */
 final class Driver implements Receiver {
     /** Frames wait this long for others, so that they share a turn, a sync and the frames that they cause. */
     private static final long FRAME_PATIENCE_MS = Long.getLong("crosswalk.framePatienceMs", 4);
@@ -28,6 +35,7 @@ final class Driver implements Receiver {
     private final Syncer syncer;
     private final Requests requests = new Requests();
     private final Inbox<Runnable> inbox = new Inbox<>();
+    private final BlockingQueue<Job> jobs = new LinkedBlockingQueue<>();
     private final List<Thread> threads = new ArrayList<>();
 
     /** Reads that wait for this turn. Each looks at the engine, and returns the giving of its answer. */
@@ -52,6 +60,7 @@ final class Driver implements Receiver {
     void start(Consumer<Throwable> onFailure) {
         threads.add(thread("engine", this::takeTurns, onFailure));
         threads.add(thread("sync", syncer::run, onFailure));
+        threads.add(thread("jobs", this::runJobs, onFailure));
     }
 
     /** Fails the requests that are open and all later ones. Once it returns, the store is not touched again. */
@@ -124,10 +133,24 @@ final class Driver implements Receiver {
         }
     }
 
+    private void runJobs() throws InterruptedException {
+        while (true) {
+            run(jobs.take());
+        }
+    }
+
+    private void run(Job job) {
+        job.run();
+        tell(_ -> engine.finished(job), 0);
+    }
+
     private long takeTurn(List<Runnable> inputs) throws InterruptedException {
         long startNs = System.nanoTime();
         inputs.forEach(Runnable::run);
         Ready ready = engine.turn(Clock.nowMs(), System.currentTimeMillis());
+        if (ready.job() != null) {
+            jobs.add(ready.job());
+        }
         Status after = engine.status();
         List<Runnable> answers = reads.stream().map(read -> read.apply(engine)).toList();
         reads.clear();
@@ -164,7 +187,7 @@ final class Driver implements Receiver {
                 .start(() -> {
                     try {
                         loop.run();
-                    } catch (InterruptedException _) {
+                    } catch (InterruptedException | CancellationException _) {
                         // This is how the driver is stopped.
                     }
                 });

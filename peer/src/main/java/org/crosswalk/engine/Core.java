@@ -1,26 +1,31 @@
 package org.crosswalk.engine;
 
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Holds;
 import org.crosswalk.admission.Tables;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Gatekeeper;
+import org.crosswalk.completion.Gates;
 import org.crosswalk.completion.Limits;
 import org.crosswalk.completion.Waiting;
+import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Log;
-import org.crosswalk.log.Rehearsal;
-import org.crosswalk.log.Transaction;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.recovery.Recovery;
 import org.crosswalk.store.Batch;
@@ -40,65 +45,110 @@ final class Core {
     final Log log;
     final Steps steps;
     final Recovery recovery;
+    final Foreman foreman;
+    final Usher usher;
+
+    private final Bench bench;
+    private final Stamp blank;
+    private final List<Step> shown = new ArrayList<>();
 
     Core(Catalogue catalogue, byte[] networkKey, Recovery.Start start, Store store, Limits limits) {
         String self = start.name();
         batch = new Batch(store);
-        Policy policy = new Policy(catalogue, self);
-        Seals seals = new Seals();
-        rows = new Rows(batch, seals, policy.self());
-        Exchange.Parts parts = new Exchange.Parts(catalogue, batch, rows, policy, seals);
-        exchange = new Exchange(self, parts, Plan.of(catalogue, self), new Names(networkKey), start.nonce());
+        Plan plan = Plan.of(catalogue, self);
+        Exchange.Parts parts = parts(catalogue, self, batch, new Seals());
+        rows = parts.rows();
+        exchange = new Exchange(self, parts, plan, new Names(networkKey), start.nonce());
         holds = new Holds(catalogue, batch);
-        Waiting waiting = new Waiting(batch, holds);
-        tables = new Tables(catalogue, self, batch, rows);
-        admission = new Admission(parts, tables, holds, waiting::has);
-        gatekeeper = new Gatekeeper(self, parts, exchange.sightings(), waiting, admission.screening());
-        completion = new Completion(self, parts, exchange, gatekeeper, limits);
-        log = new Log(self, parts, tables, admission, start.nonce());
+        gatekeeper = new Gatekeeper(self, parts, exchange.sightings(), new Waiting(batch, holds));
+        bench = Bench.of(self, parts, exchange, holds, gatekeeper.gates(), false);
+        tables = bench.tables();
+        admission = bench.admission();
+        foreman = new Foreman(bench, () -> freeze(plan, networkKey), this::mayPutOff, limits.accessesPerTask());
+        usher = new Usher(bench, gatekeeper, foreman, this::addStep);
+        completion = new Completion(self, parts, exchange.sightings(), this::receive, gatekeeper, limits);
+        log = new Log(parts, start.nonce());
+        blank = Unstamped.blank(parts.policy().self(), start.nonce());
         steps = new Steps(batch, catalogue, self, start.nonce());
         recovery = new Recovery(start, new Recovery.Parts(parts, exchange, completion, gatekeeper, log));
         // From here on the store is not blank, so the next start does not take it for a lost disk.
         batch.commit();
     }
 
-    /** Admits an own transaction. Only if it is then published does it become a step, and go on its way. */
-    Rehearsal.Run rehearse(Transaction own, List<Step> shown) {
-        Exchange.Result result = exchange.commit(own.stamp(), own.byRow());
-        Gatekeeper.Opening opening = gatekeeper.openOwn(own.stamp(), result.arrivals());
-        Admission.Result admitted = admission.admit(opening.rows(), opening.released());
-        return new Rehearsal.Run(admitted.lifted(), admitted.newlyHeld(), () -> {
-            completion.commit(own.stamp(), result.outgoing());
-            gatekeeper.commit(own.stamp(), result.arrivals());
-            addStep(admitted, opening, shown);
-        });
+    /** Answers in this turn or a later one. The clock gives the time of day of the current turn. */
+    void commit(@Nullable String id, List<Edit> edits, LongSupplier wallMs, Consumer<Outcome> answer) {
+        foreman.submit(
+                on -> {
+                    Prepared prepared = on.prepare(id, edits, on.isBranch() ? blank : log.draw(wallMs.getAsLong()));
+                    return on.isBranch() && prepared instanceof Prepared.Commit commit
+                            ? Unstamped.of(commit)
+                            : prepared;
+                },
+                prepared -> answer.accept(
+                        switch (prepared) {
+                            case Prepared.Answer(Outcome outcome) -> outcome;
+                            case Prepared.Commit commit -> publish(id, commit, false);
+                            case Unstamped job -> {
+                                Prepared.Commit commit = job.stamp(log.draw(wallMs.getAsLong()), batch);
+                                admission.forget();
+                                yield publish(id, commit, true);
+                            }
+                        }));
     }
 
-    void show(Gatekeeper.@Nullable Opening opening, List<Step> shown) {
-        if (opening != null && (!opening.rows().isEmpty() || !opening.released().isEmpty())) {
-            addStep(admission.admit(opening.rows(), opening.released()), opening, shown);
+    void show(Gates.@Nullable Opening opening) {
+        if (opening != null) {
+            addStep(bench.show(opening));
         }
     }
 
-    private void addStep(Admission.Result result, Gatekeeper.Opening opening, List<Step> shown) {
-        if (!result.changes().isEmpty()) {
-            nameWhatWasRepaired(result, opening);
-            shown.add(steps.add(result));
-            gatekeeper.changed(result.rows());
-        }
+    /** The steps since the last call. */
+    List<Step> takeSteps() {
+        List<Step> taken = List.copyOf(shown);
+        shown.clear();
+        return taken;
     }
 
-    /** A repair is no transaction. In its place a step names those that made the rows which it changes. */
-    private void nameWhatWasRepaired(Admission.Result result, Gatekeeper.Opening opening) {
-        if (result.transactions().removeIf(Stamp::isRepair)) {
-            Set<List<Object>> changed = new HashSet<>();
-            result.changes()
-                    .forEach(change -> changed.add(List.of(change.table().name(), change.key())));
-            opening.rows().forEach((row, opened) -> {
-                if (changed.contains(List.of(tables.relation(row).table().name(), row.key()))) {
-                    opened.named().stream().filter(stamp -> !stamp.isRepair()).forEach(result.transactions()::add);
-                }
-            });
+    private Outcome publish(@Nullable String id, Prepared.Commit commit, boolean wasJob) {
+        Outcome outcome = log.append(commit.stamp(), id, commit.page());
+        completion.commit(commit.stamp(), commit.outgoing());
+        gatekeeper.commit(commit.stamp(), commit.showing().closed());
+        addStep(wasJob ? usher.complete(commit.showing(), commit.stamp()) : commit.showing());
+        return outcome;
+    }
+
+    private void receive(Stamp carrier, List<Delivery> deliveries, Consumer<Exchange.Result> then) {
+        foreman.submit(on -> on.exchange().receive(carrier, deliveries), then);
+    }
+
+    private void addStep(Showing showing) {
+        if (!showing.changes().isEmpty()) {
+            shown.add(steps.add(showing));
         }
+        gatekeeper.changed(showing.rows());
+    }
+
+    /** A recovery counts on all that is due being done, and nobody is served meanwhile anyway. */
+    private boolean mayPutOff() {
+        return !recovery.isRecovering();
+    }
+
+    private Function<Batch, Bench> freeze(Plan plan, byte[] networkKey) {
+        String self = bench.self();
+        Catalogue catalogue = bench.parts().catalogue();
+        Seals seals = bench.parts().seals().copy();
+        BiFunction<Exchange.Parts, Waiting, Gates> gatesOn = gatekeeper.freeze();
+        return branch -> {
+            Exchange.Parts parts = parts(catalogue, self, branch, seals);
+            Holds listed = new Holds(catalogue, branch);
+            Gates gates = gatesOn.apply(parts, new Waiting(branch, listed));
+            return Bench.of(
+                    self, parts, new Exchange(self, parts, plan, new Names(networkKey), 0), listed, gates, true);
+        };
+    }
+
+    private static Exchange.Parts parts(Catalogue catalogue, String self, Batch batch, Seals seals) {
+        Policy policy = new Policy(catalogue, self);
+        return new Exchange.Parts(catalogue, batch, new Rows(batch, seals, policy.self()), policy, seals);
     }
 }

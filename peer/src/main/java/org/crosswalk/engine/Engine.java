@@ -3,6 +3,7 @@ package org.crosswalk.engine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,6 +50,10 @@ public final class Engine {
     private long session;
 
     private final Queue<Submission> submissions = new ArrayDeque<>();
+    /** The requests that the core has taken on and not yet answered. */
+    private final Set<Long> unanswered = new LinkedHashSet<>();
+
+    private final List<Ready.Answer> answers = new ArrayList<>();
     /** What the links have reported, to be acted on once the next turn tells the time. */
     private final Queue<Runnable> events = new ArrayDeque<>();
 
@@ -59,6 +64,7 @@ public final class Engine {
     private boolean isOffline;
     private boolean hasTurned;
     private long startMs;
+    private long wallMs;
 
     public Engine(Network network, Identity identity, Store store, Limits limits) {
         this.limits = limits;
@@ -110,6 +116,11 @@ public final class Engine {
         }
     }
 
+    /** Takes back the job of an earlier turn, which has been run. */
+    public void finished(Job job) {
+        core.foreman.finished(job);
+    }
+
     /** Takes effect, durably, with the next turn. The driver keeps no connection open while offline. */
     public void setOffline(boolean offline) {
         isOffline = offline;
@@ -124,39 +135,43 @@ public final class Engine {
     public Ready turn(long nowMs, long wallMs) {
         startMs = hasTurned ? startMs : nowMs;
         hasTurned = true;
+        this.wallMs = wallMs;
         core.completion.setTime(nowMs - startMs);
         while (!events.isEmpty()) {
             events.remove().run();
         }
         boolean mustSync = isOffline != (core.batch.counter(OFFLINE) != 0);
         core.batch.setCounter(OFFLINE, isOffline ? 1 : 0);
-        List<Step> shown = new ArrayList<>();
-        List<Ready.Answer> answers = new ArrayList<>();
+        core.foreman.beginTurn();
         if (!submissions.isEmpty() && core.gatekeeper.hasDue()) {
             // What an edit derives from a sealed transaction has no gate, and must not show before the rest of that.
             mustSync = true;
-            core.show(core.gatekeeper.next(), shown);
+            core.usher.work();
         }
-        for (int edits = 0; !submissions.isEmpty() && edits < EDITS_PER_TURN; ) {
+        for (int edits = 0;
+                !submissions.isEmpty() && (edits == 0 || (edits < EDITS_PER_TURN && core.foreman.hasTime())); ) {
             Submission next = submissions.remove();
-            answers.add(new Ready.Answer(next.request(), commit(next, wallMs, shown)));
+            commit(next);
             edits += next.edits().size() + 1;
         }
         core.recovery.work(wallMs);
         core.completion.work();
         mustSync |= core.gatekeeper.hasDue();
-        core.show(core.gatekeeper.next(), shown);
-        core.show(core.recovery.sweep(), shown);
+        core.usher.work();
+        core.show(core.recovery.sweep());
+        List<Step> shown = core.takeSteps();
         List<Ready.Frame> frames = new ArrayList<>();
         mustSync = core.recovery.flush(
                 mustSync || !shown.isEmpty(),
                 (neighbour, connection, frame) -> frames.add(new Ready.Frame(neighbour, connection, frame)));
         core.rows.save();
         core.batch.commit();
-        long sleepMs = submissions.isEmpty() && !core.recovery.isDue()
+        long sleepMs = submissions.isEmpty() && !core.recovery.isDue() && !core.foreman.isDue() && !core.usher.isDue()
                 ? Math.clamp(core.completion.wakeAtMs() - (nowMs - startMs), 0, LONGEST_SLEEP_MS)
                 : 0;
-        return new Ready(mustSync, shown, answers, frames, nowMs + sleepMs);
+        Ready ready = new Ready(mustSync, shown, List.copyOf(answers), frames, core.foreman.endTurn(), nowMs + sleepMs);
+        answers.clear();
+        return ready;
     }
 
     public Status status() {
@@ -171,7 +186,12 @@ public final class Engine {
                 core.tables.placeholders(),
                 core.exchange.stopped(),
                 core.recovery.onOneDisk(),
-                submissions.isEmpty() && events.isEmpty() && core.completion.isIdle() && core.recovery.isIdle(),
+                submissions.isEmpty()
+                        && events.isEmpty()
+                        && core.foreman.isIdle()
+                        && core.usher.isIdle()
+                        && core.completion.isIdle()
+                        && core.recovery.isIdle(),
                 core.completion.activity() + core.recovery.activity() + core.steps.last(),
                 core.completion.status());
     }
@@ -236,13 +256,26 @@ public final class Engine {
         return page;
     }
 
-    private Outcome commit(Submission next, long wallMs, List<Step> shown) {
-        return core.recovery.isRecovering()
-                ? new Outcome.Unavailable("recovering", self + " is recovering its data")
-                : core.log.commit(next.id(), next.edits(), wallMs, own -> core.rehearse(own, shown));
+    private void commit(Submission next) {
+        unanswered.add(next.request());
+        if (core.recovery.isRecovering()) {
+            turnAway(next.request());
+        } else {
+            core.commit(next.id(), next.edits(), () -> wallMs, outcome -> answer(next.request(), outcome));
+        }
+    }
+
+    private void turnAway(long request) {
+        answer(request, new Outcome.Unavailable("recovering", self + " is recovering its data"));
+    }
+
+    private void answer(long request, Outcome outcome) {
+        unanswered.remove(request);
+        answers.add(new Ready.Answer(request, outcome));
     }
 
     private void startOver() {
+        List.copyOf(unanswered).forEach(this::turnAway);
         core.batch.commit();
         session++;
         core = open(true);

@@ -35,7 +35,8 @@ public final class Inquiry {
         if (hold != null || isOwn) {
             return new Receipt(hold == null ? Receipt.State.SHOWN : Receipt.State.HELD, hold);
         }
-        if (!core.gatekeeper.hasBeenShown(transaction)) {
+        if (!core.gatekeeper.hasBeenShown(transaction)
+                || core.gatekeeper.gates().docket().hides(transaction)) {
             return new Receipt(Receipt.State.NOT_YET, null);
         }
         return new Receipt(rows().isEmpty() ? Receipt.State.UNAFFECTED : Receipt.State.SHOWN, null);

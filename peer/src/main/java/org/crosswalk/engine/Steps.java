@@ -3,7 +3,6 @@ package org.crosswalk.engine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.crosswalk.admission.Admission;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Step;
@@ -40,11 +39,12 @@ final class Steps {
         return batch.counter(LAST);
     }
 
-    Step add(Admission.Result result) {
-        List<String> transactions = result.transactions().stream()
+    Step add(Showing showing) {
+        List<String> transactions = showing.transactions().stream()
+                .sorted()
                 .map(stamp -> stamp.name(catalogue))
                 .toList();
-        Step step = new Step(batch.count(LAST, 1), transactions, result.changes());
+        Step step = new Step(batch.count(LAST, 1), transactions, showing.changes());
         Encoder out = new Encoder();
         out.list(transactions, out::text).list(step.changes(), change -> {
             List<Value> row = change.row();

@@ -86,6 +86,26 @@ public final class Exchange {
         return tokenSeries;
     }
 
+    /** Sets so many tokens aside, and returns the number after which they begin. */
+    public long reserveTokens(long count) {
+        long last = picker.draw();
+        picker.drawAfter(last + count);
+        return last;
+    }
+
+    /** Draws from now on from what another exchange of this peer has reserved. */
+    public void drawAfter(long token) {
+        picker.drawAfter(token);
+    }
+
+    /** Drops all that it has in memory, after a run was broken off or another exchange has written to its batch. */
+    public void forget() {
+        parts.rows().forget();
+        exports.forget();
+        sightings.forget();
+        stops.load();
+    }
+
     public Sightings sightings() {
         return sightings;
     }

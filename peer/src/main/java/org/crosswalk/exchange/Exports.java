@@ -54,6 +54,10 @@ final class Exports {
         return new RowId(RowId.Kind.EXPORT, rule.id(), group);
     }
 
+    void forget() {
+        offers.clear();
+    }
+
     /** Ends the round: sends on what the offers change. */
     void settle(Gate carrier, Derivation round, Mail mail) {
         if (offers.isEmpty()) {

@@ -28,6 +28,10 @@ final class Picker {
         return ++lastToken;
     }
 
+    void drawAfter(long token) {
+        lastToken = token;
+    }
+
     void pick(Row row, Gate carrier) {
         for (Gate world : Worlds.of(row, carrier, seals)) {
             int heard;

@@ -31,4 +31,10 @@ public final class Seals {
         }
         return isNews;
     }
+
+    public Seals copy() {
+        Seals copy = new Seals();
+        copy.clocks.putAll(clocks);
+        return copy;
+    }
 }

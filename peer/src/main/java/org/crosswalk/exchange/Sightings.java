@@ -75,6 +75,12 @@ public final class Sightings {
         }
     }
 
+    void forget() {
+        noted.clear();
+        lately.clear();
+        lastSubject = Value.NULL;
+    }
+
     void noteScout(int tag) {
         write(SUBJECT, tag, Batch.NOTHING);
     }

@@ -13,6 +13,10 @@ final class Stops {
 
     Stops(Batch batch) {
         this.batch = batch;
+        load();
+    }
+
+    void load() {
         batch.forEach(
                 Space.STOPPED.key(), (key, _) -> mappings.add(Decoder.ofKey(key).fixed32()));
     }

@@ -7,13 +7,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.crosswalk.admission.Admission;
-import org.crosswalk.admission.Tables;
-import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
-import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
-import org.crosswalk.protocol.Edit;
+import org.crosswalk.plan.Catalogue;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
@@ -36,11 +32,8 @@ public final class Log {
     private static final int RECENT_BYTES = 64 * 1024;
     private static final long MAX_LEAP_US = 1L << 30;
 
-    private final String self;
     private final Exchange.Parts parts;
     private final Batch batch;
-    private final Tables tables;
-    private final Admission admission;
 
     private final long nonce;
     /** The end of the log, which is deposited at once. It holds every page after {@code recentAfter}. */
@@ -50,12 +43,9 @@ public final class Log {
     private long recentBytes;
     private boolean hasLeapt;
 
-    public Log(String self, Exchange.Parts parts, Tables tables, Admission admission, long nonce) {
+    public Log(Exchange.Parts parts, long nonce) {
         this.nonce = nonce;
-        this.self = self;
         this.parts = parts;
-        this.tables = tables;
-        this.admission = admission;
         batch = parts.batch();
         recentAfter = last();
     }
@@ -78,49 +68,34 @@ public final class Log {
         batch.setCounter(CLOCK, Math.max(clock(), clock));
     }
 
-    /** Checks a transaction against the visible tables and, if it is sound and new, runs it on the stage and logs it. */
-    public Outcome commit(@Nullable String id, List<Edit> edits, long wallMs, Rehearsal.Stage stage) {
-        byte[] earlier = id == null ? null : batch.get(Space.REQUEST.key().text(id));
-        if (earlier != null) {
-            return committed(Stamp.read(new Decoder(earlier)));
-        }
-        Transaction transaction;
-        try {
-            transaction = apply(edits, wallMs, stage);
-        } catch (RefusedException e) {
-            return e.outcome();
-        }
-        Encoder out = Widths.write(transaction, parts.catalogue(), transaction.write(new Encoder()));
-        add(transaction.stamp(), id, (id == null ? out : out.text(id)).toBytes());
-        return committed(transaction.stamp());
+    /** The answer that a client has had for this id, if any. */
+    public static @Nullable Outcome answerTo(@Nullable String id, Exchange.Parts parts) {
+        byte[] earlier =
+                id == null ? null : parts.batch().get(Space.REQUEST.key().text(id));
+        return earlier == null ? null : committed(Stamp.read(new Decoder(earlier)), parts);
     }
 
-    private Transaction apply(List<Edit> edits, long wallMs, Rehearsal.Stage stage) {
-        Rehearsal rehearsal = new Rehearsal(parts, tables, admission, stage);
-        if (edits.size() == 1 && edits.getFirst() instanceof Edit.Undo undo) {
-            return new Undo(self, parts, admission, this).apply(undo, draw(wallMs), rehearsal);
-        }
-        Editor editor = new Editor(tables);
-        for (Edit edit : edits) {
-            if (!(edit instanceof Edit.OfRow ofRow)) {
-                throw new RefusedException(Undo.REFUSED, "an undo must be the only edit of its transaction");
-            }
-            editor.apply(parts.catalogue().relation(self, ofRow.table().name()), ofRow);
-        }
-        editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor.overlay));
-        Stamp stamp = draw(wallMs);
-        List<Transaction.Write> writes = new ArrayList<>();
-        editor.drafts.forEach((row, draft) ->
-                writes.add(new Transaction.Write(row, draft.entries(stamp, admission.inspect(row), parts.policy()))));
-        editor.bindings.forEach((placeholder, value) -> writes.add(new Transaction.Write(
-                RowId.alias(placeholder), List.of(Entry.own(0, Entry.Kind.VALUE, value, stamp, false)))));
-        return rehearsal.apply(new Transaction(stamp, writes), editor.drafts);
+    /** What {@link #append} takes. */
+    public static byte[] encode(Transaction transaction, @Nullable String id, Catalogue catalogue) {
+        Encoder out = Widths.write(transaction, catalogue, transaction.write(new Encoder()));
+        return (id == null ? out : out.text(id)).toBytes();
+    }
+
+    /** Logs a new transaction, and returns the answer for its client. */
+    public Outcome append(Stamp stamp, @Nullable String id, byte[] page) {
+        add(stamp, id, page);
+        return committed(stamp, parts);
+    }
+
+    static @Nullable Transaction stored(long clock, Exchange.Parts parts) {
+        byte[] bytes = parts.batch().get(key(clock));
+        return bytes == null ? null : read(new Decoder(bytes), parts);
     }
 
     /** Takes back a page that a neighbour has kept. Returns null if the log has it already. */
     public @Nullable Transaction adopt(byte[] page) {
         Decoder in = new Decoder(page);
-        Transaction transaction = read(in);
+        Transaction transaction = read(in, parts);
         if (batch.get(key(transaction.stamp().clock())) != null) {
             return null;
         }
@@ -143,7 +118,7 @@ public final class Log {
     }
 
     public Transaction read(Page page) {
-        return read(new Decoder(page.bytes()));
+        return read(new Decoder(page.bytes()), parts);
     }
 
     public @Nullable Page find(long clock) {
@@ -173,13 +148,14 @@ public final class Log {
         }
     }
 
-    private Transaction read(Decoder in) {
+    private static Transaction read(Decoder in, Exchange.Parts parts) {
         Transaction transaction = Transaction.read(in);
         Widths.widen(transaction, parts.catalogue(), in);
         return transaction;
     }
 
-    private Stamp draw(long wallMs) {
+    /** A stamp after all that this peer has seen. */
+    public Stamp draw(long wallMs) {
         long aheadUs = clock() - wallMs * 1000;
         if (!hasLeapt && aheadUs > 0) {
             // This disk may be an old copy. Where the time of day does not keep it from counting the same stamps again,
@@ -217,7 +193,7 @@ public final class Log {
         return Space.LOG.key().fixed64(clock);
     }
 
-    private Outcome committed(Stamp stamp) {
+    private static Outcome committed(Stamp stamp, Exchange.Parts parts) {
         return new Outcome.Committed(stamp.name(parts.catalogue()), stamp.toString());
     }
 }

@@ -4,7 +4,7 @@ import org.crosswalk.admission.Violation;
 import org.crosswalk.protocol.Outcome;
 
 /** A local transaction cannot be committed. */
-final class RefusedException extends RuntimeException {
+public final class RefusedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final String code;
@@ -18,7 +18,7 @@ final class RefusedException extends RuntimeException {
         this(violation.reason().code(), violation.message());
     }
 
-    Outcome outcome() {
+    public Outcome outcome() {
         return new Outcome.Refused(code, String.valueOf(getMessage()));
     }
 }

@@ -21,30 +21,19 @@ import org.jspecify.annotations.Nullable;
  * Sees to it that an acknowledged edit shows. Drafts cannot foresee what bindings, mappings and holds will make of a
  * transaction, so it is really run and admitted, and taken back if the tables are not then as it was written.
  */
-public record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Stage stage) {
-    /** Runs a transaction at this peer. It may change nothing but the rows and the batch. */
-    public interface Stage {
-        Run run(Transaction transaction);
-    }
-
-    /**
-     * @param lifted the transactions whose holds it has lifted
-     * @param publish tells clients and neighbours of it, which cannot be taken back
-     */
-    public record Run(Set<Stamp> lifted, List<Stamp> newlyHeld, Runnable publish) {}
-
+record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Author.Stage stage) {
     /** Returns the transaction as it has been applied, which may override more than the given one. */
     Transaction apply(Transaction drafted, Map<RowId, Draft> drafts) {
         return apply(drafted, (transaction, run) -> amend(transaction, drafts, run.lifted()));
     }
 
     /** The review refuses a run, or gives the transaction to try instead, or null to keep it. */
-    Transaction apply(Transaction drafted, BiFunction<Transaction, Run, @Nullable Transaction> review) {
+    Transaction apply(Transaction drafted, BiFunction<Transaction, Admission.Result, @Nullable Transaction> review) {
         parts.rows().save();
         for (Transaction transaction = drafted; ; ) {
             parts.batch().mark();
             parts.batch().onUndo(parts.rows()::forget);
-            Run run = stage.run(transaction);
+            Admission.Result run = stage.run(transaction);
             Transaction amended;
             try {
                 amended = review.apply(transaction, run);
@@ -54,7 +43,6 @@ public record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission
             }
             if (amended == null) {
                 parts.batch().keep();
-                run.publish().run();
                 return transaction;
             }
             parts.batch().undo();

@@ -20,7 +20,7 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Hold;
 
 /** Takes back a logged transaction: its values end, and what it overrode or deleted counts again. */
-record Undo(String self, Exchange.Parts parts, Admission admission, Log log) {
+record Undo(String self, Exchange.Parts parts, Admission admission) {
     static final String REFUSED = "cannot_undo";
 
     /** Returns the transaction {@code stamp} that it has made of the edit, unless that is refused. */
@@ -53,11 +53,11 @@ record Undo(String self, Exchange.Parts parts, Admission admission, Log log) {
         if (stamp != null && !parts.policy().isOwn(stamp)) {
             throw refusal("only " + parts.catalogue().peer(stamp.origin()) + " can undo " + id);
         }
-        Log.Page page = stamp == null ? null : log.find(stamp.clock());
-        if (page == null) {
+        Transaction logged = stamp == null ? null : Log.stored(stamp.clock(), parts);
+        if (logged == null) {
             throw refusal(self + " has committed no transaction " + id);
         }
-        return log.read(page);
+        return logged;
     }
 
     /** A row that was edited under a placeholder may show under the key that this now stands for. */

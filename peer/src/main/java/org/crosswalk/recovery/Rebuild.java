@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Gatekeeper;
+import org.crosswalk.completion.Gates;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Retraction;
@@ -141,7 +142,7 @@ final class Rebuild {
     }
 
     /** Opens the next rows of all that was gathered, once the transactions that are due have been judged. */
-    Gatekeeper.@Nullable Opening sweep() {
+    Gates.@Nullable Opening sweep() {
         boolean isAllIn = stage() == Stage.REVISING
                 ? replay.isDone() && salvaged.isReplayed()
                 : stage() == Stage.RESENDING || stage() == Stage.RETRACTING;
@@ -151,7 +152,7 @@ final class Rebuild {
         }
         Set<Exchange.Arrival> swept = sweep.next();
         gatekeeper.commit(Stamp.sealedRepair(self), swept);
-        return gatekeeper.openOwn(Stamp.sealedRepair(self), swept);
+        return gatekeeper.gates().openOwn(Stamp.sealedRepair(self), swept);
     }
 
     private void gather(long wallMs) {

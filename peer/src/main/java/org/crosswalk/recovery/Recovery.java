@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Escort;
 import org.crosswalk.completion.Gatekeeper;
+import org.crosswalk.completion.Gates;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Log;
@@ -183,7 +184,7 @@ public final class Recovery {
     }
 
     /** The next of the rows that a recovery has brought back, or null. */
-    public Gatekeeper.@Nullable Opening sweep() {
+    public Gates.@Nullable Opening sweep() {
         return rebuild.sweep();
     }
 

@@ -2,8 +2,10 @@ package org.crosswalk.store;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,31 +14,68 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The store as the current turn sees it. The turn's writes reach the store together, at its end. */
 public final class Batch {
-    public static final byte[] NOTHING = {};
-    private static final byte[] DELETED = {};
+    /** Breaks off work that goes beyond a {@linkplain #restrict restriction}. */
+    public static final class Overstep extends RuntimeException {
+        private static final long serialVersionUID = 1;
 
-    private final Store store;
-    private final NavigableMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+        private final boolean isTooLarge;
+
+        private Overstep(boolean isTooLarge) {
+            super(null, null, false, false);
+            this.isTooLarge = isTooLarge;
+        }
+
+        /** If not, it would have changed a footing. */
+        public boolean isTooLarge() {
+            return isTooLarge;
+        }
+    }
+
+    public static final byte[] NOTHING = {};
+
+    private static final byte[] DELETED = {};
+    private static final byte COUNTERS = Space.COUNTER.key().toBytes()[0];
+
+    private final Contents contents;
+    /** A branch has none. */
+    private final @Nullable Store store;
+
+    private NavigableMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
     private final Map<String, Long> counters = new HashMap<>();
-    private final Set<String> changedCounters = new HashSet<>();
-    /** How to take back each change since the mark, if there is one. */
-    private @Nullable List<Runnable> undoing;
+    /** Each with the value that it has in the store. */
+    private final Map<String, Long> changedCounters = new HashMap<>();
+    /** The counters that a branch has found to be zero, and so may have spared itself a read. */
+    private final Set<String> zeros = new HashSet<>();
+
+    /** How to take back each change since the first mark, and where in that list each mark stands. */
+    private final List<Runnable> undoing = new ArrayList<>();
+
+    private final Deque<Integer> marks = new ArrayDeque<>();
+
+    private long accesses;
+    private long lastAccess = Long.MAX_VALUE;
+    private Branch.@Nullable Footing spared;
+    /** The keys that have changed since a branch was made, while there is one. */
+    private @Nullable List<byte[]> sinceBranch;
 
     public Batch(Store store) {
+        this(store, store);
+    }
+
+    Batch(Contents contents, @Nullable Store store) {
+        this.contents = contents;
         this.store = store;
     }
 
     public byte @Nullable [] get(Encoder key) {
-        byte[] bytes = key.toBytes();
-        byte[] written = writes.get(bytes);
-        if (written == null) {
-            return store.get(bytes);
-        }
-        return isDeleted(written) ? null : written;
+        access();
+        return get(key.toBytes());
     }
 
     public void put(Encoder key, Encoder value) {
@@ -56,24 +95,25 @@ public final class Batch {
     }
 
     public long counter(String name) {
-        return counters.computeIfAbsent(name, _ -> {
-            byte[] value = store.get(Space.COUNTER.key().text(name).toBytes());
-            return value == null ? 0 : new Decoder(value).number();
-        });
+        long value = value(name);
+        if (value == 0 && store == null) {
+            zeros.add(name);
+        }
+        return value;
     }
 
     public void setCounter(String name, long value) {
-        long before = counter(name);
+        long before = value(name);
         if (before != value) {
             onUndo(() -> counters.put(name, before));
             counters.put(name, value);
-            changedCounters.add(name);
+            changedCounters.putIfAbsent(name, before);
         }
     }
 
     /** Adds to a counter, and returns its new value. */
     public long count(String name, long more) {
-        long value = counter(name) + more;
+        long value = value(name) + more;
         setCounter(name, value);
         return value;
     }
@@ -90,47 +130,168 @@ public final class Batch {
     public void scan(Encoder prefix, Encoder first, Store.Visitor visitor) {
         byte[] from = first.toBytes();
         byte[] to = after(prefix.toBytes());
-        Merge merge = new Merge(from, visitor);
-        store.scan(from, to, merge::visitStored);
-        merge.visitWrittenUpTo(to);
+        access();
+        Weave weave = new Weave(from, (key, value) -> {
+            access();
+            return visitor.visit(key, value);
+        });
+        contents.scan(from, to, weave::visitStored);
+        weave.visitWrittenUpTo(to);
     }
 
-    /** Begins changes that may be taken back. They end with {@link #keep} or {@link #undo}. */
+    /** Begins changes that may be taken back. They end with {@link #keep} or {@link #undo}. Marks nest. */
     public void mark() {
-        undoing = new ArrayList<>();
+        marks.push(undoing.size());
     }
 
-    /** Whoever mirrors in memory what a local transaction writes must say how to take that back too. */
+    /** Whoever mirrors in memory what exchange or admission writes must say how to take that back too. */
     public void onUndo(Runnable action) {
-        if (undoing != null) {
+        if (!marks.isEmpty()) {
             undoing.add(action);
         }
     }
 
     public void keep() {
-        undoing = null;
+        marks.pop();
+        if (marks.isEmpty()) {
+            undoing.clear();
+        }
     }
 
     public void undo() {
-        List<Runnable> actions = requireNonNull(undoing);
-        undoing = null;
-        actions.reversed().forEach(Runnable::run);
+        for (int mark = marks.pop(); undoing.size() > mark; ) {
+            undoing.removeLast().run();
+        }
+    }
+
+    /** How many keys have been read or written, which measures work without a clock. */
+    public long accesses() {
+        return accesses;
+    }
+
+    /**
+     * Runs work that may make so many accesses, and change nothing in a footing.
+     *
+     * @throws Overstep if it would, with all of it taken back
+     */
+    public <T> T restrict(long mostAccesses, Branch.@Nullable Footing footing, Supplier<T> work) {
+        int depth = marks.size();
+        mark();
+        lastAccess = accesses + mostAccesses;
+        spared = footing;
+        try {
+            T result = work.get();
+            keep();
+            return result;
+        } catch (Overstep e) {
+            while (marks.size() > depth) {
+                undo();
+            }
+            throw e;
+        } finally {
+            lastAccess = Long.MAX_VALUE;
+            spared = null;
+        }
+    }
+
+    /** Branches off what has been committed. There is one branch at a time, which ends with {@link #merge}. */
+    public Branch branch() {
+        sinceBranch = new ArrayList<>();
+        return new Branch(requireNonNull(store).snapshot());
+    }
+
+    /**
+     * Takes over the writes of a closed branch, unless its footing has changed. Counters are added up: a branch may depend
+     * only on whether one is zero.
+     */
+    public boolean merge(Branch branch) {
+        Batch other = branch.batch();
+        noteChanges();
+        List<byte[]> changed = requireNonNull(sinceBranch);
+        sinceBranch = null;
+        if (changed.stream()
+                        .anyMatch(key -> key[0] != COUNTERS && branch.footing().has(key))
+                || other.zeros.stream().anyMatch(name -> value(name) != other.changedCounters.getOrDefault(name, 0L))) {
+            return false;
+        }
+        other.changedCounters.forEach((name, before) -> count(name, other.value(name) - before));
+        writes.forEach(other.writes::putIfAbsent);
+        writes = other.writes;
+        return true;
+    }
+
+    /** Edits this turn's keys and values in place. The test says whether it has changed the bytes. */
+    public void patch(Predicate<byte[]> edit) {
+        Map<byte[], byte[]> moved = new TreeMap<>(Arrays::compareUnsigned);
+        writes.entrySet().removeIf(write -> {
+            var _ = edit.test(write.getValue());
+            byte[] key = write.getKey().clone();
+            boolean moves = edit.test(key);
+            if (moves) {
+                moved.put(key, write.getValue());
+            }
+            return moves;
+        });
+        writes.putAll(moved);
     }
 
     public void commit() {
-        changedCounters.forEach(name -> put(Space.COUNTER.key().text(name), new Encoder().number(counter(name))));
+        changedCounters
+                .keySet()
+                .forEach(name -> put(Space.COUNTER.key().text(name), new Encoder().number(value(name))));
         changedCounters.clear();
         if (!writes.isEmpty()) {
+            noteChanges();
             List<Store.Write> all = new ArrayList<>(writes.size());
-            writes.forEach((key, value) -> all.add(new Store.Write(key, isDeleted(value) ? null : value)));
-            store.write(all);
+            writes.forEach((key, value) -> all.add(new Store.Write(key, unlessDeleted(value))));
+            requireNonNull(store).write(all);
             writes.clear();
         }
     }
 
+    Set<byte[]> writtenKeys() {
+        return writes.keySet();
+    }
+
+    private byte @Nullable [] get(byte[] key) {
+        byte[] written = writes.get(key);
+        return written == null ? contents.get(key) : unlessDeleted(written);
+    }
+
+    private long value(String counter) {
+        return counters.computeIfAbsent(counter, _ -> {
+            byte[] value = contents.get(Space.COUNTER.key().text(counter).toBytes());
+            return value == null ? 0 : new Decoder(value).number();
+        });
+    }
+
     private void write(byte[] key, byte[] value) {
+        access();
+        if (spared != null && spared.has(key) && !Arrays.equals(get(key), unlessDeleted(value))) {
+            throw new Overstep(false);
+        }
         byte[] before = writes.put(key, value);
         onUndo(() -> writes.compute(key, (_, _) -> before));
+    }
+
+    private void access() {
+        if (++accesses > lastAccess) {
+            throw new Overstep(true);
+        }
+    }
+
+    private void noteChanges() {
+        if (sinceBranch != null) {
+            for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
+                if (!Arrays.equals(contents.get(write.getKey()), unlessDeleted(write.getValue()))) {
+                    sinceBranch.add(write.getKey());
+                }
+            }
+        }
+    }
+
+    private static byte @Nullable [] unlessDeleted(byte[] value) {
+        return isDeleted(value) ? null : value;
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -150,12 +311,12 @@ public final class Batch {
     }
 
     /** Weaves this turn's writes into a scan of the store. */
-    private final class Merge {
+    private final class Weave {
         private final Store.Visitor visitor;
         private Map.@Nullable Entry<byte[], byte[]> next;
         private boolean going = true;
 
-        Merge(byte[] from, Store.Visitor visitor) {
+        Weave(byte[] from, Store.Visitor visitor) {
             this.visitor = visitor;
             next = writes.ceilingEntry(from);
         }

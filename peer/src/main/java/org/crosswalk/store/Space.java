@@ -42,13 +42,17 @@ public enum Space {
     OBSTACLE('k'),
     /** transaction, serial number: rows and edits that have arrived under it and are not yet shown. */
     PENDING('p'),
+    /** serial number: a transaction that may be shown, and its rows, until admission has got to it. */
+    DOCKET('E'),
+    /** transaction: it is on the docket and has not been shown before; whether it has waited. */
+    CLEARED('C'),
     /** transaction: whom it waits for. */
     WAITING('w'),
     /** transaction: the rows on which it is parked. */
     PARKED('K'),
     /** row id, transaction: that transaction is parked until the row changes. */
     PARKED_ON('N'),
-    /** transaction, serial number: rows whose history names it. */
+    /** transaction, their hash: rows whose history names it. */
     TOUCHED('t'),
     /** table, rule, values: the key of the visible row that has them. */
     UNIQUE('u'),

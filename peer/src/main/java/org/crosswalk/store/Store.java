@@ -3,8 +3,8 @@ package org.crosswalk.store;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Byte keys in unsigned order. A power cut keeps a prefix of the writes, and at least those before the last sync. */
-public interface Store {
+/** A power cut keeps a prefix of the writes, and at least those before the last sync. */
+public interface Store extends Contents {
     /** A null value deletes the key. */
     @SuppressWarnings("ArrayRecordComponent")
     record Write(byte[] key, byte @Nullable [] value) {}
@@ -14,10 +14,12 @@ public interface Store {
         boolean visit(byte[] key, byte[] value);
     }
 
-    byte @Nullable [] get(byte[] key);
+    /** The store as it once was, for one thread, which need not be the one that writes. */
+    interface Snapshot extends Contents {
+        void close();
+    }
 
-    /** Visits the keys from {@code from} up to, but not including, {@code to}. */
-    void scan(byte[] from, byte[] to, Visitor visitor);
+    Snapshot snapshot();
 
     /** Applies all the writes, in order, or none. Reads see them at once. */
     void write(List<Write> writes);

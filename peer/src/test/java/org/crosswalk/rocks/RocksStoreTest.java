@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import org.crosswalk.process.NativeLibraries;
 import org.crosswalk.store.Store;
 import org.crosswalk.store.Store.Write;
@@ -29,6 +30,28 @@ class RocksStoreTest {
     @BeforeAll
     static void loadLibraries() throws IOException {
         NativeLibraries.load();
+    }
+
+    @Test
+    void aSnapshotKeepsWhatTheStoreHadAndGivesUpWhenInterrupted() throws IOException {
+        byte[] first = {1};
+        byte[] second = {2};
+        try (RocksStore store = RocksStore.open(folder)) {
+            store.write(List.of(new Write(first, first)));
+            Store.Snapshot snapshot = store.snapshot();
+            store.write(List.of(new Write(first, null), new Write(second, second)));
+
+            List<byte[]> keys = new ArrayList<>();
+            snapshot.scan(new byte[] {0}, new byte[] {9}, (key, _) -> keys.add(key));
+            assertThat(keys).containsExactly(first);
+            assertThat(snapshot.get(first)).isEqualTo(first);
+            assertThat(snapshot.get(second)).isNull();
+
+            Thread.currentThread().interrupt();
+            assertThatThrownBy(() -> snapshot.get(first)).isInstanceOf(CancellationException.class);
+            assertThat(Thread.interrupted()).isTrue();
+            snapshot.close();
+        }
     }
 
     @Test

@@ -22,6 +22,7 @@ public final class MemoryStore implements Store {
     private final Deque<List<Write>> undo = new ArrayDeque<>();
 
     private long batches;
+    private long reads;
     private long room = Long.MAX_VALUE;
 
     /** What a write to a full disk throws. */
@@ -35,6 +36,7 @@ public final class MemoryStore implements Store {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+        reads++;
         byte[] value = contents.get(key);
         return value == null ? null : value.clone();
     }
@@ -49,6 +51,7 @@ public final class MemoryStore implements Store {
         while (entry != null
                 && Arrays.compareUnsigned(entry.getKey(), to) < 0
                 && visitor.visit(entry.getKey().clone(), entry.getValue().clone())) {
+            reads++;
             entry = contents.higherEntry(entry.getKey());
         }
     }
@@ -68,8 +71,32 @@ public final class MemoryStore implements Store {
     }
 
     @Override
+    public Snapshot snapshot() {
+        MemoryStore copy = copy();
+        return new Snapshot() {
+            @Override
+            public byte @Nullable [] get(byte[] key) {
+                return copy.get(key);
+            }
+
+            @Override
+            public void scan(byte[] from, byte[] to, Visitor visitor) {
+                copy.scan(from, to, visitor);
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
     public void sync() {
         undo.clear();
+    }
+
+    /** How many keys have been read, other than from a snapshot. */
+    long reads() {
+        return reads;
     }
 
     /** How many batches have been written. */

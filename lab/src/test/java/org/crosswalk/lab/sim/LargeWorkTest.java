@@ -1,0 +1,227 @@
+package org.crosswalk.lab.sim;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.crosswalk.completion.Limits;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.network.Network;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Promise 5 on a chain of four peers, where a job takes many virtual seconds and so does a link with a large transaction. */
+class LargeWorkTest {
+    private static final List<String> CHAIN = List.of("side", "origin", "relay", "far");
+    private static final int ROWS = 3_000;
+    private static final int ACCESSES_PER_TASK = 300;
+    private static final long JOB_MS = 6_000;
+    private static final Timing TIMING =
+            new Timing(2, 10, 40, 500, 8_000, new Limits(10, 30, 100, 1_024, 64, ACCESSES_PER_TASK, 4_000));
+
+    private final Network network = network();
+    private final Map<String, Long> readsSoFar = new HashMap<>();
+    private final Map<String, List<Step>> steps = new HashMap<>();
+    private long mostReadsInATurn;
+    private final Cluster cluster = new Cluster(network, 1, TIMING, new Observer() {
+        @Override
+        public void turned(String peer, Engine engine, List<Step> taken) {
+            long reads = cluster.host(peer).disk().reads();
+            mostReadsInATurn = Math.max(mostReadsInATurn, reads - readsSoFar.getOrDefault(peer, 0L));
+            readsSoFar.put(peer, reads);
+        }
+
+        @Override
+        public void stepped(String peer, Step step, Tables tables) {
+            steps.computeIfAbsent(peer, _ -> new ArrayList<>()).add(step);
+        }
+    });
+    private final List<Outcome> answers = new ArrayList<>();
+    private int lastId = 10 * ROWS;
+
+    @BeforeEach
+    void start() {
+        cluster.startAll();
+        cluster.hosts().forEach(host -> host.delayJobs(JOB_MS));
+        cluster.runUntilQuiet();
+    }
+
+    @Test
+    void aLargeTransactionStallsNobody() {
+        cluster.submit("origin", null, exams("origin", 0, ROWS), answers::add);
+
+        keepEditingUntil(() -> count("far", "exam") == ROWS);
+
+        assertThat(largeSteps("origin", "relay", "far")).containsExactly(ROWS, ROWS, ROWS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"origin", "relay"})
+    void aLargeFanOutStallsNobody(String peer) {
+        cluster.commit("origin", null, exams("origin", 0, ROWS));
+        settle();
+        cluster.submit("origin", null, List.of(insert("origin", "release", CHAIN.indexOf(peer), 2)), answers::add);
+
+        keepEditingUntil(() -> count("far", "result") == ROWS);
+
+        assertThat(largeSteps("far")).as("the release and its results").containsExactly(1 + ROWS);
+    }
+
+    @Test
+    void aFanOutCoversTheRowsThatComeMeanwhile() {
+        cluster.commit("origin", null, exams("origin", 0, ROWS));
+        settle();
+        cluster.submit("origin", null, List.of(insert("origin", "release", 1, 2)), answers::add);
+        int added = 0;
+        for (; answers.isEmpty(); added++) {
+            cluster.submit("side", null, exams("side", ROWS + added, 1), _ -> {});
+            cluster.runFor(500);
+        }
+        assertThat(mostReadsInATurn).isLessThan(ROWS / 2);
+        cluster.runUntilQuiet();
+
+        assertThat(added).isGreaterThan(5);
+        assertThat(count("far", "result")).isEqualTo(ROWS + added);
+    }
+
+    @Test
+    void aLargeTransactionComesAfterThoseThatWereAnsweredBeforeIt() {
+        cluster.submit("origin", null, exams("origin", 0, ROWS), answers::add);
+        cluster.runFor(JOB_MS / 2);
+        var small = (Outcome.Committed) cluster.commit("origin", null, exams("origin", ROWS, 1));
+        cluster.runUntil(() -> !answers.isEmpty(), 2 * JOB_MS);
+        var large = (Outcome.Committed) answers.getFirst();
+        var last = (Outcome.Committed) cluster.commit("origin", null, exams("origin", ROWS + 1, 1));
+        cluster.runUntilQuiet();
+
+        assertThat(List.of(small.stamp(), large.stamp(), last.stamp())).isSorted();
+        assertThat(steps.get("far"))
+                .flatExtracting(Step::transactions)
+                .containsExactly(small.transaction(), large.transaction(), last.transaction());
+    }
+
+    @Test
+    void aLargeTransactionIsRefusedIfItsKeyIsTakenMeanwhile() {
+        cluster.submit("origin", null, exams("origin", 0, ROWS), answers::add);
+        cluster.runFor(JOB_MS / 2);
+        assertThat(cluster.commit("origin", null, exams("origin", ROWS - 1, 1))).isInstanceOf(Outcome.Committed.class);
+        cluster.runUntil(() -> !answers.isEmpty(), 3 * JOB_MS);
+        cluster.runUntilQuiet();
+
+        assertThat(((Outcome.Refused) answers.getFirst()).code()).isEqualTo("duplicate_key");
+        assertThat(count("far", "exam")).isOne();
+    }
+
+    @Test
+    void aLargeTransactionThatIsSentTwiceIsCommittedOnce() {
+        cluster.submit("origin", "import", exams("origin", 0, ROWS), answers::add);
+        cluster.submit("origin", "import", exams("origin", 0, ROWS), answers::add);
+        cluster.runUntil(() -> answers.size() == 2, 3 * JOB_MS);
+
+        assertThat(answers).hasSize(2).containsOnly((Outcome.Committed) answers.getFirst());
+    }
+
+    @Test
+    void aPowerCutWhileAReceiverAdmitsLosesNothing() {
+        cluster.commit("origin", null, exams("origin", 0, ROWS));
+        cluster.runUntil(() -> cluster.host("relay").isAtAJob(), 60_000);
+        cluster.runFor(JOB_MS / 2);
+        assertThat(count("relay", "exam")).isZero();
+        cluster.host("relay").cutPower();
+        cluster.host("relay").start();
+        cluster.runUntilQuiet();
+
+        assertThat(largeSteps("relay", "far")).containsExactly(ROWS, ROWS);
+    }
+
+    /** Each edit is answered within 100 ms, and one from the head of the chain shows at its end within 2 s. */
+    private void keepEditingUntil(BooleanSupplier isDone) {
+        long startMs = cluster.nowMs();
+        while (!isDone.getAsBoolean()) {
+            assertThat(cluster.nowMs() - startMs).isLessThan(120_000);
+            for (String peer : CHAIN) {
+                long sentMs = cluster.nowMs();
+                assertThat(cluster.commit(
+                                peer, null, List.of(insert(peer, peer.equals("side") ? "note" : "memo", ++lastId, 0))))
+                        .isInstanceOf(Outcome.Committed.class);
+                assertThat(cluster.nowMs() - sentMs).as("the answer of " + peer).isLessThan(100);
+            }
+            assertThat(cluster.runUntil(() -> count("far", "note") == count("side", "note"), 2_000))
+                    .as("the note of %d ms shows", cluster.nowMs() - startMs)
+                    .isTrue();
+        }
+        assertThat(cluster.nowMs() - startMs).isGreaterThan(2 * JOB_MS);
+        assertThat(answers).singleElement().isInstanceOf(Outcome.Committed.class);
+        assertThat(mostReadsInATurn).isLessThan(ROWS / 2);
+    }
+
+    /** The reads by which the cluster checks the tables then are no turn's. */
+    private void settle() {
+        cluster.runUntilQuiet();
+        cluster.hosts().forEach(host -> readsSoFar.put(host.name(), host.disk().reads()));
+        steps.clear();
+    }
+
+    private List<Integer> largeSteps(String... peers) {
+        return List.of(peers).stream()
+                .flatMap(peer -> steps.getOrDefault(peer, List.of()).stream())
+                .map(step -> step.changes().size())
+                .filter(size -> size > 10)
+                .toList();
+    }
+
+    private int count(String peer, String table) {
+        return cluster.host(peer).tables().rows(table).size();
+    }
+
+    private List<Edit> exams(String peer, int first, int count) {
+        return IntStream.range(first, first + count)
+                .mapToObj(id -> insert(peer, "exam", id, 5))
+                .toList();
+    }
+
+    private Edit insert(String peer, String table, int id, int value) {
+        return new Edit.Insert(
+                requireNonNull(network.peer(peer).tables().get(table)),
+                Map.of(0, new Value.Int(id), 1, new Value.Int(value)));
+    }
+
+    /** All but memos are copied along the chain. A release makes results of all exams at the peer that it names. */
+    private static Network network() {
+        Map<String, String> files = new HashMap<>();
+        StringBuilder schema = new StringBuilder("CREATE TABLE memo (id INTEGER PRIMARY KEY, n INTEGER);\n");
+        StringBuilder mappings = new StringBuilder();
+        for (String table : List.of("exam", "note", "release", "result")) {
+            schema.append("CREATE TABLE %s (id INTEGER PRIMARY KEY, n INTEGER);\n".formatted(table));
+            for (int i = 1; i < CHAIN.size(); i++) {
+                mappings.append("mapping %1$s_%2$s: %1$s.%2$s(id: i, n: n) -> %3$s.%2$s(id: i, n: n).\n"
+                        .formatted(CHAIN.get(i - 1), table, CHAIN.get(i)));
+            }
+        }
+        for (int i = 1; i <= 2; i++) {
+            mappings.append(
+                    "mapping %1$s_releases: %1$s.release(id: %2$d, n: f), %1$s.exam(id: i, n: n) -> %3$s.result(id: i, n: n * f).\n"
+                            .formatted(CHAIN.get(i), i, CHAIN.get(i + 1)));
+        }
+        files.put("mappings/all.map", mappings.toString());
+        for (int i = 0; i < CHAIN.size(); i++) {
+            files.put("peers/" + CHAIN.get(i) + "/schema.sql", schema.toString());
+            files.put(
+                    "peers/" + CHAIN.get(i) + "/peer.toml",
+                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(7001 + i, 8001 + i));
+        }
+        return NetworkReader.read(files);
+    }
+}

@@ -1,0 +1,23 @@
+package org.crosswalk.completion;
+
+import com.google.common.collect.Sets;
+import java.util.Set;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+
+/**
+ * A transaction that may be shown, with the rows behind its gate.
+ *
+ * @param isLate it was cleared before, and these rows have come since
+ */
+public record Cleared(Stamp transaction, Set<RowId> rows, boolean hasWaited, boolean wasParked, boolean isLate) {
+    /** The same with what has been cleared of it afterwards. */
+    Cleared with(Cleared more) {
+        return new Cleared(
+                transaction,
+                Sets.union(rows, more.rows),
+                hasWaited || more.hasWaited,
+                wasParked || more.wasParked,
+                isLate && more.isLate);
+    }
+}

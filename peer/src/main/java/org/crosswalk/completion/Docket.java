@@ -1,0 +1,92 @@
+package org.crosswalk.completion;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+
+/** The transactions that are cleared but could not be admitted in the same turn. Their gates stay closed until they are. */
+public final class Docket {
+    public record Item(long serial, Cleared cleared) {}
+
+    private static final String COUNT = "on the docket";
+
+    private final Batch batch;
+    private final Waiting waiting;
+
+    Docket(Batch batch, Waiting waiting) {
+        this.batch = batch;
+        this.waiting = waiting;
+    }
+
+    /** In the order in which they were cleared. */
+    public List<Item> items() {
+        List<Item> items = new ArrayList<>();
+        batch.forEach(Space.DOCKET.key(), (key, value) -> {
+            Decoder in = new Decoder(value);
+            Stamp transaction = Stamp.read(in);
+            Set<RowId> rows = new LinkedHashSet<>(in.list(() -> RowId.read(in)));
+            items.add(new Item(
+                    Decoder.ofKey(key).fixed64(), new Cleared(transaction, rows, in.flag(), in.flag(), in.flag())));
+        });
+        return items;
+    }
+
+    public Item add(Cleared cleared) {
+        Item item = new Item(batch.count("dockets", 1), cleared);
+        Encoder out = cleared.transaction().write(new Encoder());
+        out.list(cleared.rows(), row -> row.write(out))
+                .flag(cleared.hasWaited())
+                .flag(cleared.wasParked())
+                .flag(cleared.isLate());
+        batch.put(Space.DOCKET.key().fixed64(item.serial()), out);
+        batch.count(COUNT, 1);
+        if (!cleared.isLate()) {
+            batch.put(key(cleared.transaction()), new Encoder().flag(cleared.hasWaited()));
+        }
+        if (cleared.hasWaited() && !cleared.rows().isEmpty()) {
+            // Later ones of its origin may show already, so it must stay on the list.
+            waiting.list(
+                    cleared.transaction(),
+                    "all of it has arrived, and it is about to show",
+                    cleared.rows().iterator().next());
+        }
+        return item;
+    }
+
+    public void remove(Item item) {
+        Cleared cleared = item.cleared();
+        batch.delete(Space.DOCKET.key().fixed64(item.serial()));
+        batch.count(COUNT, -1);
+        if (!cleared.isLate()) {
+            batch.delete(key(cleared.transaction()));
+        }
+        if (cleared.hasWaited()) {
+            waiting.unlist(cleared.transaction());
+        }
+    }
+
+    boolean isEmpty() {
+        return batch.counter(COUNT) == 0;
+    }
+
+    public boolean hides(Stamp transaction) {
+        return !isEmpty() && batch.get(key(transaction)) != null;
+    }
+
+    /** To admission, one that has waited still does. */
+    boolean keepsWaiting(Stamp transaction) {
+        byte[] hasWaited = isEmpty() ? null : batch.get(key(transaction));
+        return hasWaited != null && new Decoder(hasWaited).flag();
+    }
+
+    private static Encoder key(Stamp transaction) {
+        return transaction.write(Space.CLEARED.key());
+    }
+}

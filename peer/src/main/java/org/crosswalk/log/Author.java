@@ -1,0 +1,45 @@
+package org.crosswalk.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.crosswalk.admission.Admission;
+import org.crosswalk.admission.Tables;
+import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.protocol.Edit;
+
+/** Makes a transaction of a client's edits. */
+public record Author(String self, Exchange.Parts parts, Tables tables, Admission admission) {
+    /** Runs a transaction at this peer. It may change nothing but the rows and the batch. */
+    public interface Stage {
+        Admission.Result run(Transaction transaction);
+    }
+
+    /**
+     * Checks the edits against the visible tables, and runs them on the stage, perhaps several times. The last run stays.
+     *
+     * @throws RefusedException if they are not sound; nothing has changed then
+     */
+    public Transaction apply(List<Edit> edits, Stamp stamp, Stage stage) {
+        Rehearsal rehearsal = new Rehearsal(parts, tables, admission, stage);
+        if (edits.size() == 1 && edits.getFirst() instanceof Edit.Undo undo) {
+            return new Undo(self, parts, admission).apply(undo, stamp, rehearsal);
+        }
+        Editor editor = new Editor(tables);
+        for (Edit edit : edits) {
+            if (!(edit instanceof Edit.OfRow ofRow)) {
+                throw new RefusedException(Undo.REFUSED, "an undo must be the only edit of its transaction");
+            }
+            editor.apply(parts.catalogue().relation(self, ofRow.table().name()), ofRow);
+        }
+        editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor.overlay));
+        List<Transaction.Write> writes = new ArrayList<>();
+        editor.drafts.forEach((row, draft) ->
+                writes.add(new Transaction.Write(row, draft.entries(stamp, admission.inspect(row), parts.policy()))));
+        editor.bindings.forEach((placeholder, value) -> writes.add(new Transaction.Write(
+                RowId.alias(placeholder), List.of(Entry.own(0, Entry.Kind.VALUE, value, stamp, false)))));
+        return rehearsal.apply(new Transaction(stamp, writes), editor.drafts);
+    }
+}
