@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.crosswalk.exchange.Candidates;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
@@ -80,9 +81,8 @@ final class Moves {
 
     private void addWithAliases(Value value, Set<Value> values) {
         if (values.add(value) && Names.isBindable(value)) {
-            rows.get(RowId.alias(value))
-                    .adverts()
-                    .forEach(advert -> addWithAliases(advert.entry().value(), values));
+            Candidates.of(rows.get(RowId.alias(value)), policy, _ -> true)
+                    .forEach(candidate -> addWithAliases(candidate.entry().value(), values));
         }
     }
 }
