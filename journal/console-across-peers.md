@@ -33,5 +33,7 @@ sender has yet to send. It decides nothing.
 
 ## Conflicts
 
-An index of contested rows would be paid for by every edit. A search through the API took 17 s for 1.1 million rows, in calls of
-8 ms on average and 46 ms at worst, so the page searches, and stops when it has 25 rows or the user leaves.
+An index of contested rows would be paid for by every edit, so the page searches, and stops when it is full or the user leaves.
+Explaining every row, 500 to a call, took the page 41 s for 1.2 million rows. Skipping rows with no marker and one value for each cell,
+2,000 to a call, made it four times as fast. Much of that is the fewer calls: without a browser, 1.1 million rows took 17 s before, and
+19 s (just after a start) and 11 s afterwards.

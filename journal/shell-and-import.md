@@ -11,8 +11,8 @@ them. The first shell wrote them into each query as a `WITH`, which passed every
 |---|---|---|
 | 200 corrections by key | 2.9 and 4.3 s | 2.8 s |
 | 2,000 corrections by key | 51 and 66 s | 9.2 s |
-| change 3,000 rows, then count over the table | stopped at 30 s | |
-| change 10,000 rows, then count | refused: too many words | |
+| change 3,000 rows, then count over the table | stopped at 30 s | 2.4 s |
+| change 10,000 rows, then count | refused: too many words | 1.7 s |
 | change 100,000 rows, then count and join | refused: too long | 5.7 s |
 
 The guess had been that only the size of the text would limit it. The time-out came first; the likely cause is `NOT IN` on a composite

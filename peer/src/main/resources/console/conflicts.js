@@ -34,7 +34,7 @@ export function conflictsView(network, refresh) {
   function lines(row) {
     const line = (column, shown, value, source) => [
       html('a', {href: whyLink(row.table, row.key)}, `${row.table}: ${keyText(row.key)}`),
-      column, shown, value, source.transaction, tag(source.state),
+      column, shown, [value, html('small', {}, source.transaction)], tag(source.state),
       reason(network.peer, row, source, () => search(start())),
     ];
     return row.row
@@ -49,7 +49,7 @@ export function conflictsView(network, refresh) {
     const isDone = !place.tables.length;
     return [
       error && problem(error.message),
-      rows.length > 0 && grid(['Row', 'Column', 'Shows', 'Instead of', 'Entered in', 'State', 'Why'], rows.flatMap(lines)),
+      rows.length > 0 && grid(['Row', 'Column', 'Shows', 'Instead of', 'State', 'Why'], rows.flatMap(lines)),
       html('div', {class: 'bar'},
         button('Search again', () => search(start())),
         button('Next', () => search(place), {disabled: isDone || isSearching}),

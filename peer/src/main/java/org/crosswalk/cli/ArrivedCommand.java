@@ -22,6 +22,9 @@ import picocli.CommandLine.Spec;
         description =
                 "Says which registries show a transaction, hold it or are still to get it, and fails until all show it.")
 final class ArrivedCommand implements Callable<Integer> {
+    /** A registrar who has few tokens cannot ask hundreds of peers, and they would bury the ones that matter. */
+    private static final int MAX_BYSTANDERS = 5;
+
     @Spec
     private CommandSpec spec;
 
@@ -35,9 +38,11 @@ final class ArrivedCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Map<String, Place> places =
                 Whereabouts.of(network.folder, network.read(), network.originOf(transaction), transaction);
+        boolean namesBystanders = count(places, State.UNREACHABLE_UNCONCERNED) <= MAX_BYSTANDERS;
         List<List<String>> rows = new ArrayList<>(List.of(List.of("registry", "state", "")));
         places.entrySet().stream()
                 .filter(place -> place.getValue().state() != State.UNCONCERNED)
+                .filter(place -> namesBystanders || place.getValue().state() != State.UNREACHABLE_UNCONCERNED)
                 .sorted(Comparator.comparing(place -> place.getValue().state()))
                 .forEach(place -> rows.add(List.of(
                         place.getKey(),
