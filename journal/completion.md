@@ -12,8 +12,8 @@ undid a delete.
 
 Gates rest on one invariant: whatever has a gate travels under a transaction in that gate, so when the gate is sealed, it has
 arrived. Only suppression can break that, when a row stays silent because an unsealed transaction has already covered it. So a row is
-picked once for each set of its unsealed transactions, smaller sets first. Nearly always there is one set. With more than three rivals in one
-row, only the smallest and the largest are picked, and a step may then briefly lack an effect that another carrier brings.
+picked once for each set of its unsealed transactions, smaller sets first. Nearly always there is one set. A first version picked only the smallest and
+the largest set once a row had more than three rivals. We took the gap for theoretical, until two origins racing round a cycle showed it. Every union is picked now, up to 64.
 
 ## Acknowledgements without debts on disk
 
@@ -32,10 +32,18 @@ treated every such peer so, and showed half of a transaction that came back from
 
 ## When to claim
 
-A neighbour was first claimed after 4 s without progress. A bulk load of 3 million rows on 300 peers then collapsed: hubs were slow, claims on them let the origins seal
-and send more, and each claim was work for all 300. Three quarters of the processor time went on claims, and 442,000 of 767,000 rows were entered after 170 s. Now a busy peer says so
-each second, a connected one has 20 s to say anything, and an origin's window shrinks when a seal takes over 2 s. With 6 s in place of the 20, the load finished in 183 s, still with some claims.
-A real outage of many peers floods the board in the same way, and that is not solved.
+| rule | outcome |
+|---|---|
+| After 4 s without progress, with every claim sent to every peer | A load of 3 million rows on 300 peers collapsed. Claims on slow hubs let the origins seal and send more, and took three quarters of the processor time: 442,000 of 767,000 rows were entered after 170 s. |
+| After 20 s of silence; an origin's window shrinks when a seal takes over 2 s | The load finished (183 s, with 6 s). But a slow peer held its neighbours up, and a real outage of 100 peers still flooded the rest: a fourteenth of the load got through, and a machine ran out of memory. |
+| **After 4 s, with a page of the board for each origin** | The same outage under 1,000 edits a second stayed within 15 GB a machine and came to rest. |
+
+A link *follows* an origin once anything of that origin has used it. An origin's page and seal go to everybody while at most 64 claims are open, and beyond that only along
+the links that follow it. In `BystanderTest`, 1,000 stuck transactions cost a stranger less than a byte each. The price is that in a large outage a peer that has
+never had anything of an origin does not list that origin's waiting transactions.
+
+The 4 s rule then fired in the simulator without any fault, on links that its tiny windows had slowed to two messages a second. That was luck: the exact checker
+judged those runs, and showed that waiting was unsound (see [waiting.md](waiting.md)).
 
 ## Own edits
 

@@ -47,4 +47,20 @@ What is left has not been broken down. The likely cause is an origin's first exa
 Without faults, 12 peers and 150,000 rows took 4.7% more CPU to load and 4.1% more under edits, and the same disk. With 24 peers, loading took 12% more
 in one side-by-side pair, and from 15% less to 20% more in runs at different times. Tracing the ways of 300 peers takes about half a second of CPU at each, at its first claim.
 
-Claims still go to every peer, and stay on its disk until they are closed. A peer that has nothing else of a transaction may still have to list it, and only that peer can tell.
+## What was unsound
+
+Each of these split a transaction or lost a row for a while. The first two were found on separate machines, the rest in virtual time.
+
+| what happened | cure |
+|---|---|
+| An exam's course came by one route, and counted as the arrival of the exam, which was stuck on another. | What passes an export is only a *share* of its edit. |
+| A waiting transaction was judged again with each message, and showed between two of them. | It is judged again when a claim is closed. |
+| A stuck enrolment let through another enrolment of the same transaction, which had got further. | Such ways count for a peer that has any of the transaction. Counting them for stuck exams too, which only bring their student along, took the needless holds in `WaitingTest` to 34%; without those, 29%. |
+| A transaction was thought to bring nothing, and what then came showed message by message. | Claims are kept after a transaction's turn, and late parts are judged with the rest. |
+| A returning peer took one neighbour's backlog for the live route that excuses another's. | No excuse for a neighbour that is talking. |
+| The exam by which a course had been sent was deleted. That ends every exam that rests on it and sends them again. The end came by a live route and the replacement was stuck, so grades vanished for the length of the outage. | An edit that has done such harm here has no excuse. |
+
+Telling the harm from the sender's side, by whether the stuck message restates a row, misses the case in which the delete is stuck before the peer that would restate it (reasoned).
+
+An origin's first exam on a course once counted as news for the whole network. With 2 of 24 campuses away that listed 356 holds at peers that were to get nothing, in 3,062
+deliveries. It can upset only other origins' rows, which a peer knows of, and the figure is now about 25.

@@ -1,5 +1,7 @@
 package org.crosswalk.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -7,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.crosswalk.exchange.Candidate;
 import org.crosswalk.exchange.Candidates;
 import org.crosswalk.exchange.Entry;
@@ -42,7 +45,7 @@ public final class Screening {
         List<Fault> faults =
                 new ArrayList<>(new Inspector(scene, court.policy(), scene.refresh(openers.keySet())).faults());
         faults.removeIf(fault -> fault.involved().stream().noneMatch(row -> isIncomplete(scene.actor(row).history)));
-        openers.keySet().forEach(row -> faults.addAll(flickers(scene.actor(row))));
+        openers.forEach((row, stamps) -> faults.addAll(gaps(scene.actor(row), stamps)));
         Map<Stamp, Objection> objections = new LinkedHashMap<>();
         for (Fault fault : faults) {
             Violation violation = fault.violation();
@@ -61,40 +64,60 @@ public final class Screening {
         return objections;
     }
 
-    /** A value must not go if another derivation of it has come, and is only hidden. */
-    private List<Fault> flickers(Scene.Actor actor) {
+    /** Looks for an entry that has come and is only hidden, and without which the row would flicker or show half an arrival. */
+    private List<Fault> gaps(Scene.Actor actor, Set<Stamp> openers) {
         RowId row = actor.history.id();
-        List<Value> before = actor.states.getFirst();
-        List<Value> after = actor.view.values();
-        if (before == null
-                || before.equals(after)
-                || court.rows().closedGates(row).findAny().isEmpty()) {
-            return List.of();
-        }
         List<Fault> found = new ArrayList<>(0);
+        if (actor.states.getFirst() == null
+                || court.rows().closedGates(row).findAny().isEmpty()) {
+            return found;
+        }
         for (Candidate candidate : Candidates.of(
                 court.rows().get(row),
                 court.policy(),
                 _ -> true,
                 news -> news.gate().visible())) {
             Entry entry = candidate.entry();
-            Lifetime life = candidate.standing();
-            boolean goes = entry.column() == Relation.EXISTS
-                    ? after == null
-                    : after != null
-                            && entry.value().equals(before.get(entry.column()))
-                            && !entry.value().equals(after.get(entry.column()));
-            if (goes && !life.isEmpty() && life.end(life.spells() - 1).stamp().equals(Stamp.LAST)) {
-                Unit remover = actor.view.remover(spell -> spell.entry().equals(entry));
-                if (remover != null
-                        && actor.history.spells().stream()
-                                .noneMatch(spell -> spell.entry().equals(entry) && actor.view.isOn(spell))) {
-                    found.add(new Fault(
-                            Violation.supportHeld(actor.history.relation(), row.key()), remover, row, List.of(row)));
-                }
+            Predicate<Spell> isItsOwn = spell -> spell.entry().equals(entry);
+            if (entry.isMarker()
+                    || !lasts(candidate.standing())
+                    || actor.history.spells().stream().filter(isItsOwn).anyMatch(actor.view::isOn)) {
+                continue;
+            }
+            Unit blamed = goes(actor, entry)
+                    ? actor.view.remover(isItsOwn)
+                    : openers.contains(entry.source()) && lacks(actor.view, entry)
+                            ? new Unit(entry.source(), false)
+                            : null;
+            if (blamed != null) {
+                found.add(new Fault(
+                        Violation.supportHeld(actor.history.relation(), row.key()), blamed, row, List.of(row)));
             }
         }
         return found;
+    }
+
+    private static boolean lasts(Lifetime life) {
+        return !life.isEmpty() && life.end(life.spells() - 1).stamp().equals(Stamp.LAST);
+    }
+
+    private static boolean goes(Scene.Actor actor, Entry entry) {
+        List<Value> before = requireNonNull(actor.states.getFirst());
+        List<Value> after = actor.view.values();
+        return entry.column() == Relation.EXISTS
+                ? after == null
+                : after != null
+                        && entry.value().equals(before.get(entry.column()))
+                        && !entry.value().equals(after.get(entry.column()));
+    }
+
+    /** Whether the row shows, with an older value in this entry's cell. */
+    private static boolean lacks(View view, Entry entry) {
+        Spell shown = view.shown(entry.column());
+        return view.values() != null
+                && entry.column() != Relation.EXISTS
+                && entry.value().isReal()
+                && (shown == null || shown.entry().source().isBefore(entry.source()));
     }
 
     private static void note(Stamp opener, Set<RowId> rows, Map<RowId, Set<Stamp>> openers) {

@@ -115,6 +115,13 @@ final class View {
             if (writer != null && !writer.stamp().equals(Stamp.FIRST)) {
                 authors.add(writer);
             }
+            Spell spell = shown(column);
+            if (differs
+                    && before != null
+                    && spell != null
+                    && !spell.source().stamp().equals(Stamp.FIRST)) {
+                authors.add(spell.source());
+            }
         }
         return authors;
     }

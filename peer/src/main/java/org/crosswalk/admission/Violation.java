@@ -89,7 +89,8 @@ public record Violation(Reason reason, List<Integer> columns, String message) {
 
     static Violation supportHeld(Relation relation, List<Value> key) {
         String row = describe(relation, relation.table().key(), key);
-        return new Violation(Reason.ROW_HELD, List.of(), "it ends one support of " + row + ", whose other is held");
+        return new Violation(
+                Reason.ROW_HELD, List.of(), "it changes " + row + ", which also rests on a transaction that is held");
     }
 
     /** Such as {@code exam(student = 7, course = 'L101')}. */

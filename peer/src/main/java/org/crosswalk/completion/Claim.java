@@ -8,6 +8,7 @@ import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +23,11 @@ record Claim(int sender, int addressee, long sequence, Stamp carrier, List<Part>
      *
      * @param key the tags of the row's key; empty if the claim does not say which row
      * @param ends whether it ends something there
+     * @param restates whether it ends one derivation of the row and brings another
      */
-    record Part(long edit, int table, List<Integer> key, boolean ends) {
+    record Part(long edit, int table, List<Integer> key, boolean ends, boolean restates) {
         Part(long edit, int table) {
-            this(edit, table, List.of(), true);
+            this(edit, table, List.of(), true, false);
         }
     }
 
@@ -47,8 +49,11 @@ record Claim(int sender, int addressee, long sequence, Stamp carrier, List<Part>
                         ? List.of()
                         : delivery.row().key().stream().map(tags::tag).toList();
                 boolean ends = tags == null || !delivery.news().isEmpty();
+                boolean restates = !delivery.news().isEmpty()
+                        && delivery.adverts().stream()
+                                .anyMatch(advert -> advert.entry().column() == Relation.EXISTS);
                 delivery.forEachGate(gate -> (gate.edits().isEmpty() ? List.of(UNKNOWN_EDIT) : gate.edits())
-                        .forEach(edit -> parts.add(new Part(edit, delivery.row().owner(), key, ends))));
+                        .forEach(edit -> parts.add(new Part(edit, delivery.row().owner(), key, ends, restates))));
             }
         }
         return List.copyOf(parts);
@@ -83,7 +88,7 @@ record Claim(int sender, int addressee, long sequence, Stamp carrier, List<Part>
                 in.fixed32(),
                 in.fixed64(),
                 Stamp.read(in),
-                in.list(() -> new Part(in.fixed64(), in.fixed32(), in.list(in::fixed32), in.flag())));
+                in.list(() -> new Part(in.fixed64(), in.fixed32(), in.list(in::fixed32), in.flag(), in.flag())));
     }
 
     Encoder write(Encoder out) {
@@ -93,7 +98,8 @@ record Claim(int sender, int addressee, long sequence, Stamp carrier, List<Part>
                         part -> out.fixed64(part.edit())
                                 .fixed32(part.table())
                                 .list(part.key(), out::fixed32)
-                                .flag(part.ends()));
+                                .flag(part.ends())
+                                .flag(part.restates()));
     }
 
     Encoder writeId(Encoder out) {

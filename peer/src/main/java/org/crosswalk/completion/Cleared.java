@@ -9,8 +9,10 @@ import org.crosswalk.exchange.Stamp;
  * A transaction that may be shown, with the rows behind its gate.
  *
  * @param isLate it was cleared before, and these rows have come since
+ * @param mayPark false once nothing is left that it could wait for
  */
-public record Cleared(Stamp transaction, Set<RowId> rows, boolean hasWaited, boolean wasParked, boolean isLate) {
+public record Cleared(
+        Stamp transaction, Set<RowId> rows, boolean hasWaited, boolean wasParked, boolean isLate, boolean mayPark) {
     /** The same with what has been cleared of it afterwards. */
     Cleared with(Cleared more) {
         return new Cleared(
@@ -18,6 +20,7 @@ public record Cleared(Stamp transaction, Set<RowId> rows, boolean hasWaited, boo
                 Sets.union(rows, more.rows),
                 hasWaited || more.hasWaited,
                 wasParked || more.wasParked,
-                isLate && more.isLate);
+                isLate && more.isLate,
+                mayPark && more.mayPark);
     }
 }

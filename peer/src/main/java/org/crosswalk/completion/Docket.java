@@ -33,7 +33,8 @@ public final class Docket {
             Stamp transaction = Stamp.read(in);
             Set<RowId> rows = new LinkedHashSet<>(in.list(() -> RowId.read(in)));
             items.add(new Item(
-                    Decoder.ofKey(key).fixed64(), new Cleared(transaction, rows, in.flag(), in.flag(), in.flag())));
+                    Decoder.ofKey(key).fixed64(),
+                    new Cleared(transaction, rows, in.flag(), in.flag(), in.flag(), in.flag())));
         });
         return items;
     }
@@ -44,7 +45,8 @@ public final class Docket {
         out.list(cleared.rows(), row -> row.write(out))
                 .flag(cleared.hasWaited())
                 .flag(cleared.wasParked())
-                .flag(cleared.isLate());
+                .flag(cleared.isLate())
+                .flag(cleared.mayPark());
         batch.put(Space.DOCKET.key().fixed64(item.serial()), out);
         batch.count(COUNT, 1);
         if (!cleared.isLate()) {

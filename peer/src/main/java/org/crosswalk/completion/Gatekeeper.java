@@ -70,6 +70,7 @@ public final class Gatekeeper {
     /** For each neighbour, the transactions that would not wait if it fell silent. */
     private final SetMultimap<Integer, Stamp> awaitingBacklog = LinkedHashMultimap.create();
 
+    private final Set<Stamp> unparkedForGood = new LinkedHashSet<>();
     private IntPredicate isTalking = _ -> true;
     private long nowMs;
 
@@ -123,11 +124,14 @@ public final class Gatekeeper {
             boolean hasWaited = waiting.has(transaction);
             boolean wasParked = parking.remove(transaction);
             boolean isLate = hasBeenShown(transaction);
+            boolean mayPark = !unparkedForGood.remove(transaction);
             Set<RowId> behind = judge(transaction, hasWaited || wasParked);
             rows += behind == null ? 1 : behind.size() + 1;
             if (behind != null) {
-                cleared.add(new Cleared(transaction, behind, hasWaited, wasParked, isLate));
+                cleared.add(new Cleared(transaction, behind, hasWaited, wasParked, isLate, mayPark));
                 changed(wasParked ? Set.of() : behind);
+            } else if (!waiting.has(transaction)) {
+                parking.withhold(transaction);
             }
             sealed(transaction.origin());
         }
@@ -143,8 +147,9 @@ public final class Gatekeeper {
 
     /** Gives all that is parked another turn, if nothing is left that it could wait for. */
     public void unpark() {
-        if (!gates.isInOutage()) {
-            parking.all().forEach(this::pend);
+        if (due.isEmpty() && !gates.isInOutage()) {
+            unparkedForGood.addAll(parking.all());
+            unparkedForGood.forEach(this::pend);
         }
     }
 
@@ -201,6 +206,8 @@ public final class Gatekeeper {
                 Pending entry = pend(transaction);
                 entry.parcels.add(serial);
                 entry.cameBy = transaction.equals(carrier) ? link : entry.cameBy;
+            } else if (!waiting.has(transaction) && !transaction.isRepair() && !behind.isEmpty()) {
+                parking.withhold(transaction);
             }
         });
     }

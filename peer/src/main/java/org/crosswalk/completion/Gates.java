@@ -88,7 +88,7 @@ public final class Gates {
             }
         }
         Opening opening = open(opened, left);
-        while (isInOutage() && park(opened, opening, screening)) {
+        while ((isInOutage() || !parking.isEmpty()) && park(opened, opening, screening)) {
             opening = open(opened, left);
         }
         return opening;
@@ -138,7 +138,11 @@ public final class Gates {
         Map<Stamp, Screening.Objection> objections =
                 screening.objections(Maps.transformValues(cleared, Cleared::rows), opening.released());
         // Under strict order, later transactions would wait behind it as if for a peer.
-        objections.keySet().removeIf(stamp -> stamp.isRepair() || parts.policy().isStrict(stamp));
+        objections
+                .keySet()
+                .removeIf(stamp -> stamp.isRepair()
+                        || parts.policy().isStrict(stamp)
+                        || !requireNonNull(cleared.get(stamp)).mayPark());
         if (objections.isEmpty()) {
             return false;
         }
@@ -147,6 +151,7 @@ public final class Gates {
             Cleared parked = requireNonNull(cleared.remove(transaction));
             boolean isLate = parked.isLate() || parts.policy().isOwn(transaction);
             parcels.add(transaction, parked.rows(), List.of());
+            parking.remove(transaction);
             parking.add(transaction, !isLate, objection.involved());
             if (!isLate) {
                 waiting.add(transaction, objection.code(), objection.message(), objection.row());
@@ -155,10 +160,18 @@ public final class Gates {
         return true;
     }
 
+    private boolean isWithheld(Gate gate) {
+        return (gate.returned() || !parts.policy().isOwn(gate.carrier())) && parking.has(gate.carrier());
+    }
+
     private void open(RowId row, Stamp transaction, Opening opening) {
         boolean isHalfDone = isHalfDone(row);
         Rows.Opened more = parts.rows().open(row, gate -> {
             boolean opens = !(isHalfDone && Swaps.needsRepair(gate)) && mayOpen(gate);
+            if (opens && isWithheld(gate) && !gate.carrier().equals(transaction)) {
+                parcels.add(gate.carrier(), List.of(row), List.of());
+                return false;
+            }
             if (!opens) {
                 opening.closed().add(new Exchange.Arrival(row, gate));
             }

@@ -89,7 +89,8 @@ final class Obstacles {
         for (Claim claim : claims) {
             boolean hasAll = isOwn.test(claim.carrier());
             for (Claim.Part part : claim.parts()) {
-                boolean hasHarmed = arrived.contains(harmOf(part.edit()));
+                boolean hasHarmed = arrived.contains(harmOf(part.edit()))
+                        && (part.restates() || Gate.scopeOf(part.edit()) == Scope.ROW);
                 int edited = Gate.tableOf(part.edit());
                 List<Way> ways = hasHarmed
                         ? prospects.waysOf(claim, part)
@@ -126,8 +127,8 @@ final class Obstacles {
     }
 
     /**
-     * Whether it ends a child only because the row by which its parent was sent has gone. The parent is then sent again by
-     * another row, and the child with it, perhaps on a route that is stuck.
+     * Whether it only ends something of a child row that its edit does not delete: by an update, or because the row by which
+     * its parent was sent has gone. The child may then be sent again, perhaps on a route that is stuck.
      */
     private static boolean isCollateral(Delivery delivery, Catalogue catalogue) {
         return delivery.adverts().isEmpty()
@@ -135,7 +136,8 @@ final class Obstacles {
                 && delivery.row().kind() != RowId.Kind.ALIAS
                 && delivery.news().stream()
                         .flatMap(news -> news.gate().edits().stream())
-                        .allMatch(edit -> Gate.isShare(edit) && Gate.scopeOf(edit) == Scope.ROW)
+                        .allMatch(edit -> Gate.scopeOf(edit) == Scope.CELLS
+                                || (Gate.isShare(edit) && Gate.scopeOf(edit) == Scope.ROW))
                 && !catalogue
                         .relation(delivery.row().owner())
                         .table()

@@ -39,6 +39,17 @@ final class Parking {
         batch.count(WAITING, isWaiting ? 1 : 0);
     }
 
+    boolean has(Stamp transaction) {
+        return !isEmpty() && batch.get(key(transaction)) != null;
+    }
+
+    /** Keeps shut the gates of what has come late, until its transaction is judged again. */
+    void withhold(Stamp transaction) {
+        if (!has(transaction)) {
+            add(transaction, false, Set.of());
+        }
+    }
+
     /** Returns whether it was parked. */
     boolean remove(Stamp transaction) {
         byte[] value = isEmpty() ? null : batch.get(key(transaction));

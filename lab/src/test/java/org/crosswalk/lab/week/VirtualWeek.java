@@ -1,8 +1,6 @@
 package org.crosswalk.lab.week;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,26 +14,27 @@ import java.util.TreeMap;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.http.Bodies;
 import org.crosswalk.lab.sim.Cluster;
-import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
 
-/** A small grading week in virtual time. The same seed gives the same edits, whatever befalls the peers. */
+/** A small grading week in virtual time. It is judged as an audited one is, and nothing that shows may be held again. */
 final class VirtualWeek implements Observer {
     private static final int STUDENTS_AT_A_TIME = 20;
 
     final Cluster cluster;
     final List<String> breaches = new ArrayList<>();
-    final Multiset<String> removals = HashMultiset.create();
     private final Registers registers;
     private final Traffic traffic;
     private final Schedule schedule;
     private final Map<String, Set<String>> shown = new HashMap<>();
+    private final Map<String, Replay> replays = new HashMap<>();
+    private final List<Transaction> sent = new ArrayList<>();
     private int second;
 
     VirtualWeek(Path folder, int peers, int rows, int rate, long seed) throws IOException {
@@ -44,6 +43,16 @@ final class VirtualWeek implements Observer {
         cluster = new Cluster(NetworkReader.read(folder.resolve("network")), seed, Timing.USUAL, this);
         cluster.startAll();
         load();
+        for (Campus campus : registers.consortium.campuses()) {
+            Tables tables = host(campus.index()).tables();
+            Replay replay = new Replay(tables.peer(), campus.family(), this::found);
+            List<Step.Change> start = new ArrayList<>();
+            for (Table table : tables.peer().tables().values()) {
+                tables.rows(table.name()).forEach((key, row) -> start.add(new Step.Change(table, key, row)));
+            }
+            replay.step(0, List.of(), start);
+            replays.put(campus.name(), replay);
+        }
         SplittableRandom random = new SplittableRandom(seed);
         traffic = new Traffic(registers, 100, random);
         schedule = new Schedule(rate, random);
@@ -78,7 +87,9 @@ final class VirtualWeek implements Observer {
                 cluster.runFor(Math.max(0, startMs + slot.dueNanos() / 1_000_000 - cluster.nowMs()));
                 for (Transaction transaction : traffic.write(slot)) {
                     if (commit(transaction.origin, transaction.edits) instanceof Outcome.Committed done) {
-                        transaction.onAnswer.accept(new Transaction.Answer(done.transaction(), done.stamp()));
+                        transaction.answer = new Transaction.Answer(done.transaction(), done.stamp());
+                        transaction.onAnswer.accept(transaction.answer);
+                        sent.add(transaction);
                     }
                 }
             }
@@ -97,12 +108,23 @@ final class VirtualWeek implements Observer {
     @Override
     public void stepped(String peer, Step step, Tables tables) {
         shown.computeIfAbsent(peer, _ -> new HashSet<>()).addAll(step.transactions());
-        for (Step.Change change : step.changes()) {
-            // A course lasts only while an exam on it shows, so it may go where one waits.
-            if (change.row() == null && !change.table().foreignKeys().isEmpty()) {
-                removals.add(peer + "." + change.table().name() + Constraints.text(change.key()));
-            }
+        if (replays.containsKey(peer)) {
+            replays.get(peer).step((int) step.number(), step.transactions(), step.changes());
         }
+    }
+
+    /** Lets the network come to rest, and returns all that was wrong. */
+    List<String> audit() {
+        cluster.runUntilQuiet();
+        Writes writes = new Writes(sent);
+        for (Campus campus : registers.consortium.campuses()) {
+            new Hearing(campus, replays.get(campus.name()).timeline, writes, this::found).judge();
+        }
+        return breaches;
+    }
+
+    private void found(Breach breach) {
+        breaches.add(breach.kind() + " " + breach.evidence());
     }
 
     private void lookAtHolds(Host host) {

@@ -1,0 +1,29 @@
+# What depends on a waiting transaction
+
+**Problem.** A transaction that waits for a peer is hidden, and later ones go on. Those that needed it, such as a grade of a student whose registration
+waits, were first held by ordinary admission. The black-box tests showed two faults that 8,000 simulator seeds had not, since a seed has a dozen transactions:
+
+- With 3 of 24 campuses offline at 200 edits a second, acknowledgements took 0.6 s at p99 until second 140, and 81 s at second 330. The holds tied themselves into one dispute, which was tried whole with each new member.
+- A trial starts from nothing, so it may blame a transaction that already shows. In one run on 300 peers, 416 steps removed 13,476 rows that nobody had deleted.
+
+Playing both black-box loads in virtual time (`faults --virtual`, `VirtualWeek`) made them repeatable. Four of 100 seeds of the ring failed without a lost disk, and about a quarter of those with one.
+
+| option | outcome |
+|---|---|
+| A transaction waits if it touches any row of a waiting one | The promise lets an update of such a row go on. |
+| Give what already shows a higher standing in the trial | Holds would depend on the order of arrival for good, and the cost stays (reasoned). |
+| Try the step, and hide by stamp what un-shows another | An old transaction that lets a newer one's rows through cannot be hidden by its own stamp (reasoned). |
+| **Screen each arrival once, and leave its gates shut if it breaks a constraint on an incomplete row** | Below. |
+
+A parked transaction is listed with the constraint that it would break, and gets another turn when one of the rows concerned changes. It is in no dispute. When nothing
+is left to wait for, whatever is still parked is tried as usual, so the final holds do not depend on the outage.
+
+In `VirtualWeek` with 16 campuses, two of them away, the eighth ten seconds cost 2.0 and 4.3 s of processor time before (two seeds), and 1.0 and 1.1 s after, with about 2,500 holds. With
+campuses coming and going, two runs each had eight or more transactions held again before, and none after.
+
+## Wrong guesses
+
+- We suspected the number of holds. It was the ties between them: the count is the same now.
+- A constraint is not the only thing that a hole can break. One delete can end a row whose replacement another, waiting delete has brought. Screening therefore also looks behind the
+  shut gates, for a value that would go or be missing although it has come.
+- Screening first stopped in the step that released the last waiting transaction, while the parked ones were still hidden. That one step held shown transactions again.
