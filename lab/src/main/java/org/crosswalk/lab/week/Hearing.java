@@ -120,7 +120,7 @@ final class Hearing {
         boolean mayBeInGap = timeline.hasGapAfter(transaction.dueNanos);
         for (Write write : all) {
             List<Write> beating = writes.from(write).stream().skip(1).toList();
-            boolean isMoot = write.inserts()
+            boolean isMoot = (write.inserts() && !wasNeverGone(write))
                     ? beating.stream().anyMatch(other -> other.value().equals(Cell.ABSENT))
                     : !beating.isEmpty();
             boolean isThere = write.cell().topic().isFollowed()
@@ -134,6 +134,18 @@ final class Hearing {
             }
         }
         rightlyUnnamed.add(id(transaction));
+    }
+
+    /** The row showed before, and the delete that this insert follows never did. */
+    private boolean wasNeverGone(Write insert) {
+        List<Change> changes = timeline.changes(insert.cell());
+        if (changes.isEmpty()
+                || changes.stream().anyMatch(change -> change.value().equals(Cell.ABSENT))) {
+            return false;
+        }
+        int appeared = changes.getFirst().step();
+        List<Write> all = writes.of(insert.cell());
+        return all.subList(0, all.indexOf(insert)).stream().anyMatch(write -> appeared == 0 || names(appeared, write));
     }
 
     /** It restores what an earlier write had changed, or deletes a row that an enrolment was about to bring. */

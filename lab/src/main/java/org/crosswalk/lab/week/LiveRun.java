@@ -63,6 +63,7 @@ final class LiveRun {
                 drive(sender, troubles, audit);
                 drain(troubles, sender);
             }
+            watcher.pollHolds();
             Usage after = Usage.of(site, registers.consortium);
             Tracker.Verdict verdict = judge();
             List<Tracker.Lost> lost = verdict.lost();

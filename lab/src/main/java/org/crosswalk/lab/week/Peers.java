@@ -24,6 +24,9 @@ final class Peers implements AutoCloseable {
     static final ObjectMapper JSON = new ObjectMapper();
     static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
+    /** A machine that loses its power never answers a call that it had taken. */
+    private static final Duration HOLDS_LIMIT = Duration.ofSeconds(30);
+
     private static final Duration STATUS_LIMIT = Duration.ofSeconds(3);
     private static final int THREADS = 2;
     private static final int HOLDS_IN_A_PAGE = 1000;
@@ -87,7 +90,7 @@ final class Peers implements AutoCloseable {
         Map<String, JsonNode> holds = new HashMap<>();
         String after = null;
         do {
-            JsonNode page = at(campus).held(after, HOLDS_IN_A_PAGE);
+            JsonNode page = at(campus).withTimeout(HOLDS_LIMIT).held(after, HOLDS_IN_A_PAGE);
             page.path("held").forEach(hold -> holds.put(hold.path("transaction").asText(), hold));
             after = page.path("next").textValue();
         } while (after != null);

@@ -50,11 +50,11 @@ final class Watcher implements AutoCloseable {
         for (EventStream stream : streams) {
             Parallel.await(stream.open);
         }
-        var _ = poller.scheduleWithFixedDelay(
-                () -> tracker.expectingHolds().stream().forEach(this::pollHolds),
-                0,
-                HOLD_POLL_MS,
-                TimeUnit.MILLISECONDS);
+        var _ = poller.scheduleWithFixedDelay(this::pollHolds, 0, HOLD_POLL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    void pollHolds() {
+        tracker.expectingHolds().stream().forEach(this::pollHolds);
     }
 
     /** The rows are skipped, not built: they are checked at the end, and would cost most of the driver's time here. */

@@ -119,6 +119,15 @@ class HearingTest {
     }
 
     @Test
+    void anInsertThatUndoesAnUnseenDeleteHasNone() {
+        send("t1", delete("ada"));
+        send("t2", enter("ada", 95));
+        send("t3", correct("ada", 85));
+        step("t3", Map.of("ada", "B"));
+        assertThat(found()).isEmpty();
+    }
+
+    @Test
     void aGradeMayWaitForItsEnrolmentButNoLonger() {
         send("enrol", Edit.insert("enrolment", Map.of("student", "cy", "campus", "home")));
         send("sheet", enter("cy", 95), correct("ada", 95));
