@@ -1,5 +1,7 @@
 package org.crosswalk.recovery;
 
+import java.util.Map;
+import java.util.stream.Collectors;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,8 +29,8 @@ final class Resending {
 
     private final Seals seals;
 
-    /** What was claimed when the current repair began. A later claim is on a message that takes its usual course. */
-    private @Nullable Set<Stamp> claimed;
+    /** Each origin's first transaction that was claimed when the current repair began. A later claim is on a message that takes its usual course. */
+    private @Nullable Map<Integer, Long> claimed;
 
     Resending(Recovery.Parts parts) {
         batch = parts.shared().batch();
@@ -55,15 +57,21 @@ final class Resending {
 
     /**
      * The same for a peer that has dropped messages. A stuck repair holds nothing, so the transactions that they may have been
-     * of travel under their own stamps, and are claimed wherever they get stuck.
+     * of travel under their own stamps, and are claimed wherever they get stuck. So do the later ones of their
+     * origins, which would otherwise overtake them.
      */
     boolean nextAfterLoss(int job, Collection<Neighbour> neighbours, Stamp repair) {
-        Set<Stamp> stuck = claimed == null ? completion.claimedHere() : claimed;
+        Map<Integer, Long> stuck = claimed == null
+                ? completion.claimedHere().stream()
+                        .filter(stamp -> !stamp.isRepair())
+                        .collect(Collectors.toMap(Stamp::origin, Stamp::clock, Math::min))
+                : claimed;
         boolean hasMore = next(
                 job,
                 neighbours,
                 repair,
-                stamp -> (stamp.origin() == repair.origin() && !seals.has(stamp)) || stuck.contains(stamp));
+                stamp -> (stamp.origin() == repair.origin() && !seals.has(stamp))
+                        || stamp.clock() >= stuck.getOrDefault(stamp.origin(), Long.MAX_VALUE));
         claimed = hasMore ? stuck : null;
         return hasMore;
     }
