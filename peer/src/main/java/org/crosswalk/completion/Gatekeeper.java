@@ -24,6 +24,7 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Swaps;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ways;
 import org.crosswalk.store.Decoder;
@@ -178,16 +179,13 @@ public final class Gatekeeper {
         if (!parts.policy().isOwn(carrier)) {
             rows.put(carrier, new LinkedHashSet<>());
         }
-        if (carrier.isRepair()) {
-            arrivals.stream()
-                    .map(Exchange.Arrival::row)
-                    .distinct()
-                    .forEach(row -> repairs.attribute(
-                                    row,
-                                    doer -> isHidden(doer) || gates.docket().hides(doer))
-                            .forEach(doer -> rows.computeIfAbsent(doer, _ -> new LinkedHashSet<>())
-                                    .add(row)));
-        }
+        arrivals.stream()
+                .filter(arrival -> Swaps.needsRepair(arrival.gate()))
+                .map(Exchange.Arrival::row)
+                .distinct()
+                .forEach(row -> repairs.attribute(row, doer -> isHidden(doer) || gates.docket().hides(doer))
+                        .forEach(doer -> rows.computeIfAbsent(doer, _ -> new LinkedHashSet<>())
+                                .add(row)));
         for (Exchange.Arrival arrival : arrivals) {
             for (Stamp need : arrival.gate().needs()) {
                 if ((link == null || !need.equals(carrier)) && !gates.isShown(need, arrival.gate())) {

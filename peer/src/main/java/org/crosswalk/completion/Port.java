@@ -1,5 +1,7 @@
 package org.crosswalk.completion;
 
+import org.crosswalk.network.Network;
+
 /** A link, as recovery may use it. */
 public final class Port {
     /** More messages than a lost disk can have numbered without anybody's hearing of them. */
@@ -9,6 +11,15 @@ public final class Port {
 
     Port(Link link) {
         this.link = link;
+    }
+
+    /** See {@link Link#isLeaf(Network, String)}. */
+    public static boolean isLeaf(Network network, String peer) {
+        return Link.isLeaf(network, peer);
+    }
+
+    public boolean isLeaf() {
+        return link.isLeaf;
     }
 
     /** The last of the neighbour's messages that has been taken in. */

@@ -40,6 +40,7 @@ public final class Exchange {
     private final Introductions introductions;
     private final Unifier.Context unifying;
     private final Resender resender;
+    private final Backfill backfill;
     private final Tracer tracer;
     private final long tokenSeries;
     private final Sightings sightings;
@@ -65,11 +66,16 @@ public final class Exchange {
         scouts = new Scouts(self, parts, plan.identifiers(), sightings);
         restatements = new Restatements(self, parts.catalogue(), parts.batch());
         resender = new Resender(parts, plan.rules(), indexes, conclusions, aliases, scouts);
+        backfill = new Backfill(parts, plan.rules(), indexes, conclusions, exports, scouts, picker);
         tokenSeries = picker.draw();
     }
 
     public Tracer tracer() {
         return tracer;
+    }
+
+    public Backfill backfill() {
+        return backfill;
     }
 
     public Resender resender() {

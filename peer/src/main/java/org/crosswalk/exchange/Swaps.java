@@ -124,9 +124,11 @@ public final class Swaps {
     }
 
     private static @Nullable Stamp doer(Gate gate, Predicate<Stamp> isHidden, Stamp... candidates) {
-        return gate.visible() || !gate.carrier().isRepair()
+        return gate.visible() || !needsRepair(gate)
                 ? null
                 : Stream.of(candidates)
+                        .filter(stamp ->
+                                gate.carrier().isRepair() || gate.carrier().isBefore(stamp))
                         .filter(stamp -> !stamp.isRepair() && isHidden.test(stamp))
                         .findFirst()
                         .orElse(null);
@@ -134,7 +136,8 @@ public final class Swaps {
 
     private static Gate carriedBy(Stamp transaction, Gate gate) {
         List<Stamp> needs = new ArrayList<>(gate.needs());
-        if (!needs.contains(gate.carrier())) {
+        needs.remove(gate.carrier());
+        if (gate.carrier().isRepair()) {
             needs.add(gate.carrier());
         }
         return new Gate(transaction, needs, List.of(), gate.returned(), false);

@@ -50,10 +50,7 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
                     new TreeSet<>(peer.trust().strictOrder())));
             new TreeMap<>(peer.trust().tables()).forEach((table, rules) -> all.add(List.of(table, rules(rules))));
             for (Table table : new TreeMap<>(peer.tables()).values()) {
-                List<Expression> checks =
-                        table.checks().stream().map(Table.Check::condition).toList();
-                all.add(List.of(
-                        table.name(), table.columns(), table.key(), table.uniques(), table.foreignKeys(), checks));
+                all.add(meaning(table));
             }
         }
         for (Mapping mapping : network.mappings()) {
@@ -72,6 +69,13 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
                         .asLong(),
                 List.copyOf(network.neighbours(self)),
                 network.peer(self).tables().values().stream().map(Shape::of).toList());
+    }
+
+    /** All of a table that bears on rows. */
+    static List<Object> meaning(Table table) {
+        List<Expression> checks =
+                table.checks().stream().map(Table.Check::condition).toList();
+        return List.of(table.name(), table.columns(), table.key(), table.uniques(), table.foreignKeys(), checks);
     }
 
     static @Nullable Definition stored(Batch batch) {
@@ -95,6 +99,12 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
                 .list(shapes, shape -> out.text(shape.table()).text(shape.key()).list(shape.columns(), out::text));
         batch.put(Space.DEFINITION.key(), out);
         batch.setCounter(had(fingerprint), 1);
+        neighbours.forEach(name -> batch.setCounter(knew(name), 1));
+    }
+
+    /** Whether a former neighbour is one again. It may still have rows that rest on tokens which this peer has dropped since. */
+    boolean bringsBackNeighbour(Definition old, Batch batch) {
+        return neighbours.stream().anyMatch(name -> !old.neighbours.contains(name) && batch.counter(knew(name)) != 0);
     }
 
     /** Throws an {@link IllegalArgumentException} if a log that was written under this definition would be misread by the peer's new one. */
@@ -138,6 +148,10 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
 
     private static List<String> atoms(List<Mapping.Atom> atoms) {
         return atoms.stream().map(atom -> atom.table().name() + atom.terms()).toList();
+    }
+
+    private static String knew(String neighbour) {
+        return Reset.KEPT + "neighbour " + neighbour;
     }
 
     private static String had(long fingerprint) {

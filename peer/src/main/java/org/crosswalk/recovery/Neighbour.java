@@ -22,6 +22,8 @@ final class Neighbour {
         IS_OWED(""),
         /** It may still have what this peer sent under an older definition. */
         MUST_RETRACT(""),
+        /** It has not been there since this peer's definition changed. */
+        IS_BEHIND(""),
         IS_RECOVERING(""),
         /** Its latest recovery that this peer has begun to supply. */
         LIFE(""),
@@ -45,6 +47,10 @@ final class Neighbour {
         Fact(String prefix) {
             this.prefix = prefix;
         }
+
+        String counter(int neighbour) {
+            return prefix + this + " " + neighbour;
+        }
     }
 
     final String name;
@@ -65,7 +71,7 @@ final class Neighbour {
         id = Ids.of(name);
         isLaptop = peer.link() == null;
         for (Fact fact : Fact.values()) {
-            counters.put(fact, fact.prefix + fact + " " + id);
+            counters.put(fact, fact.counter(id));
         }
         port.setRecovering(is(Fact.IS_RECOVERING));
         port.setOwed(is(Fact.IS_OWED));

@@ -40,6 +40,7 @@ final class Rebuild {
     private final Salvaged salvaged;
     private final Revision revision;
     private final Exchange exchange;
+    private final Growth growth;
     private @Nullable Retraction echoes;
 
     Rebuild(
@@ -63,6 +64,7 @@ final class Rebuild {
         gathering = new Gathering(
                 neighbours, parts.shared().catalogue().network().peers().size());
         sweep = new Sweep(name, parts.shared());
+        growth = new Growth(parts, neighbours);
         salvaged = new Salvaged(name, parts);
         if (stage() != Stage.READY || neighbours.stream().anyMatch(neighbour -> neighbour.is(Fact.MUST_RETRACT))) {
             resending.noteSeries(parts.exchange().tokenSeries());
@@ -112,7 +114,7 @@ final class Rebuild {
     /** Whether there is work that waits for no neighbour. */
     boolean isDue() {
         return switch (stage()) {
-            case READY -> salvaged.isLeft() || revision.isDue();
+            case READY -> salvaged.isLeft() || growth.isDue() || revision.isDue();
             case GATHERING -> !replay.isDone() || gathering.isDue();
             case SIFTING, RESENDING, REVISING -> true;
             case RETRACTING -> !sweep.isDone() || waitingFor().isEmpty();
@@ -133,7 +135,7 @@ final class Rebuild {
             case READY -> {
                 if (salvaged.isLeft()) {
                     salvaged.dropNext();
-                } else {
+                } else if (!growth.isDue()) {
                     revision.next(wallMs);
                 }
             }
@@ -143,6 +145,9 @@ final class Rebuild {
 
     /** Opens the next rows of all that was gathered, once the transactions that are due have been judged. */
     Gates.@Nullable Opening sweep() {
+        if (growth.isDue()) {
+            return growth.next();
+        }
         boolean isAllIn = stage() == Stage.REVISING
                 ? replay.isDone() && salvaged.isReplayed()
                 : stage() == Stage.RESENDING || stage() == Stage.RETRACTING;

@@ -139,8 +139,7 @@ public final class Recovery {
 
     /** The neighbours that have not yet been there with this peer's definition. */
     public List<String> behind() {
-        return names(neighbour ->
-                (neighbour.is(Fact.MUST_RETRACT) && neighbour.open() == null) || runsOther(neighbour, true));
+        return names(neighbour -> neighbour.is(Fact.IS_BEHIND) || runsOther(neighbour, true));
     }
 
     /** The neighbours that are there with a definition which this peer has never had. */
@@ -243,6 +242,7 @@ public final class Recovery {
         }
         if (!session.isOpen) {
             session.isOpen = true;
+            neighbour.set(Fact.IS_BEHIND, 0);
             completion.connected(neighbour.name);
         }
         Hello.Progress progress = hello.progress();

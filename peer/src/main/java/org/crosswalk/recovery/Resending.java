@@ -1,14 +1,14 @@
 package org.crosswalk.recovery;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.exchange.Carriers;
 import org.crosswalk.exchange.Resender;

@@ -8,7 +8,9 @@ import org.crosswalk.completion.Handover;
 import org.crosswalk.exchange.Salvage;
 import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;
+import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
+import org.crosswalk.recovery.Neighbour.Fact;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -64,10 +66,22 @@ public final class Reset {
         if (old != null && isRevised) {
             old.requireReadableBy(network.peer(start.name()));
         }
+        Footing footing = old == null || isRevised ? new Footing(new Catalogue(network), start.name()) : null;
         if (isOldCopy || (start.hasRunBefore() && Lineage.isBlank(batch)) || (isRevised && isRestored(batch))) {
             batch.setCounter(NEXT_STAGE, Stage.GATHERING.code());
-        } else if (old != null && isRevised && batch.counter(NEXT_STAGE) == 0) {
-            beginRevision(store, batch, old, Ids.of(start.name()), network);
+        } else if (old != null && footing != null && batch.counter(NEXT_STAGE) == 0) {
+            Set<Long> before = Footing.stored(batch);
+            if (Rebuild.stage(batch) == Stage.READY
+                    && footing.hasAll(before)
+                    && !definition.bringsBackNeighbour(old, batch)) {
+                Growth.begin(batch, footing.fedAnew(before));
+                definition.neighbours().forEach(name -> batch.setCounter(Fact.IS_BEHIND.counter(Ids.of(name)), 1));
+            } else {
+                beginRevision(store, batch, old, Ids.of(start.name()), network);
+            }
+        }
+        if (footing != null) {
+            footing.store(batch);
         }
         if (old != null && !definition.neighbours().containsAll(old.neighbours())) {
             Depositor.distrustAll(batch);

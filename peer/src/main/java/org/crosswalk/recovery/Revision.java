@@ -63,6 +63,7 @@ final class Revision {
         for (Neighbour neighbour : neighbours) {
             neighbour.port.leapPast(batch.counter(SENT));
             neighbour.set(Fact.MUST_RETRACT, 1);
+            neighbour.set(Fact.IS_BEHIND, 1);
             neighbour.setOwed(true);
             completion.claimAhead(neighbour.name, claimed, fedTables(neighbour));
         }
@@ -95,6 +96,10 @@ final class Revision {
             neighbours.stream().filter(Revision::isWaiting).forEach(served::add);
             repair = log.drawRepair(wallMs);
             completion.openRepair(repair);
+            if (served.stream().allMatch(neighbour -> neighbour.port.isLeaf() && !neighbour.is(Fact.MUST_RETRACT))) {
+                // A leaf hears of no seal before it has everything, so own transactions need not wait for it.
+                completion.sealRepair();
+            }
             resending.rewind(self);
             isSent = false;
         } else if (!isSent && !served.isEmpty()) {

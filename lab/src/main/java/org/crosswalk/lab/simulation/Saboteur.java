@@ -54,14 +54,17 @@ final class Saboteur {
                     host.start();
                 });
             }
-            case REDEFINE -> during(fault, () -> editions.advance(host), host::start);
+            case REDEFINE -> {
+                // A rebuild keeps no steps, so no reader would see the earlier of two unanswered edits.
+                if (unanswered(host) < 2) {
+                    during(fault, () -> editions.advance(host), host::start);
+                }
+            }
             case WIPE -> replaceDisk(fault, new MemoryStore());
             case RESTORE -> {
                 List<MemoryStore> kept = backups.getOrDefault(host.name(), List.of());
                 // A mark that is sent again to an old copy would overtake those that the copy lacks.
-                boolean isAsked = attempts.stream()
-                        .anyMatch(attempt -> attempt.peer().equals(host.name()) && !attempt.isAnswered());
-                if (!kept.isEmpty() && !isAsked) {
+                if (!kept.isEmpty() && unanswered(host) == 0) {
                     MemoryStore copy = kept.get(kept.size() / 2).copy();
                     // Half of them come by the restore command, and half as a snapshot of the disk would.
                     if (kept.size() % 2 == 0) {
@@ -92,6 +95,12 @@ final class Saboteur {
         cluster.hosts()
                 .forEach(host -> backups.computeIfAbsent(host.name(), _ -> new ArrayList<>())
                         .add(host.disk().copy()));
+    }
+
+    private long unanswered(Host host) {
+        return attempts.stream()
+                .filter(attempt -> attempt.peer().equals(host.name()) && !attempt.isAnswered())
+                .count();
     }
 
     private void harmLink(Action.Fault fault) {

@@ -61,6 +61,13 @@ class RandomChangesTest {
     }
 
     @Test
+    void mappingsAreAddedUnderLoad() {
+        for (long seed = 0; seed < SEEDS; seed++) {
+            new Play(seed).addMappings();
+        }
+    }
+
+    @Test
     void manyPeersAreOldCopiesAtOnce() {
         for (long seed = 0; seed < SEEDS; seed++) {
             new Play(seed).restoreMany();
@@ -94,6 +101,22 @@ class RandomChangesTest {
                     redefine(host, next);
                 }
                 edit(6);
+                settle(next);
+            }
+        }
+
+        void addMappings() {
+            Map<String, Integer> rounds = new TreeMap<>();
+            whole.mappings().forEach(mapping -> rounds.put(mapping.name(), random.nextInt(4)));
+            for (int round = 0; round < 4; round++) {
+                int now = round;
+                Network next = new Network(
+                        whole.peers(),
+                        whole.mappings().stream()
+                                .filter(mapping -> rounds.getOrDefault(mapping.name(), 0) <= now)
+                                .toList());
+                hosts.forEach(host -> redefine(host, next));
+                edit(10);
                 settle(next);
             }
         }
