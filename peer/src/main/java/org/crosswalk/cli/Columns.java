@@ -1,6 +1,7 @@
 package org.crosswalk.cli;
 
 import java.io.PrintWriter;
+import java.util.Collection;
 import java.util.List;
 import org.jline.utils.WCWidth;
 
@@ -30,6 +31,12 @@ final class Columns {
         return text.codePoints()
                 .map(letter -> Character.isISOControl(letter) ? 1 : WCWidth.wcwidth(letter))
                 .sum();
+    }
+
+    /** The first few names, and how many more there are. */
+    static String some(Collection<String> names, int most) {
+        return String.join(", ", names.stream().limit(most).toList())
+                + (names.size() > most ? " and " + (names.size() - most) + " more" : "");
     }
 
     /** Another peer's data must not be able to steer this terminal. */

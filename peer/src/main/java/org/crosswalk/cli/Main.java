@@ -36,6 +36,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             OnlineCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            ApplyCommand.class,
+            LaptopCommand.class,
             BundleCommand.class,
             RevokeCommand.class,
             CommandLine.HelpCommand.class,

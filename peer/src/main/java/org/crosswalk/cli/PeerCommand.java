@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.crosswalk.process.Logs;
-import org.crosswalk.process.RunningPeer;
+import org.crosswalk.process.Service;
 import org.crosswalk.rocks.DataFolder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,12 +26,12 @@ final class PeerCommand implements Callable<Integer> {
         Path inside = data.resolve(arguments.name());
         // Given the folder that was given to `up`, starting on an empty disk beside the real data would help nobody.
         Path own = !DataFolder.isOne(data) && DataFolder.isOne(inside) ? inside : data;
-        RunningPeer peer = RunningPeer.start(arguments.network.folder, arguments.network.read(), arguments.name(), own);
+        Service peer = new Service(arguments.network.folder, arguments.network.read(), arguments.name(), own);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> close(peer), "shutdown"));
-        return peer.awaitEnd() ? 0 : 1;
+        return peer.run() ? 0 : 1;
     }
 
-    private static void close(RunningPeer peer) {
+    private static void close(Service peer) {
         try {
             peer.close();
         } catch (IOException e) {

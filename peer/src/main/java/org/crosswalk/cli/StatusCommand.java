@@ -66,9 +66,7 @@ final class StatusCommand implements Callable<Integer> {
     /** A hub may have a hundred neighbours, and a row has one line. */
     private static void note(List<String> notes, String what, List<String> names) {
         if (!names.isEmpty()) {
-            int shown = Math.min(4, names.size());
-            String more = shown < names.size() ? " and " + (names.size() - shown) + " more" : "";
-            notes.add(what + " " + String.join(", ", names.subList(0, shown)) + more);
+            notes.add(what + " " + Columns.some(names, 4));
         }
     }
 }

@@ -25,7 +25,7 @@ import org.crosswalk.network.Peer;
 
 /** Reads and checks a whole network: schemas, then peer.toml files, then mappings. */
 public final class NetworkReader {
-    private static final Pattern PEER_NAME = Pattern.compile("[a-z][a-z0-9_]*");
+    static final Pattern PEER_NAME = Pattern.compile("[a-z][a-z0-9_]*");
 
     private final Set<String> files = new TreeSet<>();
     private final UnaryOperator<String> contents;

@@ -61,15 +61,9 @@ public final class RunningPeer implements AutoCloseable {
         }
     }
 
-    /** For a process that runs this peer alone, whose heap it looks after meanwhile. Returns true when the peer is
-     * closed, and false if it can no longer be watched.
-     */
-    public boolean awaitEnd() throws InterruptedException {
-        Heap heap = new Heap();
-        while (!watcher.join(Duration.ofSeconds(5))) {
-            heap.shrinkIfSlack();
-        }
-        return closing;
+    /** Returns whether it has been closed, or can no longer be watched. */
+    boolean awaitEnd(Duration limit) throws InterruptedException {
+        return watcher.join(limit);
     }
 
     private void watch() {

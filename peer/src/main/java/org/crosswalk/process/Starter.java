@@ -20,7 +20,9 @@ import java.util.function.BooleanSupplier;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.client.Sweep;
 import org.crosswalk.credentials.Issuer;
+import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
+import org.crosswalk.rocks.DataFolder;
 
 /** Starts peers in the background, a few at a time, and waits until they answer. */
 public final class Starter {
@@ -56,6 +58,8 @@ public final class Starter {
     }
 
     public SortedMap<String, Result> start(Collection<String> peers) throws IOException, InterruptedException {
+        boolean hasData = network.peers().keySet().stream().map(folder::resolve).anyMatch(DataFolder::isOne);
+        new Applied(networkFolder).update(Sources.of(networkFolder), network, hasData);
         new Issuer(networkFolder, network).ensure(peers);
         List<String> shared = ClassCache.addTo(Installation.peerOptions(), peers.size());
         List<String> plain = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1"));

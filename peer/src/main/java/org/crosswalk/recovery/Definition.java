@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.crosswalk.network.Mapping;
@@ -36,6 +37,12 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
                             .map(column -> column.name() + " " + column.type())
                             .toList());
         }
+
+        /** Why a log that was written for this shape would be misread by the peer's new one. */
+        Optional<String> dangerIn(Peer peer) {
+            return Optional.ofNullable(problem(this, peer.tables().get(table)))
+                    .map(problem -> "in table %s.%s, %s".formatted(peer.name(), table, problem));
+        }
     }
 
     private static final int FORMAT = 1;
@@ -54,21 +61,29 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
             }
         }
         for (Mapping mapping : network.mappings()) {
-            all.add(List.of(
-                    mapping.name(),
-                    mapping.source(),
-                    mapping.target(),
-                    mapping.variables(),
-                    atoms(mapping.body()),
-                    mapping.conditions(),
-                    atoms(mapping.head())));
+            all.add(meaning(mapping));
         }
         return new Definition(
                 Hashing.sha256()
                         .hashString(all.toString(), StandardCharsets.UTF_8)
                         .asLong(),
                 List.copyOf(network.neighbours(self)),
-                network.peer(self).tables().values().stream().map(Shape::of).toList());
+                shapesOf(network.peer(self)));
+    }
+
+    static List<Shape> shapesOf(Peer peer) {
+        return peer.tables().values().stream().map(Shape::of).toList();
+    }
+
+    static List<Object> meaning(Mapping mapping) {
+        return List.of(
+                mapping.name(),
+                mapping.source(),
+                mapping.target(),
+                mapping.variables(),
+                atoms(mapping.body()),
+                mapping.conditions(),
+                atoms(mapping.head()));
     }
 
     /** All of a table that bears on rows. */
@@ -110,12 +125,11 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
     /** Throws an {@link IllegalArgumentException} if a log that was written under this definition would be misread by the peer's new one. */
     void requireReadableBy(Peer peer) {
         for (Shape old : shapes) {
-            String problem = problem(old, peer.tables().get(old.table()));
-            if (problem != null) {
+            old.dangerIn(peer).ifPresent(danger -> {
                 throw new IllegalArgumentException(
-                        "%s cannot start on its data with this definition: in table %s, %s. Nothing was changed. Undo that, or add a new table instead"
-                                .formatted(peer.name(), old.table(), problem));
-            }
+                        "%s cannot start on its data with this definition: %s. Nothing was changed. Undo that, or add a new table instead"
+                                .formatted(peer.name(), danger));
+            });
         }
     }
 

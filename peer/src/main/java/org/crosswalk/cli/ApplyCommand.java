@@ -1,0 +1,62 @@
+package org.crosswalk.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import org.crosswalk.definition.Sources;
+import org.crosswalk.network.Network;
+import org.crosswalk.process.Applied;
+import org.crosswalk.recovery.Change;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code crosswalk apply}. */
+@Command(
+        name = "apply",
+        description = "Says what the edits in a network folder change, and has the running peers take them up.")
+final class ApplyCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private NetworkArgument network;
+
+    @Option(names = "--preview", description = "Only say what would change.")
+    private boolean preview;
+
+    @Option(names = "--all", description = "Name everything, however long the lists.")
+    private boolean all;
+
+    @Option(names = "--drop-rows", description = "Agree that a retired peer's rows go from every peer.")
+    private boolean dropsRows;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        PrintWriter out = spec.commandLine().getOut();
+        Network next = network.read();
+        Sources sources = Sources.of(network.folder);
+        Applied applied = new Applied(network.folder);
+        if (applied.digest().isEmpty()) {
+            out.println("No peer has run from " + network.folder + ", so there is nothing to change.");
+            return 0;
+        }
+        Change change = new Change(applied.sources().read(), next);
+        if (change.before().equals(next)) {
+            out.println("The folder has the definition that is in force.");
+        } else {
+            new Preview(change, all, out).print();
+            Applied.requireSafe(change);
+        }
+        if (preview) {
+            return 0;
+        }
+        if (!dropsRows && !change.peers().removed().isEmpty()) {
+            throw new IllegalArgumentException("nothing was changed; to retire a peer with its rows, add --drop-rows");
+        }
+        applied.update(sources, next, false);
+        return Uptake.await(applied, change.staying(), out) ? 0 : 1;
+    }
+}

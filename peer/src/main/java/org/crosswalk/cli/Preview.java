@@ -1,0 +1,54 @@
+package org.crosswalk.cli;
+
+import java.io.PrintWriter;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.crosswalk.recovery.Change;
+
+/** Says what a change of definition would do. */
+record Preview(Change change, boolean showsAll, PrintWriter out) {
+    private static final int MAX_SHOWN = 10;
+
+    void print() {
+        print("peers", change.peers(), "moves");
+        print("tables", change.tables(), "changes");
+        print("mappings", change.mappings(), "changes");
+        print("changes the trust of", change.trust());
+        if (!change.dangers().isEmpty()) {
+            return;
+        }
+        print("Rows may change in", change.reach());
+        print(
+                "These lose every row that was entered at them, at all peers",
+                change.peers().removed());
+        Map<String, List<String>> upsets = new TreeMap<>(
+                change.staying().parallelStream().collect(Collectors.toMap(peer -> peer, change::upsets)));
+        upsets.values().removeIf(List::isEmpty);
+        print(
+                "These work out their rows again, and answer 503 meanwhile",
+                upsets.entrySet().stream()
+                        .map(peer -> peer.getKey() + " (for " + peer.getValue().getFirst() + ")")
+                        .toList());
+        print(
+                "These keep their rows",
+                change.staying().stream()
+                        .filter(peer -> !upsets.containsKey(peer))
+                        .toList());
+    }
+
+    private void print(String things, Change.Difference difference, String changes) {
+        print("adds " + things, difference.added());
+        print(changes + " " + things, difference.changed());
+        print("removes " + things, difference.removed());
+    }
+
+    private void print(String what, Collection<String> names) {
+        if (!names.isEmpty()) {
+            String heading = Character.toUpperCase(what.charAt(0)) + what.substring(1);
+            Columns.line(heading + ": " + Columns.some(names, showsAll ? Integer.MAX_VALUE : MAX_SHOWN), out);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package org.crosswalk.cli;
+
+import com.google.common.collect.Multimap;
+import com.google.common.collect.TreeMultimap;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Collection;
+import org.crosswalk.process.Applied;
+
+/** Waits until the peers that run from a folder have taken up its applied definition, and says where each stands. */
+final class Uptake {
+    private static final Duration LIMIT = Duration.ofMinutes(3);
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    private Uptake() {}
+
+    /** Returns whether none has failed to. */
+    static boolean await(Applied applied, Collection<String> peers, PrintWriter out)
+            throws IOException, InterruptedException {
+        String digest = applied.digest();
+        long deadlineNs = System.nanoTime() + LIMIT.toNanos();
+        Multimap<String, String> standings = TreeMultimap.create();
+        boolean hasFailed = false;
+        for (String peer : peers) {
+            Applied.Receipt receipt = applied.receipt(peer);
+            while (receipt != null
+                    && receipt.isOfLiveProcess()
+                    && !receipt.digest().equals(digest)
+                    && System.nanoTime() - deadlineNs < 0) {
+                Thread.sleep(POLL);
+                receipt = applied.receipt(peer);
+            }
+            if (receipt == null) {
+                standings.put(
+                        "Not run from this folder; if from a bundle, copy peers/ and mappings/ into it and apply there",
+                        peer);
+            } else if (!receipt.isOfLiveProcess()) {
+                standings.put("Stopped, and will take it up when started", peer);
+            } else if (receipt.digest().equals(digest) && receipt.problem().isEmpty()) {
+                standings.put("Running the new definition", peer);
+            } else {
+                hasFailed = true;
+                standings.put(
+                        "Still running the old definition ("
+                                + (receipt.digest().equals(digest) ? receipt.problem() : "no answer") + ")",
+                        peer);
+            }
+        }
+        standings.asMap().forEach((standing, names) -> Columns.line(standing + ": " + Columns.some(names, 10), out));
+        return !hasFailed;
+    }
+}

@@ -1,0 +1,128 @@
+package org.crosswalk.process;
+
+import static java.nio.file.attribute.PosixFilePermissions.fromString;
+
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.logging.Logger;
+import org.crosswalk.credentials.Credentials;
+import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.definition.Sources;
+import org.crosswalk.network.Network;
+import org.crosswalk.recovery.Change;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy of the definition that a network folder last put into force. Running peers follow the copy and not the folder, so
+ * they never see an edit that is half made.
+ */
+public record Applied(Path folder) {
+    /** {@code problem} is why the peer has not taken up the definition with this digest; empty if it has. */
+    public record Receipt(String process, String digest, String problem) {
+        public boolean isOfLiveProcess() {
+            Long pid = Longs.tryParse(process.substring(0, Math.max(0, process.indexOf(' '))));
+            return pid != null
+                    && ProcessHandle.of(pid)
+                            .filter(live -> live.info().command().isPresent()
+                                    && nameOf(live).equals(process))
+                            .isPresent();
+        }
+    }
+
+    private static final String HEADING = "crosswalk definition, format 1, ";
+
+    /** Empty if no definition has been applied. */
+    public String digest() throws IOException {
+        if (!Files.exists(file())) {
+            return "";
+        }
+        try (BufferedReader in = Files.newBufferedReader(file())) {
+            String line = in.readLine();
+            if (line == null || !line.startsWith("#" + HEADING)) {
+                throw new IOException(file() + " is damaged, or of another version; it may be deleted");
+            }
+            return line.substring(1 + HEADING.length());
+        }
+    }
+
+    public Sources sources() throws IOException {
+        Properties files = new Properties();
+        try (BufferedReader in = Files.newBufferedReader(file())) {
+            files.load(in);
+        }
+        return new Sources(new TreeMap<>(Maps.fromProperties(files)));
+    }
+
+    /**
+     * Puts a definition into force, unless it is already.
+     *
+     * @param hasData whether there are logs that an unsafe change would misread
+     */
+    public void update(Sources sources, Network network, boolean hasData) throws IOException {
+        String current = digest();
+        if (current.equals(sources.digest())) {
+            return;
+        }
+        if (hasData && !current.isEmpty()) {
+            requireSafe(new Change(sources().read(), network));
+        }
+        Properties files = new Properties();
+        files.putAll(sources.files());
+        PrivateFiles.createFolder(folder.resolve("secrets"));
+        PrivateFiles.write(file(), draft -> {
+            try (Writer out = Files.newBufferedWriter(draft)) {
+                files.store(out, HEADING + sources.digest());
+            }
+            // It is no secret, and root may apply what a service's user has to read.
+            Files.setPosixFilePermissions(draft, fromString("rw-r--r--"));
+        });
+    }
+
+    public static void requireSafe(Change change) {
+        List<String> dangers = change.dangers();
+        if (!dangers.isEmpty()) {
+            throw new IllegalArgumentException("this change of definition is unsafe, so nothing was changed:\n  "
+                    + String.join("\n  ", dangers) + "\nUndo that, or add a new table instead.");
+        }
+    }
+
+    /** What a peer that was started from this folder has last reported, or null if none has been. */
+    public @Nullable Receipt receipt(String peer) throws IOException {
+        List<String> lines = Files.exists(receiptFile(peer)) ? Files.readAllLines(receiptFile(peer)) : List.of();
+        return lines.size() == 3 ? new Receipt(lines.get(0), lines.get(1), lines.get(2)) : null;
+    }
+
+    /** A full disk must not stop the peer, and costs only that {@code apply} waits for it in vain. */
+    void report(String peer, String digest, String problem) {
+        try {
+            PrivateFiles.write(
+                    receiptFile(peer),
+                    String.join("\n", nameOf(ProcessHandle.current()), digest, problem.replaceAll("\\s", " "), ""));
+        } catch (IOException e) {
+            Logger.getLogger("peer").warning("cannot note which definition runs: " + e);
+        }
+    }
+
+    /** With its start, since a process id is given out again. */
+    private static String nameOf(ProcessHandle process) {
+        return process.pid() + " "
+                + process.info().startInstant().map(Instant::getEpochSecond).orElse(0L);
+    }
+
+    private Path receiptFile(String peer) {
+        return Credentials.of(folder, peer).folder().resolve(".definition");
+    }
+
+    private Path file() {
+        return folder.resolve("secrets").resolve("_applied");
+    }
+}

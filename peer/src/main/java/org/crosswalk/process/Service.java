@@ -1,0 +1,98 @@
+package org.crosswalk.process;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.logging.Logger;
+import org.crosswalk.definition.Sources;
+import org.crosswalk.network.Network;
+import org.crosswalk.rocks.DataFolder;
+
+/** Runs one peer for the life of its process, and opens it anew whenever another definition is {@link Applied}. */
+public final class Service implements AutoCloseable {
+    private static final Logger LOG = Logger.getLogger("peer");
+    private static final int LOOKS_PER_HEAP_CHECK = 5;
+
+    private final Applied applied;
+    private final String name;
+    private final Path data;
+
+    private Network network;
+    private RunningPeer peer;
+    private String seen;
+    private boolean isClosed;
+
+    /** Starting a peer applies the definition in its folder, since it could not talk to neighbours that have another. */
+    public Service(Path folder, Network network, String name, Path data) throws IOException, InterruptedException {
+        this.network = network;
+        this.name = name;
+        this.data = data;
+        applied = new Applied(folder);
+        Sources sources = Sources.of(folder);
+        applied.update(sources, network, DataFolder.isOne(data));
+        seen = sources.digest();
+        peer = RunningPeer.start(folder, network, name, data);
+        applied.report(name, seen, "");
+    }
+
+    /** Returns true when the peer is closed or retired, and false if it can no longer be watched. */
+    public boolean run() throws IOException, InterruptedException {
+        Heap heap = new Heap();
+        for (long looks = 1; !peer.awaitEnd(Duration.ofSeconds(1)); looks++) {
+            follow();
+            if (looks % LOOKS_PER_HEAP_CHECK == 0) {
+                heap.shrinkIfSlack();
+            }
+        }
+        synchronized (this) {
+            return isClosed;
+        }
+    }
+
+    private synchronized void follow() throws IOException, InterruptedException {
+        Network next;
+        try {
+            String digest = applied.digest();
+            if (isClosed || digest.isEmpty() || digest.equals(seen)) {
+                return;
+            }
+            seen = digest;
+            next = applied.sources().read();
+        } catch (IOException | RuntimeException e) {
+            if (!e.toString().equals(seen)) {
+                seen = e.toString();
+                LOG.warning("cannot read the applied definition: " + e.getMessage());
+            }
+            return;
+        }
+        if (!next.peers().containsKey(name)) {
+            LOG.info(name + " is retired, and stops");
+            close();
+        } else {
+            applied.report(name, seen, next.equals(network) ? "" : reopen(next));
+        }
+    }
+
+    /** Returns why it has kept the old definition, or nothing. */
+    private String reopen(Network next) throws IOException, InterruptedException {
+        LOG.info("taking up a new definition");
+        peer.close();
+        try {
+            peer = RunningPeer.start(applied.folder(), next, name, data);
+            network = next;
+            return "";
+        } catch (IOException | RuntimeException e) {
+            LOG.severe("keeping the old definition: " + e.getMessage());
+            peer = RunningPeer.start(applied.folder(), network, name, data);
+            return String.valueOf(e.getMessage());
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        if (!isClosed) {
+            isClosed = true;
+            peer.close();
+        }
+    }
+}

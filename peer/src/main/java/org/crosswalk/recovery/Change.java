@@ -1,0 +1,109 @@
+package org.crosswalk.recovery;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.MapDifference;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
+import org.crosswalk.plan.Catalogue;
+
+/** What a new definition would change. Tables are named as {@code peer.table}. */
+public record Change(Network before, Network after) {
+    public record Difference(Set<String> added, Set<String> changed, Set<String> removed) {
+        Stream<String> all() {
+            return Stream.of(added, changed, removed).flatMap(Set::stream);
+        }
+    }
+
+    /** A peer counts as changed if its addresses have. */
+    public Difference peers() {
+        return compare(
+                network -> Maps.transformValues(network.peers(), peer -> Arrays.asList(peer.api(), peer.link())));
+    }
+
+    public Difference mappings() {
+        return compare(network ->
+                Maps.transformValues(Maps.uniqueIndex(network.mappings(), Mapping::name), Definition::meaning));
+    }
+
+    /** Of the peers that stay. */
+    public Difference tables() {
+        return compare(network -> {
+            Map<String, Object> tables = new TreeMap<>();
+            staying()
+                    .forEach(peer -> network.peer(peer)
+                            .tables()
+                            .forEach((name, table) -> tables.put(peer + "." + name, Definition.meaning(table))));
+            return tables;
+        });
+    }
+
+    /** The peers whose trust differs. */
+    public Set<String> trust() {
+        return compare(network -> Maps.transformValues(network.peers(), Peer::trust))
+                .changed();
+    }
+
+    public Set<String> staying() {
+        return Sets.intersection(before.peers().keySet(), after.peers().keySet());
+    }
+
+    /** Why logs that were written under the old definition would be misread. */
+    public List<String> dangers() {
+        return staying().stream()
+                .flatMap(peer -> Definition.shapesOf(before.peer(peer)).stream()
+                        .flatMap(shape -> shape.dangerIn(after.peer(peer)).stream()))
+                .toList();
+    }
+
+    /** What makes a peer that stays work out its rows again; nothing if it keeps them. */
+    public List<String> upsets(String peer) {
+        return new Footing(new Catalogue(before), peer).lostIn(new Footing(new Catalogue(after), peer));
+    }
+
+    /** The tables whose rows may change: those that the change names, and all that mappings lead to from there. */
+    public SortedSet<String> reach() {
+        Set<String> mappings = Set.copyOf(mappings().all().toList());
+        Set<String> trusting = trust();
+        List<String> first = new ArrayList<>(tables().changed());
+        Multimap<String, String> feeds = HashMultimap.create();
+        for (Mapping mapping : Stream.concat(before.mappings().stream(), after.mappings().stream())
+                .toList()) {
+            List<String> heads = names(mapping.target(), mapping.head());
+            names(mapping.source(), mapping.body()).forEach(table -> feeds.putAll(table, heads));
+            if (mappings.contains(mapping.name()) || trusting.contains(mapping.target())) {
+                first.addAll(heads);
+            }
+        }
+        SortedSet<String> reached = new TreeSet<>();
+        Traverser.<String>forGraph(feeds::get).breadthFirst(first).forEach(reached::add);
+        reached.removeIf(table -> !after.peers().containsKey(table.substring(0, table.indexOf('.'))));
+        return reached;
+    }
+
+    private static List<String> names(String peer, List<Mapping.Atom> atoms) {
+        return atoms.stream().map(atom -> peer + "." + atom.table().name()).toList();
+    }
+
+    private Difference compare(Function<Network, Map<String, ?>> things) {
+        MapDifference<String, Object> difference = Maps.difference(things.apply(before), things.apply(after));
+        return new Difference(
+                new TreeSet<>(difference.entriesOnlyOnRight().keySet()),
+                new TreeSet<>(difference.entriesDiffering().keySet()),
+                new TreeSet<>(difference.entriesOnlyOnLeft().keySet()));
+    }
+}
