@@ -2,10 +2,7 @@ package org.crosswalk.cli;
 
 import java.io.PrintWriter;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.crosswalk.recovery.Change;
 
 /** Says what a change of definition would do. */
@@ -24,13 +21,11 @@ record Preview(Change change, boolean showsAll, PrintWriter out) {
         print(
                 "These lose every row that was entered at them, at all peers",
                 change.peers().removed());
-        Map<String, List<String>> upsets = new TreeMap<>(
-                change.staying().parallelStream().collect(Collectors.toMap(peer -> peer, change::upsets)));
-        upsets.values().removeIf(List::isEmpty);
+        Map<String, String> upsets = change.rebuilds();
         print(
                 "These work out their rows again, and answer 503 meanwhile",
                 upsets.entrySet().stream()
-                        .map(peer -> peer.getKey() + " (for " + peer.getValue().getFirst() + ")")
+                        .map(peer -> peer.getKey() + " (for " + peer.getValue() + ")")
                         .toList());
         print(
                 "These keep their rows",

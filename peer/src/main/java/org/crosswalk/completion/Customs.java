@@ -20,6 +20,7 @@ import org.crosswalk.value.Value;
 /** Lets in from a neighbour only what its mappings to this peer can produce. */
 final class Customs {
     private final Catalogue catalogue;
+    private final Licences licences;
     /** For each neighbour, one of its mappings to this peer. */
     private final Map<String, Integer> mappings = new HashMap<>();
 
@@ -27,6 +28,7 @@ final class Customs {
 
     Customs(Catalogue catalogue, String self) {
         this.catalogue = catalogue;
+        licences = new Licences(catalogue, self);
         for (Mapping mapping : catalogue.network().mappings()) {
             if (mapping.target().equals(self)) {
                 mappings.put(mapping.source(), Ids.of(mapping.name()));
@@ -75,7 +77,13 @@ final class Customs {
                 require(advert.entry().column() >= Relation.EXISTS
                         && advert.entry().column() < columns);
                 catalogue.peer(advert.entry().source().origin());
-                advert.route().forEach(catalogue::mapping);
+                require(row.kind() == RowId.Kind.ALIAS
+                        || (row.kind() != RowId.Kind.SCOUT
+                                && licences.allow(
+                                        from.id,
+                                        advert,
+                                        catalogue.relation(row.owner()).table(),
+                                        row.key())));
             }
         }
     }

@@ -8,9 +8,11 @@ import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -70,9 +72,29 @@ public record Change(Network before, Network after) {
                 .toList();
     }
 
-    /** What makes a peer that stays work out its rows again; nothing if it keeps them. */
-    public List<String> upsets(String peer) {
-        return new Footing(new Catalogue(before), peer).lostIn(new Footing(new Catalogue(after), peer));
+    /**
+     * The peers that will work out their rows again, each with one reason. Plans are compared only for peers next to the change.
+     * A new cycle that invents values can alter one further away too.
+     */
+    public SortedMap<String, String> rebuilds() {
+        Set<String> tables = tables().changed();
+        Set<String> mappings = Set.copyOf(mappings().all().toList());
+        Set<String> near = new HashSet<>();
+        allMappings()
+                .filter(mapping -> mappings.contains(mapping.name())
+                        || names(mapping.target(), mapping.head()).stream().anyMatch(tables::contains))
+                .forEach(mapping -> near.addAll(List.of(mapping.source(), mapping.target())));
+        Catalogue old = new Catalogue(before);
+        Catalogue next = new Catalogue(after);
+        SortedMap<String, String> rebuilds = new TreeMap<>();
+        for (String peer : staying()) {
+            List<String> lost = Footing.withoutPlan(old, peer).lostIn(Footing.withoutPlan(next, peer));
+            if (lost.isEmpty() && near.contains(peer)) {
+                lost = Footing.of(old, peer).lostIn(Footing.of(next, peer));
+            }
+            lost.stream().findFirst().ifPresent(reason -> rebuilds.put(peer, reason));
+        }
+        return rebuilds;
     }
 
     /** The tables whose rows may change: those that the change names, and all that mappings lead to from there. */
@@ -81,8 +103,7 @@ public record Change(Network before, Network after) {
         Set<String> trusting = trust();
         List<String> first = new ArrayList<>(tables().changed());
         Multimap<String, String> feeds = HashMultimap.create();
-        for (Mapping mapping : Stream.concat(before.mappings().stream(), after.mappings().stream())
-                .toList()) {
+        for (Mapping mapping : allMappings().toList()) {
             List<String> heads = names(mapping.target(), mapping.head());
             names(mapping.source(), mapping.body()).forEach(table -> feeds.putAll(table, heads));
             if (mappings.contains(mapping.name()) || trusting.contains(mapping.target())) {
@@ -93,6 +114,10 @@ public record Change(Network before, Network after) {
         Traverser.<String>forGraph(feeds::get).breadthFirst(first).forEach(reached::add);
         reached.removeIf(table -> !after.peers().containsKey(table.substring(0, table.indexOf('.'))));
         return reached;
+    }
+
+    private Stream<Mapping> allMappings() {
+        return Stream.concat(before.mappings().stream(), after.mappings().stream());
     }
 
     private static List<String> names(String peer, List<Mapping.Atom> atoms) {

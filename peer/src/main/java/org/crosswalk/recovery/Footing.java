@@ -34,14 +34,25 @@ import org.crosswalk.store.Space;
  * The facts of a definition on which one peer's stored rows rest. If a new definition has them all, the peer keeps its rows
  * and its tokens, and only catches up with rules that are new. Otherwise it works its rows out again.
  */
-public final class Footing {
+final class Footing {
     /** What each fact is about, by its hash. */
     private final Map<Long, String> facts = new LinkedHashMap<>();
 
     /** The neighbour that each rule sends to, by the hash of its fact. */
     private final Map<Long, String> targets = new HashMap<>();
 
-    public Footing(Catalogue catalogue, String self) {
+    static Footing of(Catalogue catalogue, String self) {
+        Footing footing = new Footing(catalogue, self);
+        footing.addPlan(catalogue, self);
+        return footing;
+    }
+
+    /** Leaves out the facts of the peer's plan, which takes an analysis of the whole network. */
+    static Footing withoutPlan(Catalogue catalogue, String self) {
+        return new Footing(catalogue, self);
+    }
+
+    private Footing(Catalogue catalogue, String self) {
         Network network = catalogue.network();
         Set<String> neighbours = network.neighbours(self);
         // Rows and messages name these by their ids.
@@ -52,11 +63,10 @@ public final class Footing {
         Multimap<String, String> trust = trust(network, self, neighbours);
         network.peers().keySet().forEach(origin -> add("trust in " + origin, trust.get(origin)));
         neighbours.forEach(neighbour -> add("the role of " + neighbour, Port.isLeaf(network, neighbour)));
-        addPlan(catalogue, self);
     }
 
     /** What the facts are about that a later footing lacks. */
-    public List<String> lostIn(Footing later) {
+    List<String> lostIn(Footing later) {
         return facts.keySet().stream()
                 .filter(fact -> !later.facts.containsKey(fact))
                 .map(facts::get)

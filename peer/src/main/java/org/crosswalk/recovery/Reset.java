@@ -66,7 +66,7 @@ public final class Reset {
         if (old != null && isRevised) {
             old.requireReadableBy(network.peer(start.name()));
         }
-        Footing footing = old == null || isRevised ? new Footing(new Catalogue(network), start.name()) : null;
+        Footing footing = old == null || isRevised ? Footing.of(new Catalogue(network), start.name()) : null;
         if (isOldCopy || (start.hasRunBefore() && Lineage.isBlank(batch)) || (isRevised && isRestored(batch))) {
             batch.setCounter(NEXT_STAGE, Stage.GATHERING.code());
         } else if (old != null && footing != null && batch.counter(NEXT_STAGE) == 0) {

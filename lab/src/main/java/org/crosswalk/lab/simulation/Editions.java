@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.network.Network;
@@ -20,6 +21,7 @@ import org.crosswalk.value.Value;
 /** Definitions that differ and mean the same, so that every checker holds across a change. */
 final class Editions {
     private static final long BETWEEN_RESTARTS_MS = 1_500;
+    private static final long PATIENCE_MS = 120_000;
     private static final Trust NO_TRUST = new Trust(Trust.Rules.NONE, Map.of(), Set.of());
 
     private final Network first;
@@ -40,9 +42,10 @@ final class Editions {
     }
 
     /** Restarts those that are behind, one after the other. */
-    void complete() {
+    void complete(Predicate<Host> isReady) {
         for (Host host : cluster.hosts()) {
             if (isBehind(host)) {
+                cluster.runUntil(() -> isReady.test(host), PATIENCE_MS);
                 advance(host);
                 host.start();
                 cluster.runFor(cluster.nowMs() % BETWEEN_RESTARTS_MS);

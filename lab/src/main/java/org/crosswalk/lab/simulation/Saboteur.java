@@ -55,8 +55,7 @@ final class Saboteur {
                 });
             }
             case REDEFINE -> {
-                // A rebuild keeps no steps, so no reader would see the earlier of two unanswered edits.
-                if (unanswered(host) < 2) {
+                if (mayRedefine(host)) {
                     during(fault, () -> editions.advance(host), host::start);
                 }
             }
@@ -83,7 +82,7 @@ final class Saboteur {
 
     void waitUntilAllHaveEnded() {
         cluster.runFor(Math.max(0, lastEndMs + 1 - cluster.nowMs()));
-        editions.complete();
+        editions.complete(this::mayRedefine);
         // A peer that was down when its offline spell ended, or crashed just after, still thinks it is offline.
         cluster.hosts().stream()
                 .filter(host -> host.engine().status().offline())
@@ -95,6 +94,11 @@ final class Saboteur {
         cluster.hosts()
                 .forEach(host -> backups.computeIfAbsent(host.name(), _ -> new ArrayList<>())
                         .add(host.disk().copy()));
+    }
+
+    /** A rebuild keeps no steps, so no reader would see the earlier of two unanswered edits. */
+    private boolean mayRedefine(Host host) {
+        return unanswered(host) < 2;
     }
 
     private long unanswered(Host host) {

@@ -1,0 +1,121 @@
+package org.crosswalk.lab.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.crosswalk.completion.Limits;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.engine.Identity;
+import org.crosswalk.engine.Ready;
+import org.crosswalk.lab.sim.MemoryStore;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** South holds its own certificate, but runs another definition than north's, and says in its hello that it is the same. */
+class ImpostorTest {
+    private static final String SCHEMA = """
+            CREATE TABLE student (id INTEGER PRIMARY KEY);
+            CREATE TABLE exam (id INTEGER, campus TEXT, grade INTEGER, note INTEGER, student INTEGER REFERENCES student,
+              PRIMARY KEY (id, campus));
+            CREATE TABLE salary (id INTEGER PRIMARY KEY);
+            CREATE TABLE source (id INTEGER PRIMARY KEY);
+            """;
+    private static final String AGREED =
+            "mapping s: south.source(id: i) -> north.exam(id: i, campus: 'south', grade: i).";
+    private static final String OTHERS = "mapping e: east.source(id: i) -> north.salary(id: i).";
+
+    /** Where a hello has the fingerprint of its sender's definition. */
+    private static final int FINGERPRINT = 3;
+
+    private final Network agreed = network(AGREED + "\n" + OTHERS);
+    private final Engine north = engine(agreed, "north");
+
+    @Test
+    void whatTheMappingGivesIsTaken() {
+        assertThat(isTaken(engine(network(AGREED), "south"), network(AGREED), "south"))
+                .isTrue();
+        assertThat(rows()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "mapping s: south.source(id: i) -> north.salary(id: i).",
+                "mapping s: south.source(id: i) -> north.student(id: i).",
+                "mapping s: south.source(id: i) -> north.exam(id: i, campus: 'east', grade: i).",
+                "mapping s: south.source(id: i) -> north.exam(id: i, campus: 'south', note: i).",
+                "mapping e: south.source(id: i) -> north.exam(id: i, campus: 'south', grade: i).",
+                "mapping x: south.source(id: i) -> north.exam(id: i, campus: 'south', grade: i)."
+            })
+    void whatNoMappingGivesIsRefused(String doctored) {
+        assertThat(isTaken(engine(network(doctored), "south"), network(doctored), "south"))
+                .isFalse();
+        assertThat(rows()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {OTHERS, "mapping s: east.source(id: i) -> north.exam(id: i, campus: 'south', grade: i)."})
+    void aTransactionInAnothersNameIsRefused(String doctored) {
+        assertThat(isTaken(engine(network(doctored), "east"), network(doctored), "east"))
+                .isFalse();
+        assertThat(rows()).isZero();
+    }
+
+    /** Has the impostor commit a row, and carries its frames over south's link until north hangs up. */
+    private boolean isTaken(Engine impostor, Network doctored, String name) {
+        Table source = Objects.requireNonNull(doctored.peer(name).tables().get("source"));
+        impostor.submit(1, null, List.of(new Edit.Insert(source, Map.of(0, new Value.Int(7)))));
+        impostor.connected("north", 1);
+        north.connected("south", 1);
+        byte[][] hellos = new byte[2][];
+        boolean isUp = true;
+        for (long nowMs = 0; nowMs < 20_000; nowMs += 100) {
+            List<Ready.Frame> there = impostor.turn(nowMs, nowMs + 1).frames();
+            List<Ready.Frame> back = north.turn(nowMs, nowMs + 1).frames();
+            hellos[0] = hellos[0] == null ? there.getFirst().bytes() : hellos[0];
+            hellos[1] = hellos[1] == null ? back.getFirst().bytes() : hellos[1];
+            for (Ready.Frame frame : there) {
+                isUp = isUp && north.receive("south", 1, agreeing(frame.bytes(), hellos[1]));
+            }
+            back.forEach(frame -> impostor.receive("north", 1, agreeing(frame.bytes(), hellos[0])));
+        }
+        return isUp;
+    }
+
+    private static byte[] agreeing(byte[] frame, byte[] hello) {
+        byte[] copy = frame.clone();
+        if (frame[0] == hello[0]) {
+            System.arraycopy(hello, FINGERPRINT, copy, FINGERPRINT, Long.BYTES);
+        }
+        return copy;
+    }
+
+    private long rows() {
+        return agreed.peer("north").tables().values().stream()
+                .mapToLong(table -> north.rows(table, null, 10).size())
+                .sum();
+    }
+
+    private static Engine engine(Network network, String name) {
+        Identity identity = new Identity(name, new byte[32], new byte[32], false, name.hashCode());
+        return new Engine(network, identity, new MemoryStore(), Limits.USUAL);
+    }
+
+    private static Network network(String mappings) {
+        Map<String, String> files = new HashMap<>(Map.of("mappings/all.map", mappings));
+        for (String peer : List.of("east", "north", "south")) {
+            files.put("peers/" + peer + "/schema.sql", SCHEMA);
+            files.put("peers/" + peer + "/peer.toml", "api = \"%s:7001\"\nlink = \"%s:8001\"\n".formatted(peer, peer));
+        }
+        return NetworkReader.read(files);
+    }
+}

@@ -1,0 +1,134 @@
+package org.crosswalk.completion;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimap;
+import com.google.common.graph.Traverser;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.crosswalk.exchange.Advert;
+import org.crosswalk.exchange.Entry;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Value;
+
+/** Checks a neighbour's advert against the mappings that it names as its route. */
+final class Licences {
+    /** What a route that ends at this peer allows. {@code ancestors} are the parents of {@code parents}, and theirs. */
+    private record Licence(int origin, int sender, Mapping last, Set<String> parents, Set<String> ancestors) {}
+
+    private static final Licence NONE =
+            new Licence(0, 0, new Mapping("", "", "", List.of(), List.of(), List.of(), List.of()), Set.of(), Set.of());
+    private static final int MAX_REMEMBERED = 4_096;
+
+    private final Catalogue catalogue;
+    private final Peer self;
+    private final Map<List<Integer>, Licence> routes = new HashMap<>();
+
+    private final Supplier<Multimap<Integer, Integer>> feeds = Suppliers.memoize(this::feeds);
+
+    Licences(Catalogue catalogue, String self) {
+        this.catalogue = catalogue;
+        this.self = catalogue.network().peer(self);
+    }
+
+    /** Whether the route leads from the entry's origin by way of the sender, and its last mapping can give this cell. */
+    boolean allow(int sender, Advert advert, Table table, List<Value> key) {
+        if (routes.size() > MAX_REMEMBERED) {
+            routes.clear();
+        }
+        Licence licence = routes.computeIfAbsent(advert.route(), this::of);
+        Entry entry = advert.entry();
+        if (licence.sender() != sender || !mayComeFrom(licence.origin(), entry)) {
+            return false;
+        }
+        for (Mapping.Atom atom : licence.last().head()) {
+            if (atom.table().name().equals(table.name()) && gives(atom, key, entry)) {
+                return true;
+            }
+        }
+        // A mapping also makes the placeholder parents of its rows.
+        return licence.ancestors().contains(table.name())
+                || (licence.parents().contains(table.name()) && key.stream().anyMatch(value -> !value.isReal()));
+    }
+
+    /** A value that has taken a placeholder's place goes on by the placeholder's route, in the name of whoever gave it. */
+    private boolean mayComeFrom(int start, Entry entry) {
+        int origin = entry.source().origin();
+        return origin == start
+                || (entry.conversions() > 0
+                        && Iterables.contains(
+                                Traverser.<Integer>forGraph(feeds.get()::get).breadthFirst(origin), start));
+    }
+
+    private static boolean gives(Mapping.Atom atom, List<Value> key, Entry entry) {
+        Table table = atom.table();
+        for (int i = 0; i < key.size(); i++) {
+            if (!gives(atom, table.key().get(i), key.get(i))) {
+                return false;
+            }
+        }
+        return entry.column() == Relation.EXISTS
+                || entry.kind() == Entry.Kind.FAILED
+                || gives(atom, entry.column(), entry.value());
+    }
+
+    private static boolean gives(Mapping.Atom atom, int position, Value value) {
+        Table.Column column = atom.table().columns().get(position);
+        for (Mapping.Term term : atom.terms()) {
+            if (term.column() == position) {
+                return !(term.value() instanceof Expression.Literal(Value constant))
+                        || !value.isReal()
+                        || value.equals(column.type().fitOrKeep(constant));
+            }
+        }
+        return !value.isReal() || value.equals(column.defaultValue());
+    }
+
+    private Licence of(List<Integer> route) {
+        List<Mapping> mappings = route.stream().map(catalogue::mapping).toList();
+        for (int i = 0; i < mappings.size(); i++) {
+            String next = i + 1 < mappings.size() ? mappings.get(i + 1).source() : self.name();
+            if (!mappings.get(i).target().equals(next)) {
+                return NONE;
+            }
+        }
+        if (mappings.isEmpty()) {
+            return NONE;
+        }
+        Mapping last = mappings.getLast();
+        Set<String> parents = new HashSet<>();
+        Set<String> ancestors = new HashSet<>();
+        last.head().forEach(atom -> atom.table().foreignKeys().forEach(key -> parents.add(key.parent())));
+        parents.forEach(parent -> addParents(parent, ancestors));
+        return new Licence(Ids.of(mappings.getFirst().source()), Ids.of(last.source()), last, parents, ancestors);
+    }
+
+    private Multimap<Integer, Integer> feeds() {
+        Multimap<Integer, Integer> targets = HashMultimap.create();
+        catalogue
+                .network()
+                .mappings()
+                .forEach(mapping -> targets.put(Ids.of(mapping.source()), Ids.of(mapping.target())));
+        return targets;
+    }
+
+    private void addParents(String table, Set<String> parents) {
+        for (Table.ForeignKey key :
+                catalogue.relation(self.name(), table).table().foreignKeys()) {
+            if (parents.add(key.parent())) {
+                addParents(key.parent(), parents);
+            }
+        }
+    }
+}
