@@ -183,7 +183,8 @@ public final class Gatekeeper {
                 .filter(arrival -> Swaps.needsRepair(arrival.gate()))
                 .map(Exchange.Arrival::row)
                 .distinct()
-                .forEach(row -> repairs.attribute(row, doer -> isHidden(doer) || gates.docket().hides(doer))
+                .forEach(row -> repairs.attribute(
+                                row, doer -> isHidden(doer) || gates.docket().hides(doer))
                         .forEach(doer -> rows.computeIfAbsent(doer, _ -> new LinkedHashSet<>())
                                 .add(row)));
         for (Exchange.Arrival arrival : arrivals) {
