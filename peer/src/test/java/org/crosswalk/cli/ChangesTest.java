@@ -1,0 +1,172 @@
+package org.crosswalk.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.cli.Site.run;
+import static org.crosswalk.process.TestNetwork.await;
+import static org.crosswalk.process.TestNetwork.freePort;
+import static org.crosswalk.process.TestNetwork.insertStudents;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.process.TestNetwork;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes of definition on running peer processes. North feeds south. */
+@Timeout(300)
+class ChangesTest {
+    private TestNetwork network;
+    private Path net;
+    private Site site;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        net = folder.resolve("network");
+        site = new Site(net, folder.resolve("data"));
+        network = new TestNetwork(net).campus("north").campus("south").students("north", "south");
+        site.up();
+        site.client("north").commit(insertStudents(1, 3));
+        site.settle();
+    }
+
+    @AfterEach
+    void down() {
+        site.down();
+    }
+
+    @Test
+    void aPeerAMappingAndATableAreAddedToRunningProcesses() throws IOException {
+        network.campus("west").students("south", "west");
+        replace(
+                "peers/north/schema.sql",
+                "CREATE TABLE exam",
+                "CREATE TABLE note (id INT PRIMARY KEY); CREATE TABLE exam");
+        assertThat(run(0, "apply", net, "--preview"))
+                .contains("Adds peers: west", "Adds tables: north.note", "Adds mappings: south_students_west")
+                .contains("Rows may change in: west.student\n", "These keep their rows: south\n")
+                .contains("north (for the role of south)");
+        assertThat(run(1, "sql", net, "north", "SELECT * FROM note")).contains("note");
+
+        String pid = site.pid("north");
+        assertThat(run(0, "apply", net)).contains("Running the new definition: north, south");
+        site.up();
+        site.settle();
+        assertThat(site.pid("north")).isEqualTo(pid);
+        assertThat(site.students("west")).isEqualTo(3);
+        run(0, "sql", net, "north", "INSERT INTO note VALUES (1)");
+    }
+
+    @Test
+    void aPeerThatIsAwayIsNamedAsBehindAndItsEditsAreTranslated() throws Exception {
+        run(0, "offline", net, "north");
+        site.client("north").commit(insertStudents(4, 1));
+        site.kill("north");
+        network.mapping(
+                "north_students_south",
+                "north.student(id: s, name: n), s > 1 -> south.student(id: s, name: upper(n), year: s)");
+        replace("peers/south/schema.sql", "NOT NULL);", "NOT NULL, year INTEGER);");
+        assertThat(run(0, "apply", net))
+                .contains("Changes tables: south.student", "Changes mappings: north_students_south")
+                .contains("Running the new definition: south", "will take it up when started: north");
+        site.settle();
+        assertThat(run(1, "status", net)).contains("older definition at north");
+        assertThat(site.students("south")).isEqualTo(3);
+
+        site.up();
+        run(0, "online", net, "north");
+        site.settle();
+        assertThat(site.rows("south", "SELECT * FROM student ORDER BY id"))
+                .isEqualTo("[[2,\"STUDENT 2\",2],[3,\"STUDENT 3\",3],[4,\"STUDENT 4\",4]]");
+        assertThat(run(0, "status", net)).doesNotContain("definition");
+    }
+
+    @Test
+    void distrustAndARemovedMappingTakeRowsAwayAndUndoingThemBringsThemBack() throws IOException {
+        String distrust = "[trust]\ndistrust = [\"north\"]\n";
+        Path toml = net.resolve("peers/south/peer.toml");
+        Files.writeString(toml, Files.readString(toml) + distrust);
+        assertThat(apply()).contains("Changes the trust of: south");
+        assertThat(site.students("south")).isZero();
+
+        replace("peers/south/peer.toml", distrust, "");
+        apply();
+        assertThat(site.students("south")).isEqualTo(3);
+
+        Files.delete(net.resolve("mappings/north_students_south.map"));
+        assertThat(apply()).contains("Removes mappings: north_students_south");
+        assertThat(site.students("south")).isZero();
+    }
+
+    @Test
+    void anUnsafeChangeIsRefusedAndRetiringNeedsConsent() throws Exception {
+        replace("peers/north/schema.sql", "VARCHAR(20)", "VARCHAR(10)");
+        assertThat(run(1, "apply", net)).contains("unsafe", "north.student, column 2 is no longer name VARCHAR(20)");
+        assertThat(run(1, "up", net, "--data", site.data())).contains("unsafe");
+        site.client("north").commit(insertStudents(4, 1));
+        site.settle();
+
+        PrivateFiles.deleteAll(net.resolve("peers/north"));
+        PrivateFiles.deleteAll(net.resolve("mappings"));
+        assertThat(run(1, "apply", net)).contains("Removes peers: north", "--drop-rows");
+        assertThat(site.students("south")).isEqualTo(4);
+        run(0, "apply", net, "--drop-rows");
+        site.settle();
+        assertThat(site.students("south")).isZero();
+        await(
+                "north has stopped",
+                () -> Files.readString(site.data().resolve("north.log")).contains("is retired"));
+    }
+
+    @Test
+    void oneCommandMakesALaptopThatRunsFromItsBundle() throws Exception {
+        run(0, "sql", net, "north", "INSERT INTO exam (student, course) VALUES (1, 'L1'), (1, 'A1'), (2, 'L1')");
+        assertThat(run(1, "laptop", net, "north", "ada", "--where", "exam: cours = 'L1'"))
+                .contains("cours");
+        assertThat(run(1, "laptop", net, "north", "ada", "--where", "exam: TRUE), (TRUE"))
+                .contains("not a condition");
+        assertThat(net.resolve("peers/ada")).doesNotExist();
+
+        Path bundle = net.resolveSibling("bundle");
+        run(
+                0,
+                "laptop",
+                net,
+                "north",
+                "ada",
+                "--where",
+                "student: id = 1",
+                "--where",
+                "exam: course LIKE 'L%'",
+                "--may-delete",
+                "--api",
+                "127.0.0.1:" + freePort(),
+                "--bundle",
+                bundle);
+        assertThat(bundle.resolve("secrets").toFile().list()).containsExactly("ada");
+        new Site(bundle, site.data()).up("ada");
+        site.settle();
+        assertThat(site.rows("ada", "SELECT student, course FROM exam")).isEqualTo("[[1,\"L1\"]]");
+
+        run(0, "offline", bundle, "ada");
+        run(0, "sql", bundle, "ada", "UPDATE student SET name = 'Ada'; DELETE FROM exam");
+        run(0, "online", bundle, "ada");
+        site.settle();
+        assertThat(site.rows("south", "SELECT name FROM student WHERE id = 1")).isEqualTo("[[\"Ada\"]]");
+        assertThat(site.rows("north", "SELECT count(*) FROM exam")).isEqualTo("[[2]]");
+    }
+
+    private String apply() {
+        String said = run(0, "apply", net);
+        site.settle();
+        return said;
+    }
+
+    private void replace(String file, String text, String other) throws IOException {
+        Files.writeString(net.resolve(file), Files.readString(net.resolve(file)).replace(text, other));
+    }
+}
