@@ -23,6 +23,8 @@ import org.crosswalk.value.Value;
 final class OwnEditsShowAtOnce implements Checker {
     private final Scene scene;
     private final Map<Attempt, List<Tables>> shownSinceSent = new HashMap<>();
+    private final Map<String, Tables> lastShown = new HashMap<>();
+    private final Map<String, Tables> shownBefore = new HashMap<>();
     private final Set<String> shownWithOthers = new HashSet<>();
 
     OwnEditsShowAtOnce(Scene scene) {
@@ -42,14 +44,20 @@ final class OwnEditsShowAtOnce implements Checker {
         if (step.transactions().size() > 1) {
             step.transactions().stream().filter(id -> id.startsWith(peer + ":")).forEach(shownWithOthers::add);
         }
+        Tables before = lastShown.getOrDefault(peer, new Tables(tables.peer()));
+        step.transactions().stream()
+                .filter(id -> id.startsWith(peer + ":"))
+                .forEach(id -> shownBefore.putIfAbsent(id, before));
         startedOver(peer, tables);
     }
 
     @Override
     public void startedOver(String peer, Tables tables) {
+        Tables copy = tables.copy();
+        lastShown.put(peer, copy);
         shownSinceSent.forEach((attempt, shown) -> {
             if (attempt.peer().equals(peer) && !attempt.isAnswered()) {
-                shown.add(tables.copy());
+                shown.add(copy);
             }
         });
     }
@@ -57,10 +65,12 @@ final class OwnEditsShowAtOnce implements Checker {
     @Override
     public void acknowledged(Attempt attempt, String transaction) {
         List<Tables> shown = Objects.requireNonNull(shownSinceSent.remove(attempt));
+        // Another transaction of the peer may have gone first.
+        Tables before = Objects.requireNonNullElse(shownBefore.remove(transaction), shown.getFirst());
         List<Change> plain = IntStream.range(0, attempt.changes().size())
                 .filter(i -> isFinal(attempt, i))
                 .mapToObj(attempt.changes()::get)
-                .filter(change -> !mayMerge(change, shown.getFirst()))
+                .filter(change -> !mayMerge(change, before))
                 .toList();
         if (!shownWithOthers.contains(transaction)
                 && shown.stream().noneMatch(tables -> plain.stream().allMatch(change -> shows(tables, change)))) {
