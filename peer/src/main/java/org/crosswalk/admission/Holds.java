@@ -101,7 +101,7 @@ public final class Holds {
 
     @Nullable
     Reason get(Stamp stamp) {
-        byte[] value = count() == 0 ? null : batch.get(key(stamp));
+        byte[] value = batch.hasNone(COUNT) ? null : batch.get(key(stamp));
         return value == null ? null : read(value);
     }
 

@@ -1,8 +1,11 @@
 package org.crosswalk.completion;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -16,9 +19,11 @@ public final class Docket {
     public record Item(long serial, Cleared cleared) {}
 
     private static final String COUNT = "on the docket";
+    private static final int MAX_REMEMBERED = 4_096;
 
     private final Batch batch;
     private final Waiting waiting;
+    private final Map<Stamp, Optional<Boolean>> remembered = new HashMap<>();
 
     Docket(Batch batch, Waiting waiting) {
         this.batch = batch;
@@ -49,6 +54,7 @@ public final class Docket {
                 .flag(cleared.mayPark());
         batch.put(Space.DOCKET.key().fixed64(item.serial()), out);
         batch.count(COUNT, 1);
+        remembered.remove(cleared.transaction());
         if (!cleared.isLate()) {
             batch.put(key(cleared.transaction()), new Encoder().flag(cleared.hasWaited()));
         }
@@ -66,6 +72,7 @@ public final class Docket {
         Cleared cleared = item.cleared();
         batch.delete(Space.DOCKET.key().fixed64(item.serial()));
         batch.count(COUNT, -1);
+        remembered.remove(cleared.transaction());
         if (!cleared.isLate()) {
             batch.delete(key(cleared.transaction()));
         }
@@ -79,13 +86,30 @@ public final class Docket {
     }
 
     public boolean hides(Stamp transaction) {
-        return !isEmpty() && batch.get(key(transaction)) != null;
+        return hasWaited(transaction).isPresent();
     }
 
     /** To admission, one that has waited still does. */
     boolean keepsWaiting(Stamp transaction) {
-        byte[] hasWaited = isEmpty() ? null : batch.get(key(transaction));
-        return hasWaited != null && new Decoder(hasWaited).flag();
+        return hasWaited(transaction).orElse(false);
+    }
+
+    /** Drops what it has in memory, after its batch was changed by other means. */
+    void forget() {
+        remembered.clear();
+    }
+
+    /** Nothing, unless it is hidden. */
+    private Optional<Boolean> hasWaited(Stamp transaction) {
+        if (batch.hasNone(COUNT)) {
+            return Optional.empty();
+        }
+        if (remembered.size() > MAX_REMEMBERED) {
+            forget();
+        }
+        return remembered.computeIfAbsent(
+                transaction,
+                _ -> Optional.ofNullable(batch.get(key(transaction))).map(flag -> new Decoder(flag).flag()));
     }
 
     private static Encoder key(Stamp transaction) {

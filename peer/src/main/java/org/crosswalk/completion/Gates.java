@@ -97,6 +97,7 @@ public final class Gates {
     /** Drops what it has in memory of its batch. */
     public void forget() {
         waiting.forget();
+        docket.forget();
     }
 
     boolean isInOutage() {

@@ -18,5 +18,5 @@ public record Limits(
         int fewClaims,
         int accessesPerTask,
         long slowMs) {
-    public static final Limits USUAL = new Limits(200, 600, 2_000, 256 * 1024, 64, 40_000, 4_000);
+    public static final Limits USUAL = new Limits(200, 600, 2_000, 256 * 1024, 64, 30_000, 4_000);
 }

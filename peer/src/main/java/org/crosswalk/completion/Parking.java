@@ -52,7 +52,7 @@ final class Parking {
 
     /** Returns whether it was parked. */
     boolean remove(Stamp transaction) {
-        byte[] value = isEmpty() ? null : batch.get(key(transaction));
+        byte[] value = batch.hasNone(ALL) ? null : batch.get(key(transaction));
         if (value != null) {
             Decoder in = new Decoder(value);
             batch.count(WAITING, in.flag() ? -1 : 0);

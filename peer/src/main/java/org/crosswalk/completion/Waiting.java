@@ -28,7 +28,7 @@ public final class Waiting {
     }
 
     public boolean has(Stamp transaction) {
-        if (batch.counter(COUNT) == 0) {
+        if (batch.hasNone(COUNT)) {
             return false;
         }
         if (remembered.size() > MAX_REMEMBERED) {

@@ -78,6 +78,7 @@ final class Core {
     /** Answers in this turn or a later one. The clock gives the time of day of the current turn. */
     void commit(@Nullable String id, List<Edit> edits, LongSupplier wallMs, Consumer<Outcome> answer) {
         foreman.submit(
+                edits.size(),
                 on -> {
                     Prepared prepared = on.prepare(id, edits, on.isBranch() ? blank : log.draw(wallMs.getAsLong()));
                     return on.isBranch() && prepared instanceof Prepared.Commit commit
@@ -118,7 +119,7 @@ final class Core {
     }
 
     private void receive(Stamp carrier, List<Delivery> deliveries, Consumer<Exchange.Result> then) {
-        foreman.submit(on -> on.exchange().receive(carrier, deliveries), then);
+        foreman.submit(deliveries.size(), on -> on.exchange().receive(carrier, deliveries), then);
     }
 
     private void addStep(Showing showing) {

@@ -66,13 +66,20 @@ final class Foreman {
         batch = bench.parts().batch();
     }
 
-    /** Does the work in this turn or a later one, and hands on its result. */
-    <T> void submit(Function<Bench, T> work, Consumer<T> then) {
-        attempt(new Task<>(work, then));
+    /** Does the work, which has at least so many rows, in this turn or a later one, and hands on its result. */
+    <T> void submit(int rows, Function<Bench, T> work, Consumer<T> then) {
+        if (isSureToBeLarge(rows)) {
+            large.add(new Task<>(work, then));
+        } else {
+            attempt(new Task<>(work, then));
+        }
     }
 
     /** Does the work now, or returns null and leaves it undone. */
-    <T> @Nullable T tryNow(Function<Bench, T> work) {
+    <T> @Nullable T tryNow(int rows, Function<Bench, T> work) {
+        if (isSureToBeLarge(rows)) {
+            return null;
+        }
         try {
             return restricted(() -> work.apply(bench));
         } catch (Batch.Overstep _) {
@@ -122,6 +129,11 @@ final class Foreman {
         runs++;
         run = new Run(large.element(), batch.branch(), outfitter.freeze(), lastToken);
         return run;
+    }
+
+    /** Each row is read and written. */
+    private boolean isSureToBeLarge(int rows) {
+        return 2 * rows > accessesPerTask && mayPutOff.getAsBoolean();
     }
 
     private void attempt(Task<?> task) {

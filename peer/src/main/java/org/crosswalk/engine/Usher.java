@@ -52,8 +52,9 @@ final class Usher {
         List<Cleared> repairs =
                 cleared.stream().filter(each -> each.transaction().isRepair()).toList();
         if (items.isEmpty() && !cleared.isEmpty()) {
+            int rows = cleared.stream().mapToInt(each -> each.rows().size()).sum();
             Showing together = repairs.isEmpty()
-                    ? foreman.tryNow(on -> on.show(cleared, Set.of()))
+                    ? foreman.tryNow(rows, on -> on.show(cleared, Set.of()))
                     : bench.show(cleared, Set.of());
             if (together != null) {
                 publish.accept(together);
@@ -107,6 +108,7 @@ final class Usher {
         record Done(Showing shown, boolean wasJob) {}
         submitted.add(item.serial());
         foreman.submit(
+                item.cleared().rows().size(),
                 on -> {
                     on.gates().docket().remove(item);
                     return new Done(on.show(List.of(item.cleared()), Set.of()), on.isBranch());

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -50,8 +49,6 @@ public final class Batch {
     private final Map<String, Long> counters = new HashMap<>();
     /** Each with the value that it has in the store. */
     private final Map<String, Long> changedCounters = new HashMap<>();
-    /** The counters that a branch has found to be zero, and so may have spared itself a read. */
-    private final Set<String> zeros = new HashSet<>();
 
     /** How to take back each change since the first mark, and where in that list each mark stands. */
     private final List<Runnable> undoing = new ArrayList<>();
@@ -94,16 +91,21 @@ public final class Batch {
         write(key, DELETED);
     }
 
+    /** In a branch it may be out of date, without that keeping the branch from being merged. */
     public long counter(String name) {
-        long value = value(name);
-        if (value == 0 && store == null) {
-            zeros.add(name);
-        }
-        return value;
+        return counters.computeIfAbsent(name, _ -> {
+            byte[] value = contents.get(Space.COUNTER.key().text(name).toBytes());
+            return value == null ? 0 : new Decoder(value).number();
+        });
+    }
+
+    /** Whether a look for what this counts can be spared. A branch must look, so that the key is in its footing. */
+    public boolean hasNone(String counter) {
+        return store != null && counter(counter) == 0;
     }
 
     public void setCounter(String name, long value) {
-        long before = value(name);
+        long before = counter(name);
         if (before != value) {
             onUndo(() -> counters.put(name, before));
             counters.put(name, value);
@@ -113,7 +115,7 @@ public final class Batch {
 
     /** Adds to a counter, and returns its new value. */
     public long count(String name, long more) {
-        long value = value(name) + more;
+        long value = counter(name) + more;
         setCounter(name, value);
         return value;
     }
@@ -200,21 +202,17 @@ public final class Batch {
         return new Branch(requireNonNull(store).snapshot());
     }
 
-    /**
-     * Takes over the writes of a closed branch, unless its footing has changed. Counters are added up: a branch may depend
-     * only on whether one is zero.
-     */
+    /** Takes over the writes of a closed branch, unless its footing has changed. Changes to counters are added up. */
     public boolean merge(Branch branch) {
         Batch other = branch.batch();
         noteChanges();
         List<byte[]> changed = requireNonNull(sinceBranch);
         sinceBranch = null;
         if (changed.stream()
-                        .anyMatch(key -> key[0] != COUNTERS && branch.footing().has(key))
-                || other.zeros.stream().anyMatch(name -> value(name) != other.changedCounters.getOrDefault(name, 0L))) {
+                .anyMatch(key -> key[0] != COUNTERS && branch.footing().has(key))) {
             return false;
         }
-        other.changedCounters.forEach((name, before) -> count(name, other.value(name) - before));
+        other.changedCounters.forEach((name, before) -> count(name, other.counter(name) - before));
         writes.forEach(other.writes::putIfAbsent);
         writes = other.writes;
         return true;
@@ -238,7 +236,7 @@ public final class Batch {
     public void commit() {
         changedCounters
                 .keySet()
-                .forEach(name -> put(Space.COUNTER.key().text(name), new Encoder().number(value(name))));
+                .forEach(name -> put(Space.COUNTER.key().text(name), new Encoder().number(counter(name))));
         changedCounters.clear();
         if (!writes.isEmpty()) {
             noteChanges();
@@ -256,13 +254,6 @@ public final class Batch {
     private byte @Nullable [] get(byte[] key) {
         byte[] written = writes.get(key);
         return written == null ? contents.get(key) : unlessDeleted(written);
-    }
-
-    private long value(String counter) {
-        return counters.computeIfAbsent(counter, _ -> {
-            byte[] value = contents.get(Space.COUNTER.key().text(counter).toBytes());
-            return value == null ? 0 : new Decoder(value).number();
-        });
     }
 
     private void write(byte[] key, byte[] value) {
