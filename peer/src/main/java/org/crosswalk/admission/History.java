@@ -37,7 +37,7 @@ record History(
                 row,
                 policy,
                 Gate::visible,
-                news -> news.gate().visible() || isWaiting.test(news.at().stamp()))) {
+                news -> news.gate().visible() || (isWaiting.test(news.at().stamp()) && !row.isOvertaken(news)))) {
             Stamp source = candidate.entry().source();
             Lifetime life = candidate.standing().byTransaction();
             for (int i = 0; i < life.spells() && !candidate.entry().isMarker(); i++) {

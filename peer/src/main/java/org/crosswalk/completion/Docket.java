@@ -55,9 +55,7 @@ public final class Docket {
         batch.put(Space.DOCKET.key().fixed64(item.serial()), out);
         batch.count(COUNT, 1);
         remembered.remove(cleared.transaction());
-        if (!cleared.isLate()) {
-            batch.put(key(cleared.transaction()), new Encoder().flag(cleared.hasWaited()));
-        }
+        batch.put(key(cleared.transaction(), cleared.isLate()), new Encoder().flag(cleared.hasWaited()));
         if (cleared.hasWaited() && !cleared.rows().isEmpty()) {
             // Later ones of its origin may show already, so it must stay on the list.
             waiting.list(
@@ -73,9 +71,7 @@ public final class Docket {
         batch.delete(Space.DOCKET.key().fixed64(item.serial()));
         batch.count(COUNT, -1);
         remembered.remove(cleared.transaction());
-        if (!cleared.isLate()) {
-            batch.delete(key(cleared.transaction()));
-        }
+        batch.delete(key(cleared.transaction(), cleared.isLate()));
         if (cleared.hasWaited()) {
             waiting.unlist(cleared.transaction());
         }
@@ -87,6 +83,10 @@ public final class Docket {
 
     public boolean hides(Stamp transaction) {
         return hasWaited(transaction).isPresent();
+    }
+
+    boolean hasLate(Stamp transaction) {
+        return !isEmpty() && batch.get(key(transaction, true)) != null;
     }
 
     /** To admission, one that has waited still does. */
@@ -109,10 +109,10 @@ public final class Docket {
         }
         return remembered.computeIfAbsent(
                 transaction,
-                _ -> Optional.ofNullable(batch.get(key(transaction))).map(flag -> new Decoder(flag).flag()));
+                _ -> Optional.ofNullable(batch.get(key(transaction, false))).map(flag -> new Decoder(flag).flag()));
     }
 
-    private static Encoder key(Stamp transaction) {
-        return transaction.write(Space.CLEARED.key());
+    private static Encoder key(Stamp transaction, boolean isLate) {
+        return transaction.write(Space.CLEARED.key()).flag(isLate);
     }
 }

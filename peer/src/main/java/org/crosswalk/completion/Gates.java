@@ -161,18 +161,21 @@ public final class Gates {
         return true;
     }
 
+    /** A gate that needs nothing but its carrier is opened with that, even if it has come late. */
     private boolean isWithheld(Gate gate) {
-        return (gate.returned() || !parts.policy().isOwn(gate.carrier())) && parking.has(gate.carrier());
+        Stamp carrier = gate.carrier();
+        return (gate.returned() || !parts.policy().isOwn(carrier))
+                && (parking.has(carrier) || docket.hasLate(carrier))
+                && gate.needs().stream().allMatch(carrier::equals);
     }
 
     private void open(RowId row, Stamp transaction, Opening opening) {
         boolean isHalfDone = isHalfDone(row);
         Rows.Opened more = parts.rows().open(row, gate -> {
-            boolean opens = !(isHalfDone && Swaps.needsRepair(gate)) && mayOpen(gate);
-            if (opens && isWithheld(gate) && !gate.carrier().equals(transaction)) {
-                parcels.add(gate.carrier(), List.of(row), List.of());
+            if (!gate.carrier().equals(transaction) && isWithheld(gate)) {
                 return false;
             }
+            boolean opens = !(isHalfDone && Swaps.needsRepair(gate)) && mayOpen(gate);
             if (!opens) {
                 opening.closed().add(new Exchange.Arrival(row, gate));
             }

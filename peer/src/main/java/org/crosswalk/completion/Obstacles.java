@@ -43,6 +43,7 @@ final class Obstacles {
     boolean add(Claim claim) {
         boolean concerns = claim.parts().stream().anyMatch(part -> prospects.hasWay(claim, part));
         if (concerns) {
+            claim.parts().forEach(part -> prospects.noteRouting(claim, part));
             batch.put(key(claim), claim.write(new Encoder()));
             batch.count(COUNT, 1);
         }

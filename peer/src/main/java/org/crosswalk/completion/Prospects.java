@@ -39,6 +39,18 @@ final class Prospects {
         return !waysOf(claim, part).isEmpty();
     }
 
+    /** A stuck routing row that is meant for this peer will open the way for its subject, so it serves as a scout. */
+    void noteRouting(Claim claim, Claim.Part part) {
+        Relation table = catalogue.relation(part.table());
+        for (Way way : part.key().size() == table.table().key().size() ? waysOf(claim, part) : List.<Way>of()) {
+            if (!way.constants().isEmpty() && mayHave(table, part, way.constants())) {
+                table.table().key().stream()
+                        .filter(column -> !way.constants().containsKey(column))
+                        .forEach(column -> sightings.noteScout(part.key().get(table.keyPosition(column))));
+            }
+        }
+    }
+
     /** The ways that are open, to a peer that has some of the transaction or has none. */
     List<Way> of(Claim claim, Claim.Part part, boolean hasSome) {
         Relation table = catalogue.relation(part.table());

@@ -81,7 +81,7 @@ public final class Sightings {
         lastSubject = Value.NULL;
     }
 
-    void noteScout(int tag) {
+    public void noteScout(int tag) {
         write(SUBJECT, tag, Batch.NOTHING);
     }
 
