@@ -120,7 +120,7 @@ public final class Gatekeeper {
     /** Judges the transactions that are due, the oldest first, until that makes a large step. */
     public List<Cleared> next() {
         List<Cleared> cleared = new ArrayList<>();
-        for (int rows = 0; !due.isEmpty() && rows < ROWS_PER_STEP; ) {
+        for (int rows = 0; !due.isEmpty() && (rows < ROWS_PER_STEP || !unparkedForGood.isEmpty()); ) {
             Stamp transaction = due.removeFirst();
             boolean hasWaited = waiting.has(transaction);
             boolean wasParked = parking.remove(transaction);
@@ -146,7 +146,7 @@ public final class Gatekeeper {
         }
     }
 
-    /** Gives all that is parked another turn, if nothing is left that it could wait for. */
+    /** Gives all that is parked a last turn together, if nothing is left to wait for: it may need each other. */
     public void unpark() {
         if (due.isEmpty() && !gates.isInOutage()) {
             unparkedForGood.addAll(parking.all());
@@ -199,13 +199,13 @@ public final class Gatekeeper {
         }
         rows.forEach((transaction, behind) -> {
             long serial = parcels.add(transaction, behind, transaction.equals(carrier) ? edits : List.of());
-            // More of an edit may be right behind this, so what has been judged is judged again only when a claim is
-            // closed.
-            if (hasBeenShown(transaction) ? obstacles.of(transaction).isEmpty() : !waiting.has(transaction)) {
+            // More may be right behind this, so what has been judged is judged again only when a claim is closed.
+            if (transaction.isRepair()
+                    || (hasBeenShown(transaction) ? obstacles.of(transaction).isEmpty() : !waiting.has(transaction))) {
                 Pending entry = pend(transaction);
                 entry.parcels.add(serial);
                 entry.cameBy = transaction.equals(carrier) ? link : entry.cameBy;
-            } else if (!waiting.has(transaction) && !transaction.isRepair() && !behind.isEmpty()) {
+            } else if (!waiting.has(transaction) && !behind.isEmpty()) {
                 parking.withhold(transaction);
             }
         });

@@ -53,7 +53,7 @@ final class Usher {
                 cleared.stream().filter(each -> each.transaction().isRepair()).toList();
         if (items.isEmpty() && !cleared.isEmpty()) {
             int rows = cleared.stream().mapToInt(each -> each.rows().size()).sum();
-            Showing together = repairs.isEmpty()
+            Showing together = repairs.isEmpty() && cleared.stream().allMatch(Cleared::mayPark)
                     ? foreman.tryNow(rows, on -> on.show(cleared, Set.of()))
                     : bench.show(cleared, Set.of());
             if (together != null) {
