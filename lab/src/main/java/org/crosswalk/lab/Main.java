@@ -4,6 +4,7 @@ import org.crosswalk.lab.faults.FaultsCommand;
 import org.crosswalk.lab.rivals.RivalsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
 import org.crosswalk.lab.simulation.SimulateCommand;
+import org.crosswalk.lab.stalls.StallsCommand;
 import org.crosswalk.lab.week.WeekCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -21,6 +22,7 @@ import picocli.CommandLine.ScopeType;
             FaultsCommand.class,
             SimulateCommand.class,
             WeekCommand.class,
+            StallsCommand.class,
             RivalsCommand.class,
         })
 public final class Main {
