@@ -19,6 +19,7 @@ public final class Docket {
     public record Item(long serial, Cleared cleared) {}
 
     private static final String COUNT = "on the docket";
+    private static final String WAITED = "on the docket after waiting";
     private static final int MAX_REMEMBERED = 4_096;
 
     private final Batch batch;
@@ -54,6 +55,7 @@ public final class Docket {
                 .flag(cleared.mayPark());
         batch.put(Space.DOCKET.key().fixed64(item.serial()), out);
         batch.count(COUNT, 1);
+        batch.count(WAITED, cleared.hasWaited() ? 1 : 0);
         remembered.remove(cleared.transaction());
         batch.put(key(cleared.transaction(), cleared.isLate()), new Encoder().flag(cleared.hasWaited()));
         if (cleared.hasWaited() && !cleared.rows().isEmpty()) {
@@ -70,6 +72,7 @@ public final class Docket {
         Cleared cleared = item.cleared();
         batch.delete(Space.DOCKET.key().fixed64(item.serial()));
         batch.count(COUNT, -1);
+        batch.count(WAITED, cleared.hasWaited() ? -1 : 0);
         remembered.remove(cleared.transaction());
         batch.delete(key(cleared.transaction(), cleared.isLate()));
         if (cleared.hasWaited()) {
@@ -77,8 +80,8 @@ public final class Docket {
         }
     }
 
-    boolean isEmpty() {
-        return batch.counter(COUNT) == 0;
+    boolean keepsAnyWaiting() {
+        return batch.counter(WAITED) > 0;
     }
 
     public boolean hides(Stamp transaction) {
@@ -86,7 +89,7 @@ public final class Docket {
     }
 
     boolean hasLate(Stamp transaction) {
-        return !isEmpty() && batch.get(key(transaction, true)) != null;
+        return !batch.hasNone(COUNT) && batch.get(key(transaction, true)) != null;
     }
 
     /** To admission, one that has waited still does. */

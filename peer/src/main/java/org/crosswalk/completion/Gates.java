@@ -101,7 +101,7 @@ public final class Gates {
     }
 
     boolean isInOutage() {
-        return waiting.count() > parking.waiting() || Obstacles.areAny(parts.batch()) || !docket.isEmpty();
+        return waiting.count() > parking.waiting() || Obstacles.areAny(parts.batch()) || docket.keepsAnyWaiting();
     }
 
     boolean isShown(Stamp transaction, Gate gate) {

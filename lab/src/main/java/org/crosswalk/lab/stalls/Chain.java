@@ -88,7 +88,9 @@ final class Chain implements AutoCloseable {
     }
 
     long number(String peer, String sql) throws IOException {
-        return api(peer).query(sql).getFirst().getFirst() instanceof Value.Decimal number ? number.value().longValue() : 0;
+        return api(peer).query(sql).getFirst().getFirst() instanceof Value.Decimal number
+                ? number.value().longValue()
+                : 0;
     }
 
     @Override
