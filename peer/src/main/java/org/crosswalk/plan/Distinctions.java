@@ -52,7 +52,7 @@ public final class Distinctions {
         }
         Set<Integer> dependent = new HashSet<>(List.of(slot));
         List<Body.Atom> lookUps = body.atoms().stream()
-                .filter(other -> isLookUp(atom, use, other))
+                .filter(other -> isLookUp(atom, use, other) && alwaysAnswers(rule, other))
                 .toList();
         lookUps.forEach(lookUp -> lookUp.slots().forEach(dependent::add));
         long uses = body.atoms().stream()
@@ -96,7 +96,8 @@ public final class Distinctions {
         }
     }
 
-    /** Whether a foreign key promises that the other atom has a row for every value of this cell. */
+    /** Whether a foreign key promises that the other atom has a row for every value of this cell. A winner without one is held here.
+ */
     private static boolean isLookUp(Body.Atom atom, Body.Use use, Body.Atom other) {
         return other.key().equals(List.of(use.slot()))
                 && atom.relation().table().foreignKeys().stream()
@@ -104,6 +105,21 @@ public final class Distinctions {
                                 && key.parent().equals(other.relation().table().name())
                                 && key.parentColumns()
                                         .equals(other.relation().table().key()));
+    }
+
+    /** Whether no row of a look-up table can give a NULL, which is no entry and so would not beat the loser further on. */
+    private static boolean alwaysAnswers(Rule rule, Body.Atom lookUp) {
+        List<Integer> answers = lookUp.cells().stream().map(Body.Use::slot).toList();
+        return answers.stream().noneMatch(rule.body()::mayBeNull)
+                && rule.cells().stream()
+                        .noneMatch(cell -> cell.term() instanceof Term.Computed term
+                                && term.slots().stream().anyMatch(answers::contains)
+                                && mentionsNull(term.expression()));
+    }
+
+    private static boolean mentionsNull(Expression expression) {
+        return expression.equals(new Expression.Literal(Value.NULL))
+                || expression.operands().stream().anyMatch(Distinctions::mentionsNull);
     }
 
     private static Value evaluate(Expression expression, int slot, Value value) {
