@@ -76,7 +76,7 @@ final class Conclusions {
         int depth = 0;
         boolean readsFailure = false;
         for (Pass pass : passes) {
-            depth = Math.max(depth, pass.entry().depth() + rule.cost(slots));
+            depth = Math.max(depth, pass.entry().depth() + rule.toll().forMatch(slots));
             readsFailure |= pass.entry().kind() == Entry.Kind.FAILED;
         }
         Value value = readsFailure ? null : evaluate(cell.term(), slots);

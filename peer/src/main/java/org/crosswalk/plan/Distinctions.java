@@ -97,7 +97,7 @@ public final class Distinctions {
     }
 
     /** Whether a foreign key promises that the other atom has a row for every value of this cell. A winner without one is held here.
- */
+     */
     private static boolean isLookUp(Body.Atom atom, Body.Use use, Body.Atom other) {
         return other.key().equals(List.of(use.slot()))
                 && atom.relation().table().foreignKeys().stream()

@@ -1,11 +1,14 @@
 package org.crosswalk.plan;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.crosswalk.value.Expression;
 
 /** How values flow between the columns of the whole network: which lie on cycles, and which can hold placeholders. */
 final class Flows {
@@ -37,7 +41,9 @@ final class Flows {
     /** The cycles that can make rows, and whether they can from real values, and not only as placeholder parents. */
     private final Map<Integer, Boolean> cyclesWithKeys = new HashMap<>();
 
-    private final Map<Integer, Set<Object>> makersOnCycle = new HashMap<>();
+    private final SetMultimap<Integer, Expression> makersOnCycle = HashMultimap.create();
+    private final SetMultimap<Integer, Term> inventorsOnCycle = HashMultimap.create();
+    private final Multiset<Integer> columnsOnCycle = HashMultiset.create();
     private final Map<Integer, Set<Node>> downstream = new HashMap<>();
 
     Flows(Map<Body, List<Head>> mappings) {
@@ -46,10 +52,13 @@ final class Flows {
         mappings.forEach((body, heads) -> heads.forEach(head -> noteKeyedCycles(body, head)));
         spreadPlaceholders(mappings);
         mappings.forEach((body, heads) -> heads.forEach(head -> head.terms().forEach((column, term) -> {
-            if (term instanceof Term.Computed computed && isEndless(body, head.relation(), column, term)) {
-                makersOnCycle
-                        .computeIfAbsent(node(head.relation(), column).cycle, _ -> new HashSet<>())
-                        .add(computed.expression());
+            if (isEndless(body, head.relation(), column, term)) {
+                int cycle = node(head.relation(), column).cycle;
+                if (term instanceof Term.Computed computed) {
+                    makersOnCycle.put(cycle, computed.expression());
+                } else {
+                    inventorsOnCycle.put(cycle, term);
+                }
             }
         })));
     }
@@ -86,9 +95,16 @@ final class Flows {
 
     /** How many different expressions make new values on the cycle of this column. */
     int makers(Relation relation, int column) {
-        return makersOnCycle
-                .getOrDefault(node(relation, column).cycle, Set.of())
-                .size();
+        return makersOnCycle.get(node(relation, column).cycle).size();
+    }
+
+    /** How many different terms invent values on it. */
+    int inventors(Relation relation, int column) {
+        return inventorsOnCycle.get(node(relation, column).cycle).size();
+    }
+
+    int columnsOnCycle(Relation relation, int column) {
+        return columnsOnCycle.count(node(relation, column).cycle);
     }
 
     long family(Column column) {
@@ -157,6 +173,7 @@ final class Flows {
         for (Node root : finished.reversed()) {
             for (Node member : root.cycle < 0 ? backwards.breadthFirst(root) : List.<Node>of()) {
                 member.cycle = cycle;
+                columnsOnCycle.add(cycle);
             }
             cycle++;
         }

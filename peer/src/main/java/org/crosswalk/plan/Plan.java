@@ -25,9 +25,6 @@ public record Plan(
         List<Identifier> identifiers,
         Map<Relation, Set<Integer>> nullable,
         Distinctions distinctions) {
-    private static final int SELF_JOIN_COST = Rule.MAX_DEPTH / 2 + 1;
-    private static final int MAX_BRANCHING_COST = 16;
-
     public static Plan of(Catalogue catalogue, String peer) {
         List<Inventor.Key> inventedKeys = new ArrayList<>();
         Map<Body, List<Head>> drafts = new LinkedHashMap<>();
@@ -50,8 +47,15 @@ public record Plan(
             Body body = Body.of(mapping, catalogue);
             List<Head> heads = Heads.of(mapping, body, catalogue, echoes);
             for (int i = 0; i < heads.size(); i++) {
-                if (flows.fires(body, heads.get(i))) {
-                    rules.add(compile(mapping, i, body, heads.get(i), flows, lineage, own.size()));
+                Head head = heads.get(i);
+                if (flows.fires(body, head)) {
+                    rules.add(Rules.compile(
+                            Ids.of(mapping.name() + "#" + i),
+                            Ids.of(mapping.name()),
+                            body,
+                            head,
+                            Toll.of(body, head, flows, own.size()),
+                            lineage.echoes(body, head)));
                 }
             }
         }
@@ -65,48 +69,6 @@ public record Plan(
                 identifiers,
                 nullable(rules),
                 new Distinctions(rules, catalogue.relationsOf(peer), flows));
-    }
-
-    private static Rule compile(
-            Mapping mapping, int number, Body body, Head head, Flows flows, Lineage lineage, int mappings) {
-        int cost = 0;
-        List<Integer> reinvented = new ArrayList<>();
-        for (Map.Entry<Integer, Term> cell : head.terms().entrySet()) {
-            int column = cell.getKey();
-            Term term = cell.getValue();
-            if (!flows.isEndless(body, head.relation(), column, term)) {
-                continue;
-            }
-            List<Integer> returning = term.slots().stream()
-                    .filter(slot -> flows.returns(body, slot, head.relation(), column))
-                    .toList();
-            reinvented.addAll(returning);
-            if (!flows.makesRowsFromRealValues(head.relation(), column)) {
-                continue;
-            }
-            if (squaresRows(body, returning)) {
-                cost = Math.max(cost, SELF_JOIN_COST);
-            } else if (term instanceof Term.Computed) {
-                // The more ways there are to go on, the sooner the chase is stopped: after some thousand rows.
-                int ways = Math.min(mappings, flows.makers(head.relation(), column));
-                cost = Math.max(cost, Math.clamp(Math.round(8 * Math.log(ways) / Math.log(2)), 1, MAX_BRANCHING_COST));
-            }
-        }
-        return Rules.compile(
-                Ids.of(mapping.name() + "#" + number),
-                Ids.of(mapping.name()),
-                body,
-                head,
-                cost,
-                reinvented,
-                lineage.echoes(body, head));
-    }
-
-    /** Whether each lap would combine the rows of the last with each other. */
-    private static boolean squaresRows(Body body, List<Integer> returning) {
-        return body.atoms().stream().noneMatch(atom -> atom.slots().toList().containsAll(returning))
-                || body.atoms().stream().map(Body.Atom::relation).distinct().count()
-                        < body.atoms().size();
     }
 
     private static List<Identifier> identifiers(List<Relation> relations, Flows flows, Echoes echoes) {

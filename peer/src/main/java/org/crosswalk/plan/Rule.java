@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param ifPlaceholder if not empty, the rule fires only when one of these gives a placeholder
  * @param group if many matches can give one row, the slots that those share; else null
  * @param erases whether one head row stands for one body row, so that a delete can travel
- * @param computingCost what it adds to an entry's depth; 0 unless it computes values that could make rows without end
- * @param reinvented the slots that it makes a value from, and that this value can come back into
  * @param echoes if it closes a cycle that computes keys, the origins whose rows can reach it only by way of its target
  */
 public record Rule(
@@ -30,22 +28,11 @@ public record Rule(
         List<Term> ifPlaceholder,
         @Nullable List<Integer> group,
         boolean erases,
-        int computingCost,
-        List<Integer> reinvented,
+        Toll toll,
         Set<Integer> echoes) {
 
     /** The chase is stopped beyond this depth. */
     public static final int MAX_DEPTH = 100;
-
-    /** What one match adds to the depth. Only once may a cycle make a value from a placeholder, and that takes all there is. */
-    public int cost(Value[] slots) {
-        for (int slot : reinvented) {
-            if (slots[slot] instanceof Value.Placeholder) {
-                return MAX_DEPTH;
-            }
-        }
-        return computingCost;
-    }
 
     /** The value of an entry that could not be computed. It names no data, since the mapping may not select any. */
     public Value failure(Catalogue catalogue) {

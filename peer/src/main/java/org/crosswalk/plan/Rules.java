@@ -52,13 +52,13 @@ final class Rules {
         driver = driver(head);
     }
 
-    static Rule compile(
-            int id, int mapping, Body body, Head head, int cost, List<Integer> reinvented, Set<Integer> echoes) {
+    static Rule compile(int id, int mapping, Body body, Head head, Toll toll, Set<Integer> echoes) {
         Rules rules = new Rules(body, head, head.key());
-        List<Rule.Cell> cells = new ArrayList<>(List.of(rules.cell(EXISTS, TRUE, false, cost > 0)));
+        boolean computes = toll.fromRealValues() > 0;
+        List<Rule.Cell> cells = new ArrayList<>(List.of(rules.cell(EXISTS, TRUE, false, computes)));
         head.terms().forEach((column, term) -> {
             if (head.relation().keyPosition(column) < 0) {
-                cells.add(rules.cell(column, term, head.defaults().contains(column), cost > 0 || term.converts()));
+                cells.add(rules.cell(column, term, head.defaults().contains(column), computes || term.converts()));
             }
         });
         List<Integer> group = rules.isOneToOne() ? null : rules.keySlots;
@@ -75,8 +75,7 @@ final class Rules {
                 head.ifPlaceholder(),
                 group,
                 erases,
-                cost,
-                reinvented,
+                toll,
                 echoes);
     }
 
@@ -103,8 +102,7 @@ final class Rules {
                 List.of(),
                 null,
                 false,
-                0,
-                List.of(),
+                Toll.NONE,
                 Set.of());
     }
 

@@ -80,7 +80,8 @@ record Firing(Catalogue catalogue, Names names, Rule rule, Match match) {
                         == carrier.source().origin()
                 || (carrier.column() != Relation.EXISTS && !carrier.value().equals(value));
         int conversions = carrier.conversions() + (converted ? 1 : 0);
-        int depth = match.read().stream().mapToInt(Entry::depth).max().orElseThrow() + rule.cost(match.values());
+        int depth = match.read().stream().mapToInt(Entry::depth).max().orElseThrow()
+                + rule.toll().forMatch(match.values());
         boolean isEcho = cell.column() == Relation.EXISTS
                 && depth > 0
                 && rule.echoes().contains(carrier.source().origin());
