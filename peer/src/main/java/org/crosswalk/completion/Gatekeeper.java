@@ -47,6 +47,9 @@ public final class Gatekeeper {
         boolean isLate;
     }
 
+    /** A repair does not say which edits of a transaction it brings, so this stands for none in particular. */
+    private static final List<Long> SOME_EDIT = List.of(0L);
+
     private static final int ROWS_PER_STEP = 5_000;
     /** After this long without its seal or any more of it, a transaction is listed as held. */
     private static final long OVERDUE_MS = 8_000;
@@ -73,6 +76,9 @@ public final class Gatekeeper {
 
     private final Set<Stamp> unparkedForGood = new LinkedHashSet<>();
     private IntPredicate isTalking = _ -> true;
+    private final List<Stamp> excused = new ArrayList<>();
+
+    private boolean isPaused;
     private long nowMs;
 
     public Gatekeeper(String self, Exchange.Parts parts, Sightings sightings, Waiting waiting) {
@@ -159,6 +165,28 @@ public final class Gatekeeper {
         waiting.all().forEach(this::pend);
     }
 
+    /** A peer that is gathering lacks the scouts that tell which stuck rows may come here, so it judges nothing. */
+    public void setPaused(boolean paused) {
+        isPaused = paused;
+        due.clear();
+        pending.keySet().forEach(this::sealed);
+    }
+
+    /** What has been shown in spite of open claims since the last call. See {@link Excuses}. */
+    public List<Stamp> takeExcused() {
+        List<Stamp> taken = List.copyOf(excused);
+        excused.clear();
+        return taken;
+    }
+
+    /** Notes that a transaction had been shown before this peer lost its disk. */
+    public void excuse(Stamp transaction) {
+        if (isUnjudged(transaction)) {
+            pend(transaction).isLate = true;
+            waiting.remove(transaction);
+        }
+    }
+
     void recountWaiting() {
         waiting.recount();
     }
@@ -179,14 +207,18 @@ public final class Gatekeeper {
         if (!parts.policy().isOwn(carrier)) {
             rows.put(carrier, new LinkedHashSet<>());
         }
+        Set<Stamp> doers = new HashSet<>(0);
         arrivals.stream()
                 .filter(arrival -> Swaps.needsRepair(arrival.gate()))
                 .map(Exchange.Arrival::row)
                 .distinct()
                 .forEach(row -> repairs.attribute(
                                 row, doer -> isHidden(doer) || gates.docket().hides(doer))
-                        .forEach(doer -> rows.computeIfAbsent(doer, _ -> new LinkedHashSet<>())
-                                .add(row)));
+                        .forEach(doer -> {
+                            doers.add(doer);
+                            rows.computeIfAbsent(doer, _ -> new LinkedHashSet<>())
+                                    .add(row);
+                        }));
         for (Exchange.Arrival arrival : arrivals) {
             for (Stamp need : arrival.gate().needs()) {
                 if ((link == null || !need.equals(carrier)) && !gates.isShown(need, arrival.gate())) {
@@ -198,7 +230,10 @@ public final class Gatekeeper {
             }
         }
         rows.forEach((transaction, behind) -> {
-            long serial = parcels.add(transaction, behind, transaction.equals(carrier) ? edits : List.of());
+            long serial = parcels.add(
+                    transaction,
+                    behind,
+                    transaction.equals(carrier) ? edits : doers.contains(transaction) ? SOME_EDIT : List.of());
             // More may be right behind this, so what has been judged is judged again only when a claim is closed.
             if (transaction.isRepair()
                     || (hasBeenShown(transaction) ? obstacles.of(transaction).isEmpty() : !waiting.has(transaction))) {
@@ -244,7 +279,7 @@ public final class Gatekeeper {
     /** To be called when an origin's seal has advanced. */
     void sealed(int origin) {
         NavigableMap<Stamp, Pending> ofOrigin = pending.get(origin);
-        if (ofOrigin != null && parts.seals().has(ofOrigin.firstKey())) {
+        if (!isPaused && ofOrigin != null && parts.seals().has(ofOrigin.firstKey())) {
             due.add(ofOrigin.firstKey());
         }
     }
@@ -318,6 +353,7 @@ public final class Gatekeeper {
         if (!claims.isEmpty()) {
             // What comes when the claims are closed is judged together with what has come already.
             parcels.add(transaction, List.of(), contents.edits());
+            excused.addAll(isLate ? List.of() : List.of(transaction));
         }
         waiting.remove(transaction);
         Stamp next = transaction.equals(ahead) ? waiting.first(transaction.origin()) : null;

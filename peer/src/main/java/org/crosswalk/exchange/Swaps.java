@@ -76,11 +76,14 @@ public final class Swaps {
         }
         Row row = rows.get(id);
         Predicate<Gate> after = gate -> gate.visible() || mayOpen.test(gate);
+        // A twin by another route may have ended long ago. An end that a transaction brings now is no flicker.
+        Predicate<Gate> isHistory = gate -> gate.visible() || (gate.carrier().isRepair() && mayOpen.test(gate));
         for (Advert old : row.adverts) {
             Time end = end(row, old, Gate::visible);
             Stream<Advert> twins = twins(row, old).filter(twin -> !old.gate.visible() || after.test(twin.gate));
             if (end.equals(Time.NEVER)
-                    ? twins.allMatch(twin -> end(row, twin, after).equals(Time.FIRST))
+                    ? twins.noneMatch(twin -> isAsGood(twin.entry, old.entry)
+                            && end(row, twin, isHistory).equals(Time.NEVER))
                     : twins.anyMatch(twin -> !twin.gate.visible()
                                     && needsRepair(twin.gate)
                                     && twin.born.isBefore(end)
@@ -108,6 +111,13 @@ public final class Swaps {
                                 .filter(item -> item.at().equals(Time.FIRST) && twin.restsOn(item.token()))
                                 .flatMap(item -> item.gate().needs().stream())
                                 .toList()));
+    }
+
+    /** A correction's route brings the same source with placeholders in other cells, and an echo brings it rounded. */
+    private static boolean isAsGood(Entry twin, Entry old) {
+        return twin.agreesWith(old)
+                || !old.value().isReal()
+                || (twin.value().isReal() && twin.kind() == old.kind() && twin.conversions() <= old.conversions());
     }
 
     private static boolean hasLiveTwin(Row row, Advert advert) {

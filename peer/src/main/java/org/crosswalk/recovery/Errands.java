@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
 import org.crosswalk.completion.Escort;
+import org.crosswalk.completion.Excuses;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Retraction;
@@ -11,16 +12,21 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 
-/** The two things that recovery sends as messages, so that they are durable and keep their place among the others. */
+/** The things that recovery sends as messages, so that they are durable and keep their place among the others. */
 final class Errands {
     private static final int RETURN = 1;
     private static final int RETRACT = 2;
+    private static final int EXCUSE = 3;
 
     private final Exchange exchange;
     private final Vault vault;
     private final Replay replay;
+    private final Excuses excuses;
+    private final int self;
 
-    Errands(Exchange exchange, Vault vault, Replay replay) {
+    Errands(Exchange exchange, Vault vault, Replay replay, Excuses excuses, int self) {
+        this.excuses = excuses;
+        this.self = self;
         this.exchange = exchange;
         this.vault = vault;
         this.replay = replay;
@@ -37,10 +43,29 @@ final class Errands {
         return new Encoder().octet(RETRACT).longs(series);
     }
 
+    /** Leaves {@link Excuses} with a neighbour, or gives them back. */
+    static Encoder excuse(int owner, List<Stamp> shown) {
+        Encoder out = new Encoder().octet(EXCUSE).fixed32(owner);
+        return out.list(shown, transaction -> transaction.write(out));
+    }
+
     Escort.Errand read(Neighbour sender, Stamp carrier, Decoder in) {
         int kind = in.octet();
-        checkArgument(carrier.isRepair() && carrier.origin() == sender.id && (kind == RETURN || kind == RETRACT));
-        return kind == RETURN ? adopting(in.list(() -> vault.open(in.bytes()))) : retracting(carrier, in.longs());
+        checkArgument(carrier.isRepair() && carrier.origin() == sender.id);
+        return switch (kind) {
+            case RETURN -> adopting(in.list(() -> vault.open(in.bytes())));
+            case RETRACT -> retracting(carrier, in.longs());
+            case EXCUSE -> excusing(sender, in.fixed32(), in.list(() -> Stamp.read(in)));
+            default -> throw new IllegalArgumentException("there is no errand of kind " + kind);
+        };
+    }
+
+    private Escort.Errand excusing(Neighbour sender, int owner, List<Stamp> shown) {
+        checkArgument(owner == sender.id || owner == self);
+        return _ -> {
+            excuses.keep(owner, shown);
+            return true;
+        };
     }
 
     private Escort.Errand adopting(List<byte[]> pages) {

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.crosswalk.completion.Completion;
+import org.crosswalk.completion.Excuses;
 import org.crosswalk.completion.Gatekeeper;
 import org.crosswalk.completion.Gates;
 import org.crosswalk.exchange.Delivery;
@@ -36,12 +37,14 @@ final class Rebuild {
     private final Replay replay;
     private final Resending resending;
     private final Gathering gathering;
+    private final Sweep census;
     private final Sweep sweep;
     private final Salvaged salvaged;
     private final Revision revision;
     private final Exchange exchange;
     private final Growth growth;
     private @Nullable Retraction echoes;
+    private boolean areExcusesRead;
 
     Rebuild(
             String name,
@@ -63,6 +66,7 @@ final class Rebuild {
         gatekeeper = parts.gatekeeper();
         gathering = new Gathering(
                 neighbours, parts.shared().catalogue().network().peers().size());
+        census = new Sweep(name, parts.shared());
         sweep = new Sweep(name, parts.shared());
         growth = new Growth(parts, neighbours);
         salvaged = new Salvaged(name, parts);
@@ -128,7 +132,7 @@ final class Rebuild {
         }
         switch (stage()) {
             case GATHERING -> gather(wallMs);
-            case SIFTING -> dropEchoes();
+            case SIFTING -> sift();
             case RESENDING -> resend();
             case RETRACTING -> finish();
             case REVISING -> revise(wallMs);
@@ -170,8 +174,16 @@ final class Rebuild {
         }
     }
 
-    /** A restart goes through all rows again, which does no harm. */
-    private void dropEchoes() {
+    /** Tells the gatekeeper whose rows have come, and drops echoes. A restart goes through all rows again, which does no harm. */
+    private void sift() {
+        if (!census.isDone()) {
+            if (!areExcusesRead) {
+                new Excuses(batch).of(self).forEach(gatekeeper::excuse);
+                areExcusesRead = true;
+            }
+            gatekeeper.commit(Stamp.sealedRepair(self), census.next());
+            return;
+        }
         Retraction retraction = echoes == null ? exchange.retraction(repair(), resending.series()) : echoes;
         echoes = retraction;
         List<Delivery> news = retraction.next();
@@ -231,6 +243,7 @@ final class Rebuild {
 
     private void enter(Stage stage) {
         batch.setCounter(STAGE, stage.code());
+        gatekeeper.setPaused(stage == Stage.GATHERING || stage == Stage.SIFTING);
         completion.setRecovering(stage != Stage.READY, stage == Stage.GATHERING);
         neighbours.forEach(neighbour -> neighbour.port.setMuted(
                 (stage == Stage.GATHERING || stage == Stage.SIFTING) && !neighbour.is(Fact.IS_FELLOW)));

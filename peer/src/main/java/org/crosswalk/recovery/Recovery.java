@@ -3,6 +3,7 @@ package org.crosswalk.recovery;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Escort;
+import org.crosswalk.completion.Excuses;
 import org.crosswalk.completion.Gatekeeper;
 import org.crosswalk.completion.Gates;
 import org.crosswalk.exchange.Exchange;
@@ -57,6 +59,8 @@ public final class Recovery {
     private final Map<String, Neighbour> neighbours = new LinkedHashMap<>();
     private final Lineage lineage;
     private final Depositor depositor;
+    private final Gatekeeper gatekeeper;
+    private final Excuses excuses;
     private final Errands errands;
     private final Supply supply;
     private final Revision revision;
@@ -84,7 +88,9 @@ public final class Recovery {
         depositor = new Depositor(batch, log, vault, neighbours.values());
         Replay replay = new Replay(batch, log, parts.exchange(), depositor);
         Resending resending = new Resending(parts);
-        errands = new Errands(parts.exchange(), vault, replay);
+        gatekeeper = parts.gatekeeper();
+        excuses = new Excuses(batch);
+        errands = new Errands(parts.exchange(), vault, replay, excuses, Ids.of(start.name()));
         supply = new Supply(batch, Ids.of(start.name()), depositor, resending, completion);
         revision = new Revision(parts, neighbours.values(), resending);
         rebuild = new Rebuild(start.name(), parts, neighbours.values(), replay, resending, revision);
@@ -171,6 +177,9 @@ public final class Recovery {
         if (rebuild.work(wallMs)) {
             changed();
         }
+        if (!isRecovering()) {
+            excuses.prune(wallMs);
+        }
         for (Neighbour neighbour : neighbours.values()) {
             if (neighbour.session != null && !neighbour.session.isOpen) {
                 follow(neighbour, neighbour.session);
@@ -189,6 +198,7 @@ public final class Recovery {
 
     /** Sends what is due, and returns whether the turn's writes must be durable before that leaves. */
     public boolean flush(boolean isSynced, Wire wire) {
+        leaveExcuses();
         mustSync |= completion.flush(
                 log.clock(),
                 escort,
@@ -210,6 +220,19 @@ public final class Recovery {
             }
         }
         return syncs;
+    }
+
+    /** One neighbour is enough, since a recovery hears them all. */
+    private void leaveExcuses() {
+        List<Stamp> shown = gatekeeper.takeExcused();
+        if (!shown.isEmpty()) {
+            int self = Ids.of(start.name());
+            neighbours.values().stream()
+                    .filter(neighbour -> neighbour.open() != null && !neighbour.is(Fact.IS_RECOVERING))
+                    .min(Comparator.comparing(neighbour -> neighbour.isLaptop))
+                    .ifPresent(keeper ->
+                            completion.post(keeper.name, Stamp.sealedRepair(self), Errands.excuse(self, shown)));
+        }
     }
 
     private boolean hear(Neighbour neighbour, Hello hello) {

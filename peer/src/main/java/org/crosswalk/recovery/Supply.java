@@ -1,7 +1,9 @@
 package org.crosswalk.recovery;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import org.crosswalk.completion.Completion;
+import org.crosswalk.completion.Excuses;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.recovery.Neighbour.Fact;
 import org.crosswalk.store.Batch;
@@ -9,6 +11,7 @@ import org.crosswalk.store.Batch;
 /** Serves a neighbour that has started over: first its deposits, and then all that the rules give it, as fast as it takes them. */
 final class Supply {
     private static final int MESSAGES_AHEAD = 16;
+    private static final int EXCUSES_PER_MESSAGE = 5_000;
     private static final long ALL = Long.MAX_VALUE;
 
     private final Batch batch;
@@ -48,6 +51,9 @@ final class Supply {
                     deposits.isEmpty() ? ALL : deposits.getLast().clock());
             completion.post(neighbour.name, carrier, Errands.giveBack(deposits));
         } else if (!resending.next(neighbour.id, List.of(neighbour), carrier)) {
+            for (List<Stamp> some : Lists.partition(new Excuses(batch).of(neighbour.id), EXCUSES_PER_MESSAGE)) {
+                completion.post(neighbour.name, carrier, Errands.excuse(neighbour.id, some));
+            }
             // The neighbour knows that it has everything when it has taken this one in.
             completion.post(neighbour.name, carrier, Errands.giveBack(List.of()));
             neighbour.set(Fact.SUPPLIED_UP_TO, neighbour.port.last());
