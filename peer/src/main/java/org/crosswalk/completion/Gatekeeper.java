@@ -187,6 +187,14 @@ public final class Gatekeeper {
         }
     }
 
+    /** Has rows that a stuck repair keeps shut opened once it is complete. */
+    public void postpone(Collection<RowId> rows) {
+        if (!rows.isEmpty()) {
+            Stamp repair = Stamp.sealedRepair(parts.policy().self());
+            pend(repair).parcels.add(parcels.add(repair, rows, List.of()));
+        }
+    }
+
     void recountWaiting() {
         waiting.recount();
     }

@@ -76,23 +76,33 @@ public final class Swaps {
         }
         Row row = rows.get(id);
         Predicate<Gate> after = gate -> gate.visible() || mayOpen.test(gate);
+        return row.adverts.stream().anyMatch(old -> wouldVanish(row, old, after) || wouldReturn(row, old, after));
+    }
+
+    private static boolean wouldVanish(Row row, Advert old, Predicate<Gate> after) {
         // A twin by another route may have ended long ago. An end that a transaction brings now is no flicker.
-        Predicate<Gate> isHistory = gate -> gate.visible() || (gate.carrier().isRepair() && mayOpen.test(gate));
-        for (Advert old : row.adverts) {
-            Time end = end(row, old, Gate::visible);
-            Stream<Advert> twins = twins(row, old).filter(twin -> !old.gate.visible() || after.test(twin.gate));
-            if (end.equals(Time.NEVER)
-                    ? twins.noneMatch(twin -> isAsGood(twin.entry, old.entry)
-                            && end(row, twin, isHistory).equals(Time.NEVER))
-                    : twins.anyMatch(twin -> !twin.gate.visible()
-                                    && needsRepair(twin.gate)
-                                    && twin.born.isBefore(end)
-                                    && end(row, twin, after).equals(Time.NEVER))
-                            && !hasLiveTwin(row, old)) {
-                return true;
-            }
-        }
-        return false;
+        Predicate<Gate> isHistory = gate -> gate.visible() || (gate.carrier().isRepair() && after.test(gate));
+        return end(row, old, after).equals(Time.FIRST)
+                && lives(row, old, Gate::visible)
+                && twins(row, old)
+                        .filter(twin -> !old.gate.visible() || after.test(twin.gate))
+                        .noneMatch(twin -> isAsGood(twin.entry, old.entry) && lives(row, twin, isHistory));
+    }
+
+    private static boolean wouldReturn(Row row, Advert old, Predicate<Gate> after) {
+        Time end = end(row, old, Gate::visible);
+        return !end.equals(Time.NEVER)
+                && twins(row, old)
+                        .anyMatch(twin -> !twin.gate.visible()
+                                && needsRepair(twin.gate)
+                                && after.test(twin.gate)
+                                && twin.born.isBefore(end)
+                                && lives(row, twin, after))
+                && twins(row, old).noneMatch(twin -> twin.gate.visible() && lives(row, twin, Gate::visible));
+    }
+
+    private static boolean lives(Row row, Advert advert, Predicate<Gate> counts) {
+        return end(row, advert, counts).equals(Time.NEVER);
     }
 
     /** The twins that would live on although a transaction ends their entry, if only these other gates open with it. */
@@ -104,7 +114,7 @@ public final class Swaps {
                 .filter(advert -> end(row, advert, isIts).stamp().equals(transaction))
                 .filter(advert -> row.adverts.stream().noneMatch(later -> replaces(later, advert)))
                 .flatMap(advert -> twins(row, advert))
-                .filter(twin -> end(row, twin, after).equals(Time.NEVER))
+                .filter(twin -> lives(row, twin, after))
                 .map(twin -> new Survivor(
                         twin.route,
                         row.news.stream()
@@ -118,12 +128,6 @@ public final class Swaps {
         return twin.agreesWith(old)
                 || !old.value().isReal()
                 || (twin.value().isReal() && twin.kind() == old.kind() && twin.conversions() <= old.conversions());
-    }
-
-    private static boolean hasLiveTwin(Row row, Advert advert) {
-        return twins(row, advert)
-                .anyMatch(twin ->
-                        twin.gate.visible() && end(row, twin, Gate::visible).equals(Time.NEVER));
     }
 
     private static boolean replaces(Advert later, Advert earlier) {

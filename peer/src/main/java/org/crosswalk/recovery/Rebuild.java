@@ -161,7 +161,13 @@ final class Rebuild {
         }
         Set<Exchange.Arrival> swept = sweep.next();
         gatekeeper.commit(Stamp.sealedRepair(self), swept);
-        return gatekeeper.gates().openOwn(Stamp.sealedRepair(self), swept);
+        Gates.Opening opening = gatekeeper.gates().openOwn(Stamp.sealedRepair(self), swept);
+        gatekeeper.postpone(opening.closed().stream()
+                .filter(left -> left.gate().carrier().isRepair())
+                .map(Exchange.Arrival::row)
+                .distinct()
+                .toList());
+        return opening;
     }
 
     private void gather(long wallMs) {

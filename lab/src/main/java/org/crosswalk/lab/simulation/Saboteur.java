@@ -1,9 +1,13 @@
 package org.crosswalk.lab.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
@@ -134,9 +138,13 @@ final class Saboteur {
         }
         lostItsDisk = fault.peer();
         Host host = cluster.host(fault.peer());
-        attempts.reversed().stream()
+        attempts.stream()
                 .filter(attempt -> attempt.peer().equals(host.name())
                         && attempt.transaction().isPresent())
+                // One that was sent again may have been committed after its successor.
+                .sorted(Comparator.comparing((Attempt attempt) ->
+                                requireNonNull(Stamp.named(attempt.transaction().orElseThrow(), network)))
+                        .reversed())
                 .limit(host.engine().status().onOneDisk())
                 .forEach(Attempt::loseItsDisk);
         during(fault, () -> host.restore(disk), host::start);
