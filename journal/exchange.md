@@ -25,17 +25,15 @@ negation in recursion: it can have two stable answers, or none.
   came home by way of those rows, stopped the old grade, and so took away its own route. On a ring of six, one such correction did not finish in 20 s. Ending disputes
   after one spell, not three, still took 44,000 picks of an advert; after two, 500,000. Dropping the join by its foreign key would have sent rows that the mapping
   does not select (not built). Now a loser goes on passing if the rules cannot tell it from the winner, and there is no dispute. The price: if a new grade is missing from the scale, and so
-  is held at that campus, the old one goes on supporting the row further on.
+  is held at that campus, the old one goes on supporting the row further on. A scale that may give NULL does tell values apart,
+  since the old grade would show through.
 - **Making bindings wait a phase**, as converted values do. Rows vanished for a phase between two bindings, their offers vanished
   with them, and two placeholders for one course flapped without end. Bindings now pass at once.
 - **Treating every joined row as a look-up table.** A student's faculty then took the stamp of the exam, and a later update lost to
   an earlier correction. A row whose key the head keeps is now a source of its own.
 - **A flat limit on invention.** Six peers that each invent at each other did not finish. A value is now made from a placeholder only once on a cycle.
 
-A dispute with no stable answer ends because an entry loses its force after three spells in one transaction. The meaning is then finite,
-but guessing it can still be exponential: about 1% of random cyclic networks ran for minutes. Pruning joins by lifetime and the changes above
-cut that to about 0.3% that take over 5 s, and a row that has taken back 64 passes a column now stops. That stop depends on arrival order, and is the
-known price.
+How a dispute with no stable answer ends has [a page of its own](disputes.md).
 
 ## Many matches, one row
 
