@@ -363,7 +363,10 @@ public final class Gatekeeper {
             parcels.add(transaction, List.of(), contents.edits());
             excused.addAll(isLate ? List.of() : List.of(transaction));
         }
-        waiting.remove(transaction);
+        if (!isLate || hasWaited) {
+            // Otherwise it may be listed because it is on the docket.
+            waiting.remove(transaction);
+        }
         Stamp next = transaction.equals(ahead) ? waiting.first(transaction.origin()) : null;
         if (next != null) {
             pend(next);
