@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.store.Batch;
@@ -68,11 +69,12 @@ final class Introductions {
 
     private void review(Value placeholder, Mail mail) {
         Row alias = rows.get(RowId.alias(placeholder));
-        for (int mapping : alias.adverts.stream()
+        // A time outlives the bindings that asked for it, and must be right for the next.
+        Set<Integer> mappings = new TreeSet<>(alias.heardFrom.keySet());
+        alias.adverts.stream()
                 .filter(advert -> advert.way == Advert.Way.RECEIVED)
-                .map(advert -> advert.route.getLast())
-                .distinct()
-                .toList()) {
+                .forEach(advert -> mappings.add(advert.route.getLast()));
+        for (int mapping : mappings) {
             Time from = countsFrom(placeholder, sender(mapping), new HashSet<>());
             if (!from.equals(alias.heardFrom.get(mapping))) {
                 rows.change(alias.id).hearFrom(mapping, from);
