@@ -61,3 +61,14 @@ A neighbour heard of a placeholder's bindings once it had been sent the placehol
 | Send them only while the row lasts | A clerk's own row would lose the real id when the row that she copied it from goes. |
 | The sender remembers each row that it sent | One more write for every row with a placeholder. |
 | **The receiver decides from when they count** | It has those rows already, and searches them only when a binding comes or the earliest is made void. |
+
+## What is left
+
+| seeds, with lost disks | too slow | over 2 MB | other tables than the reference's |
+|---|---|---|---|
+| `--seed 3000000 --seeds 14000 --without hot_rows` | 1 | 2, on eight campuses with wiped disks | 1, after a restore |
+| `--seed 3100000 --seeds 600 --with hot_rows` | 1 | 0 | 1, after a restore |
+| `--seed 3200000 --seeds 2500 --with cycles,invented_ids,concurrency,placeholder_edits,uniques,offline --without hot_rows,campuses` | 5 | 0 | 0 |
+
+The slow ones that were looked at bind many placeholders to each other, often by a `UNIQUE` column that a default fills. Merging two rows makes that default lose, which
+undoes the merge, in every round. Letting a row offer its id for losing values too might end that, and is untried.
