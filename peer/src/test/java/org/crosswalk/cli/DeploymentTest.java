@@ -1,0 +1,118 @@
+package org.crosswalk.cli;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.cli.Site.run;
+import static org.crosswalk.process.TestNetwork.await;
+import static org.crosswalk.process.TestNetwork.insertStudents;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.crosswalk.client.Addresses;
+import org.crosswalk.credentials.Credentials;
+import org.crosswalk.process.TestNetwork;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two peer processes that each run from a bundle, and are looked after from the folder that made them. */
+@Timeout(300)
+class DeploymentTest {
+    private TestNetwork network;
+    private Site office;
+    private Site north;
+    private Site south;
+
+    @BeforeEach
+    void deploy(@TempDir Path folder) throws IOException {
+        Path data = folder.resolve("data");
+        office = new Site(folder.resolve("office"), data);
+        north = new Site(folder.resolve("north"), data);
+        south = new Site(folder.resolve("south"), data);
+        network = new TestNetwork(office.net()).campus("north").campus("south").students("north", "south");
+        run(0, "bundle", office.net(), "north", north.net());
+        run(0, "bundle", office.net(), "south", south.net());
+        north.up("north");
+        south.up("south");
+        office.client("north").commit(insertStudents(1, 2));
+        office.settle();
+    }
+
+    @AfterEach
+    void down() {
+        office.down();
+    }
+
+    @Test
+    void theReadOnlyTokenMonitorsAndChangesNothing() throws Exception {
+        String token = Credentials.of(office.net(), "north").readToken();
+        assertThat(ask(token, "GET", "/v1/health", "").statusCode()).isEqualTo(200);
+        assertThat(ask(token, "GET", "/metrics", "").body())
+                .containsPattern("crosswalk_ready 1")
+                .containsPattern("crosswalk_link_connected\\{\\w+=\"south\"} 1");
+        assertThat(ask(token, "POST", "/v1/query", "{\"sql\": [\"SELECT count(*) FROM student\"]}").body())
+                .contains("[[2]]");
+        assertThat(ask(token, "POST", "/v1/transactions", "{\"edits\": []}").statusCode()).isEqualTo(403);
+        assertThat(ask(token, "PUT", "/v1/offline", "{\"offline\": true}").statusCode()).isEqualTo(403);
+        assertThat(ask(token, "GET", "/v1/backup", "").statusCode()).isEqualTo(403);
+        String another = Credentials.of(office.net(), "south").token();
+        assertThat(ask(another, "GET", "/v1/health", "").statusCode()).isEqualTo(401);
+    }
+
+    @Test
+    void aRevokedPeerIsCutOffUntilItsNewCredentialsArrive() throws Exception {
+        String oldToken = Credentials.of(office.net(), "north").token();
+        run(0, "revoke", office.net(), "north", "--replace");
+        copySecrets("south", south, List.of("revoked"));
+        await("south drops north", () -> !south.client("south").status().links().getFirst().connected());
+        north.client("north").commit(insertStudents(3, 1));
+        assertThat(run(1, "status", office.net())).contains("no link to north");
+        assertThat(south.students("south")).isEqualTo(2);
+
+        copySecrets("north", north, List.of("revoked", "tls.key", "tls.crt", "token", "read-token"));
+        await("the edit has come", () -> south.students("south") == 3);
+        assertThat(ask(oldToken, "GET", "/v1/health", "").statusCode()).isEqualTo(401);
+        run(0, "status", office.net());
+    }
+
+    @Test
+    void aChangeReachesOneMachineAfterTheOther() throws Exception {
+        network.mapping("north_students_south", "north.student(id: s, name: n), s > 1 -> south.student(id: s, name: n)");
+        for (Site machine : List.of(south, north)) {
+            assertThat(south.students("south")).isEqualTo(2);
+            String file = "mappings/north_students_south.map";
+            Files.copy(office.net().resolve(file), machine.net().resolve(file), REPLACE_EXISTING);
+            run(0, "apply", machine.net());
+            office.settle();
+            assertThat(run(0, "status", office.net()).contains("older definition at north")).isEqualTo(machine == south);
+        }
+        assertThat(south.students("south")).isEqualTo(1);
+    }
+
+    private void copySecrets(String peer, Site machine, List<String> files) throws IOException {
+        for (String file : files) {
+            Files.copy(
+                    Credentials.of(office.net(), peer).folder().resolve(file),
+                    Credentials.of(machine.net(), peer).folder().resolve(file),
+                    REPLACE_EXISTING);
+        }
+    }
+
+    private HttpResponse<String> ask(String token, String method, String path, String body) throws Exception {
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(Addresses.apiUri(network.read().peer("north")).resolve(path))
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .header("Authorization", "Bearer " + token)
+                    .method(method, HttpRequest.BodyPublishers.ofString(body))
+                    .build();
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
+        }
+    }
+}
