@@ -217,7 +217,7 @@ public final class Gatekeeper {
         }
         Set<Stamp> doers = new HashSet<>(0);
         arrivals.stream()
-                .filter(arrival -> Swaps.needsRepair(arrival.gate()))
+                .filter(arrival -> Swaps.isResent(arrival.gate()))
                 .map(Exchange.Arrival::row)
                 .distinct()
                 .forEach(row -> repairs.attribute(

@@ -66,9 +66,11 @@ final class Repairs {
         return release(stamp -> !stamp.isRepair());
     }
 
-    /** Those rows of a repair that cannot show yet. */
+    /** Those rows of a repair to look at again. Which of them stay shut is known only once all that is due has opened. */
     List<RowId> postpone(Stamp repair, Collection<RowId> rows) {
-        List<RowId> left = rows.stream().filter(gates::isHalfDone).toList();
+        List<RowId> left = cuts.isEmpty()
+                ? List.of()
+                : rows.stream().filter(swaps::isUnopened).toList();
         if (!left.isEmpty()) {
             postponed.add(repair);
         }

@@ -22,8 +22,19 @@ public final class Swaps {
         this.rows = rows;
     }
 
+    /** Whether a repair that may take something back has a part in it. */
     public static boolean needsRepair(Gate gate) {
-        return gate.carrier().isRepair() || gate.needs().stream().anyMatch(Stamp::isRepair);
+        return isSwap(gate.carrier()) || gate.needs().stream().anyMatch(Swaps::isSwap);
+    }
+
+    /** The same, or it supplies a recovering peer. */
+    public static boolean isResent(Gate gate) {
+        return needsRepair(gate)
+                || (gate.carrier().isRepair() && !gate.carrier().equals(Stamp.FIRST));
+    }
+
+    private static boolean isSwap(Stamp stamp) {
+        return stamp.isRepair() && stamp.clock() != 0;
     }
 
     /** Puts what a repair has brought behind the gate of the transaction that did it, if that is hidden. Returns those. */
@@ -69,36 +80,44 @@ public final class Swaps {
                 .filter(Stamp::isRepair);
     }
 
+    public boolean isUnopened(RowId id) {
+        return rows.closedGates(id).anyMatch(Swaps::needsRepair);
+    }
+
     /** Whether opening would take back an advert whose twin has not come, or show a twin whose end has not. */
     public boolean isHalfDone(RowId id, Predicate<Gate> mayOpen) {
-        if (rows.closedGates(id).noneMatch(Swaps::needsRepair)) {
+        if (!isUnopened(id)) {
             return false;
         }
         Row row = rows.get(id);
         Predicate<Gate> after = gate -> gate.visible() || mayOpen.test(gate);
-        return row.adverts.stream().anyMatch(old -> wouldVanish(row, old, after) || wouldReturn(row, old, after));
+        // What a rebuild has brought back was there before, although it is not open yet.
+        Predicate<Gate> before =
+                gate -> gate.visible() || (gate.carrier().clock() == 0 && !needsRepair(gate) && mayOpen.test(gate));
+        return row.adverts.stream()
+                .anyMatch(old -> wouldVanish(row, old, before, after) || wouldReturn(row, old, before, after));
     }
 
-    private static boolean wouldVanish(Row row, Advert old, Predicate<Gate> after) {
+    private static boolean wouldVanish(Row row, Advert old, Predicate<Gate> before, Predicate<Gate> after) {
         // A twin by another route may have ended long ago. An end that a transaction brings now is no flicker.
         Predicate<Gate> isHistory = gate -> gate.visible() || (gate.carrier().isRepair() && after.test(gate));
         return end(row, old, after).equals(Time.FIRST)
-                && lives(row, old, Gate::visible)
+                && lives(row, old, before)
                 && twins(row, old)
-                        .filter(twin -> !old.gate.visible() || after.test(twin.gate))
+                        .filter(twin -> !before.test(old.gate) || after.test(twin.gate))
                         .noneMatch(twin -> isAsGood(twin.entry, old.entry) && lives(row, twin, isHistory));
     }
 
-    private static boolean wouldReturn(Row row, Advert old, Predicate<Gate> after) {
-        Time end = end(row, old, Gate::visible);
+    private static boolean wouldReturn(Row row, Advert old, Predicate<Gate> before, Predicate<Gate> after) {
+        Time end = end(row, old, before);
         return !end.equals(Time.NEVER)
                 && twins(row, old)
                         .anyMatch(twin -> !twin.gate.visible()
                                 && needsRepair(twin.gate)
                                 && after.test(twin.gate)
-                                && twin.born.isBefore(end)
+                                && !end.stamp().isBefore(twin.bornIn())
                                 && lives(row, twin, after))
-                && twins(row, old).noneMatch(twin -> twin.gate.visible() && lives(row, twin, Gate::visible));
+                && twins(row, old).noneMatch(twin -> before.test(twin.gate) && lives(row, twin, before));
     }
 
     private static boolean lives(Row row, Advert advert, Predicate<Gate> counts) {
@@ -138,7 +157,7 @@ public final class Swaps {
     }
 
     private static @Nullable Stamp doer(Gate gate, Predicate<Stamp> isHidden, Stamp... candidates) {
-        return gate.visible() || !needsRepair(gate)
+        return gate.visible() || !isResent(gate)
                 ? null
                 : Stream.of(candidates)
                         .filter(stamp ->

@@ -57,10 +57,13 @@ class DeploymentTest {
         assertThat(ask(token, "GET", "/metrics", "").body())
                 .containsPattern("crosswalk_ready 1")
                 .containsPattern("crosswalk_link_connected\\{\\w+=\"south\"} 1");
-        assertThat(ask(token, "POST", "/v1/query", "{\"sql\": [\"SELECT count(*) FROM student\"]}").body())
+        assertThat(ask(token, "POST", "/v1/query", "{\"sql\": [\"SELECT count(*) FROM student\"]}")
+                        .body())
                 .contains("[[2]]");
-        assertThat(ask(token, "POST", "/v1/transactions", "{\"edits\": []}").statusCode()).isEqualTo(403);
-        assertThat(ask(token, "PUT", "/v1/offline", "{\"offline\": true}").statusCode()).isEqualTo(403);
+        assertThat(ask(token, "POST", "/v1/transactions", "{\"edits\": []}").statusCode())
+                .isEqualTo(403);
+        assertThat(ask(token, "PUT", "/v1/offline", "{\"offline\": true}").statusCode())
+                .isEqualTo(403);
         assertThat(ask(token, "GET", "/v1/backup", "").statusCode()).isEqualTo(403);
         String another = Credentials.of(office.net(), "south").token();
         assertThat(ask(another, "GET", "/v1/health", "").statusCode()).isEqualTo(401);
@@ -71,7 +74,9 @@ class DeploymentTest {
         String oldToken = Credentials.of(office.net(), "north").token();
         run(0, "revoke", office.net(), "north", "--replace");
         copySecrets("south", south, List.of("revoked"));
-        await("south drops north", () -> !south.client("south").status().links().getFirst().connected());
+        await(
+                "south drops north",
+                () -> !south.client("south").status().links().getFirst().connected());
         north.client("north").commit(insertStudents(3, 1));
         assertThat(run(1, "status", office.net())).contains("no link to north");
         assertThat(south.students("south")).isEqualTo(2);
@@ -84,14 +89,16 @@ class DeploymentTest {
 
     @Test
     void aChangeReachesOneMachineAfterTheOther() throws Exception {
-        network.mapping("north_students_south", "north.student(id: s, name: n), s > 1 -> south.student(id: s, name: n)");
+        network.mapping(
+                "north_students_south", "north.student(id: s, name: n), s > 1 -> south.student(id: s, name: n)");
         for (Site machine : List.of(south, north)) {
             assertThat(south.students("south")).isEqualTo(2);
             String file = "mappings/north_students_south.map";
             Files.copy(office.net().resolve(file), machine.net().resolve(file), REPLACE_EXISTING);
             run(0, "apply", machine.net());
             office.settle();
-            assertThat(run(0, "status", office.net()).contains("older definition at north")).isEqualTo(machine == south);
+            assertThat(run(0, "status", office.net()).contains("older definition at north"))
+                    .isEqualTo(machine == south);
         }
         assertThat(south.students("south")).isEqualTo(1);
     }
@@ -107,7 +114,8 @@ class DeploymentTest {
 
     private HttpResponse<String> ask(String token, String method, String path, String body) throws Exception {
         try (HttpClient client = HttpClient.newHttpClient()) {
-            HttpRequest request = HttpRequest.newBuilder(Addresses.apiUri(network.read().peer("north")).resolve(path))
+            HttpRequest request = HttpRequest.newBuilder(
+                            Addresses.apiUri(network.read().peer("north")).resolve(path))
                     .version(HttpClient.Version.HTTP_1_1)
                     .header("Authorization", "Bearer " + token)
                     .method(method, HttpRequest.BodyPublishers.ofString(body))

@@ -12,7 +12,13 @@ class RedefinitionsTest {
     @Test
     void transactionsStayWholeAndInOrderAcrossChangesOfDefinition() {
         Menu menu = new Menu(
-                Set.of(Feature.CYCLES, Feature.CONCURRENCY, Feature.CUTS, Feature.OFFLINE, Feature.LAPTOPS, Feature.CRASHES),
+                Set.of(
+                        Feature.CYCLES,
+                        Feature.CONCURRENCY,
+                        Feature.CUTS,
+                        Feature.OFFLINE,
+                        Feature.LAPTOPS,
+                        Feature.CRASHES),
                 Set.of(Feature.MARKS, Feature.REDEFINITIONS));
         assertThat(LongStream.range(0, 80)
                         .parallel()
