@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a peer: in the store, behind a cache of bounded size. A row that is changed stays in memory until it is saved. */
 public final class Rows {
     private static final int CACHED_ROWS = 4_000;
+    private static final String SALT = "salt of computed tokens";
 
     private final Batch batch;
     private final Seals seals;
@@ -39,6 +40,11 @@ public final class Rows {
         this.seals = seals;
         this.self = self;
         archive = new Archive(batch, seals, self);
+    }
+
+    /** Must follow the dropping of all rows. Neighbours remember which tokens were closed, so the computed ones must change. */
+    public static void startOver(Batch batch, long nonce) {
+        batch.setCounter(SALT, nonce >>> 1);
     }
 
     /** The row for reading, which is empty if nothing has ever arrived in it. */
@@ -185,7 +191,8 @@ public final class Rows {
         Entry itself =
                 new Entry(0, Entry.Kind.DEFAULT, placeholder, Stamp.FIRST, Stamp.FIRST, 0, 0, false, Rule.Sharing.NONE);
         Advert advert = new Advert(itself, Time.FIRST, Advert.NO_TOKENS, List.of(), Gate.OPEN);
-        long token = (placeholder.high() + placeholder.low() + self * 0x9e3779b97f4a7c15L) >>> 2;
+        long token =
+                (placeholder.high() + placeholder.low() + (self + batch.counter(SALT)) * 0x9e3779b97f4a7c15L) >>> 2;
         alias.adverts.add(advert);
         alias.passes.add(new Pass(advert, token, Time.FIRST, Pass.CARRIES | Pass.JOINS, Gate.OPEN));
     }
