@@ -8,12 +8,12 @@ as with none, and a hold must lift by itself.
 | The best possible choice | Exponential. |
 | Hold a culprit, and repeat | Depends on the order of checking. |
 | Hold all culprits at once, then appeals that may displace others | The models' rule: equal to the best choice in 99.5% of small conflicts. Its incremental form is a second algorithm that must agree with the first. |
-| **Hold all culprits at once, then appeals that displace nobody** | Blaming a `UNIQUE` clash by trust from the start removes the main need to displace. |
+| **Hold all culprits at once, then appeals in which only an own edit displaces others** | Blaming a `UNIQUE` clash by trust from the start removes the main need to displace. An own edit has been acknowledged, so it gets that right. |
 
 There is one algorithm, and it always starts from nothing. It is incremental only in what it looks at: a dispute records hashed
 facts about its rows, and is tried again, whole, when a change probes one. A Bloom filter in front makes a clean change free. Needing a parent and
 changing that parent's existence are different facts, or one popular course would tie all holds together. The cost is that a
-dispute of n transactions is tried in full each time that it grows.
+dispute of n transactions is tried in full each time that it grows. [Parking](parking.md) keeps an outage from making such disputes.
 
 ## Lending a parent
 
@@ -31,7 +31,25 @@ parent shows while a visible child needs it.
   `Moves` looks through the aliases instead, and only when an end is held.
 - Blame by closeness seemed to protect own edits. The simulator found five ways round it: a referred value that is covered and not ended; an edit of a row whose remote
   insert is held; a delete that exposed older edits to `row_held`; a derived part that was never blamed because its source was hidden first; and a binding of the wrong type. Each got
-  its own rule, and fresh seeds still find others. Refusing a commit whose edits end up held would close the class, but needs a way to undo exchange.
+  its own rule, and fresh seeds still found others, until the rehearsal below.
+- Under `strict_order`, a later transaction counted as held only where it began or ended a spell. One that reached the peer only as the source of a value, which another origin's
+  edit let through, was hidden by the engine without being listed, and shown by the reference. A source now counts too.
+
+## Rehearsing a local transaction
+
+**Problem.** An acknowledged edit must show at once, but it was checked only against drafts of the visible rows. Those cannot foresee what bindings, mappings within the peer and
+holds make of it. `OwnEditsShowAtOnce` failed in 11 of 8,000 fresh seeds, mostly where placeholders merge.
+
+| option | outcome |
+|---|---|
+| One more rule of blame for each way in which the drafts are wrong | Tried five times. New seeds found new ways. |
+| Own edits are never held | Not tried: two of them can break a constraint together once a binding merges their rows. |
+| **Run and admit it for real, under a mark in the batch, and take it back if the tables are not as it was written** | No such failure of the engine in the 30,000 seeds played since. |
+
+If a value comes up in the place of the written one, the transaction gets a marker against that and is run again. If its edits are held, it is refused with the reason of the hold. Taking back is
+cheap to get right because exchange and admission change nothing but the batch and a cache. The same property later let [large work](large-work.md) run on a branch.
+
+One seed did fail, through the checker: it judged whether a row was new by the tables when the edit was sent, although a delete of the same peer went first.
 
 ## The archive
 
@@ -40,7 +58,7 @@ in a transaction that nobody made. And a marker cuts for good, even once its own
 
 ## Disputes that run too long
 
-Tried on the 400 fixed seeds, or on those named.
+Tried on the 400 fixed seeds, or on those named, while there was still a breaker that cut a dispute short.
 
 | change | outcome |
 |---|---|
@@ -48,7 +66,7 @@ Tried on the 400 fixed seeds, or on those named.
 | Two forceful spells, or one, in place of three | Seeds 14 and 300 fail as before. |
 | The breaker at 1,000 retracted passes, not 64 | Seeds 14 and 300 fail as before. |
 | The breaker at 32 | Seed 14 ends, but is too large for the reference; 368 is still too slow. |
-| The breaker at 16 | Both end, undecided, and seed 394 gets wrong tables. It stays at 64: a lower limit only gives up sooner. |
+| The breaker at 16 | Both end, undecided, and seed 394 gets wrong tables. A lower limit only gives up sooner. |
 | An export's entry keeps passing once it has begun | No verdict changed. Dropped. |
 
 In seed 14 an export opens a pass every ten phases, and each is ended from before its birth. Whether the meaning itself oscillates there is not known.
