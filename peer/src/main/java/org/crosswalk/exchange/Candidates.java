@@ -97,7 +97,7 @@ public final class Candidates {
             Time end = undone.getOrDefault(new Target(marker.entry.column(), editor), Time.NEVER);
             Lifetime cut = Lifetime.of(actsFrom(marker), end);
             if (policy.isOwn(editor)) {
-                named.forEach(candidate -> override(candidate, editor, cut, end.equals(Time.NEVER)));
+                named.forEach(candidate -> override(candidate, marker.entry, cut, end.equals(Time.NEVER)));
             } else if (policy.isOwn(marker.entry.target()) && policy.acceptsDeletes(row.owner(), editor)) {
                 for (Candidate own : marker.entry.column() == Relation.EXISTS ? cuttable : List.<Candidate>of()) {
                     if (policy.isOwn(own.entry.source()) && own.entry.source().isBefore(editor)) {
@@ -115,10 +115,13 @@ public final class Candidates {
         return isLogged ? marker.live.start(0) : marker.live.start(0).next();
     }
 
-    private static void override(Candidate candidate, Stamp editor, Lifetime cut, boolean lasts) {
+    /** A marker that mappings have brought home cuts too, but as a derived effect and no edit. */
+    private static void override(Candidate candidate, Entry marker, Lifetime cut, boolean lasts) {
         candidate.live = candidate.live.minus(cut);
-        candidate.overriders = new LinkedHashMap<>(candidate.overriders);
-        candidate.overriders.put(editor, lasts);
+        if (marker.conversions() == 0) {
+            candidate.overriders = new LinkedHashMap<>(candidate.overriders);
+            candidate.overriders.put(marker.source(), lasts);
+        }
     }
 
     private static void stand(List<Candidate> contest) {

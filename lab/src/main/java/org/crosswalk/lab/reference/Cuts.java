@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -38,11 +39,20 @@ final class Cuts {
 
     /** The transactions whose markers cut this entry. */
     List<Stamp> of(Entry entry) {
+        return of(entry, _ -> true);
+    }
+
+    /** The same, without the markers that mappings have brought home. */
+    List<Stamp> editsOf(Entry entry) {
+        return of(entry, marker -> marker.conversions() == 0);
+    }
+
+    private List<Stamp> of(Entry entry, Predicate<Entry> counts) {
         if (markers.isEmpty() || entry.isMarker() || entry.value() instanceof Value.Null) {
             return List.of();
         }
         return markers.stream()
-                .filter(marker -> cuts(marker, entry))
+                .filter(marker -> counts.test(marker) && cuts(marker, entry))
                 .map(Entry::source)
                 .toList();
     }

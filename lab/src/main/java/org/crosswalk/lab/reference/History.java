@@ -45,7 +45,7 @@ final class History {
 
     /** The direct units of the own markers that cut this entry. */
     Stream<Unit> ownCutters(Entry entry) {
-        return cuts.of(entry).stream().filter(site::isOwn).map(stamp -> Unit.of(site, stamp, true));
+        return cuts.editsOf(entry).stream().filter(site::isOwn).map(stamp -> Unit.of(site, stamp, true));
     }
 
     void record(Stamp now, List<Entry> standing, Set<Fact> direct) {
@@ -53,7 +53,7 @@ final class History {
             if (spell.end() != null || standing.contains(spell.entry())) {
                 return spell;
             }
-            Unit end = Unit.of(site, now, cuts.of(spell.entry()).contains(now));
+            Unit end = Unit.of(site, now, cuts.editsOf(spell.entry()).contains(now));
             return new Spell(spell.entry(), spell.source(), spell.start(), end);
         });
         for (Entry entry : standing) {
