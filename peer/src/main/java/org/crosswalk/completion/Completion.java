@@ -509,9 +509,9 @@ public final class Completion {
         wire.send(link.name, frame.write(new Encoder()));
     }
 
-    /** No claims are published for a leaf. Instead it hears of no seal or closing until it has all that was queued for it. */
+    /** A leaf is told of no seal while a part of it may have been lost. */
     private boolean mayHearSeals(Link link) {
-        return !(link.isLeaf && (isRecovering || link.isOwed || link.outbox.isBehind()));
+        return !(link.isLeaf && (isRecovering || link.isOwed));
     }
 
     private long gossipAtMs(Link link) {

@@ -68,7 +68,7 @@ final class Gossip {
     long dueAtMs(Link link, boolean mayHearSeals) {
         boolean hasNews = link.boardTold < board.last()
                 || !link.newlyFollowed.isEmpty()
-                || (mayHearSeals && (link.sealsTold < last || !link.closings.isEmpty()));
+                || (mayHearSeals && (sealsTold(link) < last || !(link.closings.isEmpty() || link.isKeptInTheDark())));
         return !link.isConnected || !hasNews ? Long.MAX_VALUE : link.awaitsNews ? 0 : link.toldAtMs + leisureMs;
     }
 
@@ -93,18 +93,27 @@ final class Gossip {
 
     /** A seal means nothing without its origin's page, so this must follow {@link #tellBoard}. */
     void tellSeals(Link link, Frame frame) {
-        frame.closings().addAll(link.closings);
-        link.closings.clear();
+        boolean isInTheDark = link.isKeptInTheDark();
         for (Change change : changes.sequencedValues().reversed()) {
-            if (change.number() <= link.sealsTold) {
+            if (change.number() <= sealsTold(link)) {
                 break;
             }
-            if (!link.skipped.containsKey(change.seal().origin())) {
+            int origin = change.seal().origin();
+            if (!link.skipped.containsKey(origin) && !(isInTheDark && link.outbox.isBehind(origin))) {
                 frame.seals().add(change.seal());
             }
         }
-        link.sealsTold = last;
-        link.awaitsNews = false;
+        link.someSealsTold = last;
+        link.awaitsNews &= isInTheDark;
+        if (!isInTheDark) {
+            frame.closings().addAll(link.closings);
+            link.closings.clear();
+            link.sealsTold = last;
+        }
+    }
+
+    private static long sealsTold(Link link) {
+        return link.isKeptInTheDark() ? link.someSealsTold : link.sealsTold;
     }
 
     private void note(Stamp seal) {

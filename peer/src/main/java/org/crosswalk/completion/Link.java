@@ -61,6 +61,9 @@ final class Link {
     final List<Closing> closings = new ArrayList<>();
 
     long sealsTold;
+    /** As far as this, a leaf that is behind has been told the seals that it may hear. */
+    long someSealsTold;
+
     long willsTold;
     int untoldDeliveries;
     long untoldSinceMs;
@@ -119,6 +122,7 @@ final class Link {
         claimedAtMs = nowMs;
         boardTold = 0;
         sealsTold = 0;
+        someSealsTold = 0;
         willsTold = 0;
         untoldDeliveries = 0;
         takenOnConnection = 0;
@@ -157,6 +161,11 @@ final class Link {
     /** Whether it has been heard lately, or has only just lost its connection. */
     boolean isTalking(long nowMs) {
         return isConnected ? nowMs - heardAtMs < 2 * GRACE_MS : !isAbsent(nowMs);
+    }
+
+    /** No claims are published for a leaf. Instead it hears of no closing, and of no seal that they would bear on. */
+    boolean isKeptInTheDark() {
+        return isLeaf && outbox.isBehind();
     }
 
     boolean isAbsent(long nowMs) {

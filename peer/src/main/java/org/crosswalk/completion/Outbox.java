@@ -187,6 +187,11 @@ final class Outbox {
         return taken < batch.counter(claimedCounter);
     }
 
+    /** The same for those that may be of this origin. */
+    boolean isBehind(int origin) {
+        return taken < Math.max(barrier, lastClaimed.getOrDefault(origin, 0L));
+    }
+
     boolean hasUnsent() {
         return sent < last();
     }
@@ -228,9 +233,7 @@ final class Outbox {
     }
 
     private boolean mayOvertake(Unsettled message) {
-        return !inFlight.isEmpty()
-                && inFlight.element().origin() != message.origin()
-                && taken >= Math.max(barrier, lastClaimed.getOrDefault(message.origin(), 0L));
+        return !inFlight.isEmpty() && inFlight.element().origin() != message.origin() && !isBehind(message.origin());
     }
 
     /** The first stored message from this one on, or the one after the last. */

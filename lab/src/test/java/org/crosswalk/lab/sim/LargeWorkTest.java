@@ -80,6 +80,16 @@ class LargeWorkTest {
     }
 
     @Test
+    void aLeafThatIsBehindWithALargeTransactionShowsOthers() {
+        cluster.host("far").lag(80);
+        cluster.submit("relay", null, exams("relay", 0, ROWS), answers::add);
+
+        keepEditingUntil(() -> count("far", "exam") == ROWS);
+
+        assertThat(largeSteps("relay", "far")).containsExactly(ROWS, ROWS);
+    }
+
+    @Test
     void aFanOutCoversTheRowsThatComeMeanwhile() {
         cluster.commit("origin", null, exams("origin", 0, ROWS));
         settle();
