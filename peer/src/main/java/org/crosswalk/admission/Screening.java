@@ -41,7 +41,7 @@ public final class Screening {
         opened.forEach((stamp, rows) -> note(stamp, rows, openers));
         released.forEach(stamp -> court.touched().from(stamp, false).forEach((_, rows) -> note(stamp, rows, openers)));
         Map<Unit, Boolean> hidden = new HashMap<>();
-        Scene scene = new Scene(court, unit -> hidden.computeIfAbsent(unit, holds::has));
+        Scene scene = new Scene(court, unit -> hidden.computeIfAbsent(unit, _ -> isWaiting(unit) || holds.has(unit)));
         List<Fault> faults =
                 new ArrayList<>(new Inspector(scene, court.policy(), scene.refresh(openers.keySet())).faults());
         faults.removeIf(fault -> fault.involved().stream().noneMatch(row -> isIncomplete(scene.actor(row).history)));

@@ -8,7 +8,6 @@ import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
-import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +22,10 @@ record Claim(int sender, int addressee, long sequence, Stamp carrier, List<Part>
      *
      * @param key the tags of the row's key; empty if the claim does not say which row
      * @param ends whether it ends something there
-     * @param restates whether it ends one derivation of the row and brings another
      */
-    record Part(long edit, int table, List<Integer> key, boolean ends, boolean restates) {
+    record Part(long edit, int table, List<Integer> key, boolean ends) {
         Part(long edit, int table) {
-            this(edit, table, List.of(), true, false);
+            this(edit, table, List.of(), true);
         }
     }
 
@@ -49,11 +47,8 @@ record Claim(int sender, int addressee, long sequence, Stamp carrier, List<Part>
                         ? List.of()
                         : delivery.row().key().stream().map(tags::tag).toList();
                 boolean ends = tags == null || !delivery.news().isEmpty();
-                boolean restates = !delivery.news().isEmpty()
-                        && delivery.adverts().stream()
-                                .anyMatch(advert -> advert.entry().column() == Relation.EXISTS);
                 delivery.forEachGate(gate -> (gate.edits().isEmpty() ? List.of(UNKNOWN_EDIT) : gate.edits())
-                        .forEach(edit -> parts.add(new Part(edit, delivery.row().owner(), key, ends, restates))));
+                        .forEach(edit -> parts.add(new Part(edit, delivery.row().owner(), key, ends))));
             }
         }
         return List.copyOf(parts);
@@ -88,7 +83,7 @@ record Claim(int sender, int addressee, long sequence, Stamp carrier, List<Part>
                 in.fixed32(),
                 in.fixed64(),
                 Stamp.read(in),
-                in.list(() -> new Part(in.fixed64(), in.fixed32(), in.list(in::fixed32), in.flag(), in.flag())));
+                in.list(() -> new Part(in.fixed64(), in.fixed32(), in.list(in::fixed32), in.flag())));
     }
 
     Encoder write(Encoder out) {
@@ -98,8 +93,7 @@ record Claim(int sender, int addressee, long sequence, Stamp carrier, List<Part>
                         part -> out.fixed64(part.edit())
                                 .fixed32(part.table())
                                 .list(part.key(), out::fixed32)
-                                .flag(part.ends())
-                                .flag(part.restates()));
+                                .flag(part.ends()));
     }
 
     Encoder writeId(Encoder out) {

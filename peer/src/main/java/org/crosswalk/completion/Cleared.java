@@ -13,6 +13,11 @@ import org.crosswalk.exchange.Stamp;
  */
 public record Cleared(
         Stamp transaction, Set<RowId> rows, boolean hasWaited, boolean wasParked, boolean isLate, boolean mayPark) {
+    /** While it was on the docket, it hid what others had brought of it, as a waiting transaction does. */
+    public Cleared offTheDocket() {
+        return new Cleared(transaction, rows, hasWaited || !isLate, wasParked, isLate, mayPark);
+    }
+
     /** The same with what has been cleared of it afterwards. */
     Cleared with(Cleared more) {
         return new Cleared(

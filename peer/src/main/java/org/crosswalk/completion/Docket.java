@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -24,7 +23,7 @@ public final class Docket {
 
     private final Batch batch;
     private final Waiting waiting;
-    private final Map<Stamp, Optional<Boolean>> remembered = new HashMap<>();
+    private final Map<Stamp, Boolean> remembered = new HashMap<>();
 
     Docket(Batch batch, Waiting waiting) {
         this.batch = batch;
@@ -55,9 +54,9 @@ public final class Docket {
                 .flag(cleared.mayPark());
         batch.put(Space.DOCKET.key().fixed64(item.serial()), out);
         batch.count(COUNT, 1);
-        batch.count(WAITED, cleared.hasWaited() ? 1 : 0);
+        batch.count(WAITED, cleared.hasWaited() || cleared.isLate() ? 1 : 0);
         remembered.remove(cleared.transaction());
-        batch.put(key(cleared.transaction(), cleared.isLate()), new Encoder().flag(cleared.hasWaited()));
+        batch.put(key(cleared.transaction(), cleared.isLate()), Batch.NOTHING);
         if (cleared.hasWaited() && !cleared.rows().isEmpty()) {
             // Later ones of its origin may show already, so it must stay on the list.
             waiting.list(
@@ -72,7 +71,7 @@ public final class Docket {
         Cleared cleared = item.cleared();
         batch.delete(Space.DOCKET.key().fixed64(item.serial()));
         batch.count(COUNT, -1);
-        batch.count(WAITED, cleared.hasWaited() ? -1 : 0);
+        batch.count(WAITED, cleared.hasWaited() || cleared.isLate() ? -1 : 0);
         remembered.remove(cleared.transaction());
         batch.delete(key(cleared.transaction(), cleared.isLate()));
         if (cleared.hasWaited()) {
@@ -85,34 +84,22 @@ public final class Docket {
     }
 
     public boolean hides(Stamp transaction) {
-        return hasWaited(transaction).isPresent();
+        if (batch.hasNone(COUNT)) {
+            return false;
+        }
+        if (remembered.size() > MAX_REMEMBERED) {
+            forget();
+        }
+        return remembered.computeIfAbsent(transaction, _ -> batch.get(key(transaction, false)) != null);
     }
 
     boolean hasLate(Stamp transaction) {
         return !batch.hasNone(COUNT) && batch.get(key(transaction, true)) != null;
     }
 
-    /** To admission, one that has waited still does. */
-    boolean keepsWaiting(Stamp transaction) {
-        return hasWaited(transaction).orElse(false);
-    }
-
     /** Drops what it has in memory, after its batch was changed by other means. */
     void forget() {
         remembered.clear();
-    }
-
-    /** Nothing, unless it is hidden. */
-    private Optional<Boolean> hasWaited(Stamp transaction) {
-        if (batch.hasNone(COUNT)) {
-            return Optional.empty();
-        }
-        if (remembered.size() > MAX_REMEMBERED) {
-            forget();
-        }
-        return remembered.computeIfAbsent(
-                transaction,
-                _ -> Optional.ofNullable(batch.get(key(transaction, false))).map(flag -> new Decoder(flag).flag()));
     }
 
     private static Encoder key(Stamp transaction, boolean isLate) {

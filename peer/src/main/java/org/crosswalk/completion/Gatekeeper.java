@@ -93,6 +93,7 @@ public final class Gatekeeper {
         Supplier<Ways> ways = Suppliers.memoize(() -> new Ways(parts.catalogue(), self));
         obstacles = new Obstacles(
                 parts.batch(),
+                parts.rows(),
                 new Reach(parts.catalogue(), ways),
                 new Prospects(parts.catalogue(), ways, sightings),
                 parts.policy()::isOwn);
@@ -347,9 +348,8 @@ public final class Gatekeeper {
                 : entry.isLate || parts.policy().isOwn(transaction);
         List<Long> serials = entry == null || hasWaited || entry.isLate ? parcels.serials(transaction) : entry.parcels;
         Parcels.Contents contents = parcels.open(transaction, serials);
-        Obstacles.Block block = isLate && contents.rows().isEmpty()
-                ? null
-                : obstacles.block(claims, contents.edits(), this::isAboutToDeliver);
+        Obstacles.Block block =
+                isLate && contents.rows().isEmpty() ? null : obstacles.block(claims, contents, this::isAboutToDeliver);
         if (block != null && isAboutToDeliver(block.claim())) {
             awaitingBacklog.put(block.claim().sender(), transaction);
         }

@@ -62,7 +62,8 @@ public final class Gates {
     }
 
     public boolean isWaiting(Stamp transaction) {
-        return waiting.has(transaction) || docket.keepsWaiting(transaction);
+        return waiting.has(transaction)
+                || (docket.hides(transaction) && !parts.policy().isOwn(transaction));
     }
 
     /** Opens what an own transaction has brought, as far as that needs no other. */

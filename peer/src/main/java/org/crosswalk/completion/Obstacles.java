@@ -1,14 +1,18 @@
 package org.crosswalk.completion;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Gate;
+import org.crosswalk.exchange.Losses;
 import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Scope;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
@@ -28,13 +32,15 @@ final class Obstacles {
     private static final String COUNT = "obstacles";
 
     private final Batch batch;
+    private final Rows rows;
     private final Reach reach;
     private final Prospects prospects;
     private final Predicate<Stamp> isOwn;
 
-    Obstacles(Batch batch, Reach reach, Prospects prospects, Predicate<Stamp> isOwn) {
+    Obstacles(Batch batch, Rows rows, Reach reach, Prospects prospects, Predicate<Stamp> isOwn) {
         this.isOwn = isOwn;
         this.batch = batch;
+        this.rows = rows;
         this.reach = reach;
         this.prospects = prospects;
     }
@@ -84,14 +90,20 @@ final class Obstacles {
      * @param isNear the claims for which that excuse is not needed
      */
     @Nullable
-    Block block(List<Claim> claims, Set<Long> arrived, Predicate<Claim> isNear) {
+    Block block(List<Claim> claims, Parcels.Contents contents, Predicate<Claim> isNear) {
+        Set<Long> arrived = contents.edits();
         Set<Reach.Cut> cuts = new HashSet<>();
         claims.forEach(claim -> cuts.add(new Reach.Cut(claim.sender(), claim.addressee())));
+        // An update may end cells that it does not write, and send them again, as when a grade is looked up in a scale.
+        Supplier<Boolean> takesMore = Suppliers.memoize(() -> contents.rows().stream()
+                .anyMatch(row -> Losses.hasAnyBy(
+                        rows.get(row), claims.getFirst().carrier(), route -> reach.isCut(route, cuts))));
         for (Claim claim : claims) {
             boolean hasAll = isOwn.test(claim.carrier());
             for (Claim.Part part : claim.parts()) {
-                boolean hasHarmed = arrived.contains(harmOf(part.edit()))
-                        && (part.restates() || Gate.scopeOf(part.edit()) == Scope.ROW);
+                boolean hasHarmed = Gate.scopeOf(part.edit()) == Scope.CELLS
+                        ? arrived.contains(Gate.wholeOf(part.edit())) && takesMore.get()
+                        : arrived.contains(harmOf(part.edit()));
                 int edited = Gate.tableOf(part.edit());
                 List<Way> ways = hasHarmed
                         ? prospects.waysOf(claim, part)
@@ -128,8 +140,8 @@ final class Obstacles {
     }
 
     /**
-     * Whether it only ends something of a child row that its edit does not delete: by an update, or because the row by which
-     * its parent was sent has gone. The child may then be sent again, perhaps on a route that is stuck.
+     * Whether it ends a child only because the row by which its parent was sent has gone. The parent is then sent again by
+     * another row, and the child with it, perhaps on a route that is stuck.
      */
     private static boolean isCollateral(Delivery delivery, Catalogue catalogue) {
         return delivery.adverts().isEmpty()
@@ -137,8 +149,7 @@ final class Obstacles {
                 && delivery.row().kind() != RowId.Kind.ALIAS
                 && delivery.news().stream()
                         .flatMap(news -> news.gate().edits().stream())
-                        .allMatch(edit -> Gate.scopeOf(edit) == Scope.CELLS
-                                || (Gate.isShare(edit) && Gate.scopeOf(edit) == Scope.ROW))
+                        .allMatch(edit -> Gate.isShare(edit) && Gate.scopeOf(edit) == Scope.ROW)
                 && !catalogue
                         .relation(delivery.row().owner())
                         .table()

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.crosswalk.network.Mapping;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Relation;
@@ -44,6 +45,18 @@ final class Reach {
             answers.clear();
         }
         return answers.computeIfAbsent(new Question(from, to.id(), cuts), _ -> search(origin, from, Node.of(to), cuts));
+    }
+
+    /** Whether a route of mappings uses one of these links, or passes through a peer that one of them leads to. */
+    boolean isCut(List<Integer> route, Set<Cut> cuts) {
+        for (int hop = 0; hop < route.size(); hop++) {
+            Mapping mapping = catalogue.mapping(route.get(hop));
+            Cut link = new Cut(Ids.of(mapping.source()), Ids.of(mapping.target()));
+            if (cuts.contains(link) || (hop > 0 && cuts.stream().anyMatch(cut -> cut.addressee() == link.sender()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Goes backwards from the goal, since most edits come from nearby. */

@@ -98,7 +98,7 @@ final class Usher {
             if (item.cleared().transaction().equals(transaction) && !submitted.contains(item.serial())) {
                 items.remove(item.serial());
                 bench.gates().docket().remove(item);
-                late.add(item.cleared());
+                late.add(item.cleared().offTheDocket());
             }
         }
         return shown.then(bench.show(late, shown.closed()));
@@ -111,7 +111,7 @@ final class Usher {
                 item.cleared().rows().size(),
                 on -> {
                     on.gates().docket().remove(item);
-                    return new Done(on.show(List.of(item.cleared()), Set.of()), on.isBranch());
+                    return new Done(on.show(List.of(item.cleared().offTheDocket()), Set.of()), on.isBranch());
                 },
                 done -> {
                     items.remove(item.serial());

@@ -121,12 +121,14 @@ public final class Row {
         return news.stream().noneMatch(item -> !until.isBefore(item.at()) && advert.restsOn(item.token()));
     }
 
-    /** Whether news whose gate is open has ended something that this ends too. */
+    /** Whether news whose gate is open has ended, later on, something that this ends too. */
     public boolean isOvertaken(News hidden) {
         return adverts.stream()
                 .filter(advert -> advert.restsOn(hidden.token()))
-                .anyMatch(advert ->
-                        news.stream().anyMatch(item -> item.gate().visible() && advert.restsOn(item.token())));
+                .anyMatch(advert -> news.stream()
+                        .anyMatch(item -> item.gate().visible()
+                                && hidden.at().isBefore(item.at())
+                                && advert.restsOn(item.token())));
     }
 
     /** Adds news, unless the row already has as much behind no more of a gate. */
