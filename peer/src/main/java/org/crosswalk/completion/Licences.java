@@ -49,7 +49,7 @@ final class Licences {
         }
         Licence licence = routes.computeIfAbsent(advert.route(), this::of);
         Entry entry = advert.entry();
-        if (licence.sender() != sender || !mayComeFrom(licence.origin(), entry)) {
+        if (licence.sender() != sender || !mayComeFrom(licence, entry)) {
             return false;
         }
         for (Mapping.Atom atom : licence.last().head()) {
@@ -63,12 +63,12 @@ final class Licences {
     }
 
     /** A value that has taken a placeholder's place goes on by the placeholder's route, in the name of whoever gave it. */
-    private boolean mayComeFrom(int start, Entry entry) {
+    private boolean mayComeFrom(Licence licence, Entry entry) {
         int origin = entry.source().origin();
-        return origin == start
+        return origin == licence.origin()
                 || (entry.conversions() > 0
                         && Iterables.contains(
-                                Traverser.<Integer>forGraph(feeds.get()::get).breadthFirst(origin), start));
+                                Traverser.<Integer>forGraph(feeds.get()::get).breadthFirst(origin), licence.sender()));
     }
 
     private static boolean gives(Mapping.Atom atom, List<Value> key, Entry entry) {

@@ -77,7 +77,6 @@ public record Applied(Path folder) {
         }
         Properties files = new Properties();
         files.putAll(sources.files());
-        PrivateFiles.createFolder(folder.resolve("secrets"));
         PrivateFiles.write(file(), draft -> {
             try (Writer out = Files.newBufferedWriter(draft)) {
                 files.store(out, HEADING + sources.digest());
@@ -85,6 +84,13 @@ public record Applied(Path folder) {
             // It is no secret, and root may apply what a service's user has to read.
             Files.setPosixFilePermissions(draft, fromString("rw-r--r--"));
         });
+    }
+
+    /** The same for a peer that starts, which a read-only folder must not prevent. */
+    void updateIfWritable(Sources sources, Network network, boolean hasData) throws IOException {
+        if (Files.isWritable(folder)) {
+            update(sources, network, hasData);
+        }
     }
 
     public static void requireSafe(Change change) {
@@ -123,6 +129,6 @@ public record Applied(Path folder) {
     }
 
     private Path file() {
-        return folder.resolve("secrets").resolve("_applied");
+        return folder.resolve(".applied");
     }
 }

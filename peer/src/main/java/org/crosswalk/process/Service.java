@@ -1,6 +1,7 @@
 package org.crosswalk.process;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.logging.Logger;
@@ -29,10 +30,10 @@ public final class Service implements AutoCloseable {
         this.data = data;
         applied = new Applied(folder);
         Sources sources = Sources.of(folder);
-        applied.update(sources, network, DataFolder.isOne(data));
-        seen = sources.digest();
+        applied.updateIfWritable(sources, network, DataFolder.isOne(data));
+        seen = Files.isWritable(folder) ? sources.digest() : applied.digest();
         peer = RunningPeer.start(folder, network, name, data);
-        applied.report(name, seen, "");
+        applied.report(name, sources.digest(), "");
     }
 
     /** Returns true when the peer is closed or retired, and false if it can no longer be watched. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.crosswalk.completion.Handover;
+import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Salvage;
 import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;
@@ -119,6 +120,7 @@ public final class Reset {
             }
         }
         Rebuild.begin(batch, next, nonce);
+        Rows.startOver(batch, nonce);
         batch.setCounter(NEXT_STAGE, 0);
         batch.commit();
     }
