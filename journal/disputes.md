@@ -70,5 +70,8 @@ A neighbour heard of a placeholder's bindings once it had been sent the placehol
 | `--seed 3100000 --seeds 600 --with hot_rows` | 1 | 0 | 1, after a restore |
 | `--seed 3200000 --seeds 2500 --with cycles,invented_ids,concurrency,placeholder_edits,uniques,offline --without hot_rows,campuses` | 5 | 0 | 0 |
 
+Those counts of slow seeds are too low: the watchdog did not yet see work that runs in a job. With every feature, 70,000 seeds gave 20 too slow and 14 over 2 MB, and about two thirds of
+them still fail. Most wrong tables after a lost disk had one cause. An alias's default has a computed token, which was the same afterwards, so a neighbour's old news ended the new rows.
+
 The slow ones that were looked at bind many placeholders to each other, often by a `UNIQUE` column that a default fills. Merging two rows makes that default lose, which
 undoes the merge, in every round. Letting a row offer its id for losing values too might end that, and is untried.
