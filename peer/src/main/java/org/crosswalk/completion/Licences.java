@@ -24,8 +24,9 @@ import org.crosswalk.value.Value;
 
 /** Checks a neighbour's advert against the mappings that it names as its route. */
 final class Licences {
-    /** What a route that ends at this peer allows. {@code ancestors} are the parents of {@code parents}, and theirs. */
-    private record Licence(int origin, int sender, Mapping last, Set<String> parents, Set<String> ancestors) {}
+    /** What a route that ends at this peer allows. A placeholder parent has a placeholder in its key, except in the tables of {@code anyKey}:
+     * grandparents, and those that are referred to by more than their key. */
+    private record Licence(int origin, int sender, Mapping last, Set<String> parents, Set<String> anyKey) {}
 
     private static final Licence NONE =
             new Licence(0, 0, new Mapping("", "", "", List.of(), List.of(), List.of(), List.of()), Set.of(), Set.of());
@@ -58,7 +59,7 @@ final class Licences {
             }
         }
         // A mapping also makes the placeholder parents of its rows.
-        return licence.ancestors().contains(table.name())
+        return licence.anyKey().contains(table.name())
                 || (licence.parents().contains(table.name()) && key.stream().anyMatch(value -> !value.isReal()));
     }
 
@@ -108,10 +109,20 @@ final class Licences {
         }
         Mapping last = mappings.getLast();
         Set<String> parents = new HashSet<>();
-        Set<String> ancestors = new HashSet<>();
-        last.head().forEach(atom -> atom.table().foreignKeys().forEach(key -> parents.add(key.parent())));
-        parents.forEach(parent -> addParents(parent, ancestors));
-        return new Licence(Ids.of(mappings.getFirst().source()), Ids.of(last.source()), last, parents, ancestors);
+        Set<String> anyKey = new HashSet<>();
+        for (Mapping.Atom atom : last.head()) {
+            for (Table.ForeignKey key : atom.table().foreignKeys()) {
+                parents.add(key.parent());
+                List<Integer> parentKey =
+                        catalogue.relation(self.name(), key.parent()).table().key();
+                if (!key.parentColumns().equals(parentKey)
+                        && key.parentColumns().containsAll(parentKey)) {
+                    anyKey.add(key.parent());
+                }
+            }
+        }
+        parents.forEach(parent -> addParents(parent, anyKey));
+        return new Licence(Ids.of(mappings.getFirst().source()), Ids.of(last.source()), last, parents, anyKey);
     }
 
     private Multimap<Integer, Integer> feeds() {
