@@ -345,7 +345,7 @@ public final class Gatekeeper {
         List<Claim> claims = obstacles.of(transaction);
         boolean isLate = entry == null
                 ? !waiting.has(transaction)
-                : entry.isLate || parts.policy().isOwn(transaction);
+                : (entry.isLate && !waiting.has(transaction)) || parts.policy().isOwn(transaction);
         List<Long> serials = entry == null || hasWaited || entry.isLate ? parcels.serials(transaction) : entry.parcels;
         Parcels.Contents contents = parcels.open(transaction, serials);
         Obstacles.Block block =
@@ -427,7 +427,8 @@ public final class Gatekeeper {
     public boolean hasBeenShown(Stamp transaction) {
         NavigableMap<Stamp, Pending> ofOrigin = pending.get(transaction.origin());
         Pending entry = ofOrigin == null ? null : ofOrigin.get(transaction);
-        return entry != null ? entry.isLate : parts.seals().has(transaction) && !waiting.has(transaction);
+        // One that was on the docket when it became pending may have been parked since.
+        return (entry != null ? entry.isLate : parts.seals().has(transaction)) && !waiting.has(transaction);
     }
 
     private Pending pend(Stamp transaction) {
