@@ -27,3 +27,5 @@ campuses coming and going, two runs each had eight or more transactions held aga
 - A constraint is not the only thing that a hole can break. One delete can end a row whose replacement another, waiting delete has brought. Screening therefore also looks behind the
   shut gates, for a value that would go or be missing although it has come.
 - Screening first stopped in the step that released the last waiting transaction, while the parked ones were still hidden. That one step held shown transactions again.
+- Keeping late parts shut until a closing also kept a repair's shut, which no closing reopens. Two recovered peers lacked a grade at rest, the only wrong final state in a large run.
+- Parking a transaction whose value is hidden in a row that does not show yet seemed the cure for the last splits. In three runs it cured one and caused three, and was dropped.

@@ -60,7 +60,10 @@ Each of these split a transaction or lost a row for a while. The first two were 
 | A returning peer took one neighbour's backlog for the live route that excuses another's. | No excuse for a neighbour that is talking. |
 | The exam by which a course had been sent was deleted. That ends every exam that rests on it and sends them again. The end came by a live route and the replacement was stuck, so grades vanished for the length of the outage. | An edit that has done such harm here has no excuse. |
 
-Telling the harm from the sender's side, by whether the stuck message restates a row, misses the case in which the delete is stuck before the peer that would restate it (reasoned).
+An update does the same harm where a grade is looked up in a scale. We first told that from the sender's side, by whether the stuck message restates a row, and it missed the case in which the update
+is stuck before the peer that would restate it. The receiver now asks whether the update ends a cell that has only ever come by a stuck route. A row that leaves a filter in a triangle came by the live route too, so it still goes at once.
+
+A grade was also not waited for when its student's enrolment was stuck as well, since no scout had come. The stuck enrolment now serves as the scout. After 130 s of outage, two runs of `VirtualWeek` had 3 splits between them; before, after 200 s, they had 35.
 
 An origin's first exam on a course once counted as news for the whole network. With 2 of 24 campuses away that listed 356 holds at peers that were to get nothing, in 3,062
 deliveries. It can upset only other origins' rows, which a peer knows of, and the figure is now about 25.
