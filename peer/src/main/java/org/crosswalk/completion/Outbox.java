@@ -138,7 +138,9 @@ final class Outbox {
     List<Unsettled> claimAll(boolean withRepairs, long sparedAfterMs) {
         List<Unsettled> claimed = unsettled.values().stream()
                 .takeWhile(message -> message.queuedAtMs() <= sparedAfterMs || !mayOvertake(message))
-                .filter(message -> withRepairs || !message.wave().carrier().isRepair())
+                .filter(message -> withRepairs
+                        || !message.wave().carrier().isRepair()
+                        || message.wave().carrier().clock() == 0)
                 .toList();
         for (Unsettled message : claimed) {
             unsettled.remove(message.claim().sequence());
