@@ -19,7 +19,7 @@ is sealed like a transaction, so other peers swap old for new in one step that c
 Round a cycle, the news for that token reached a row before its own retraction did, which then looked like old news and was not
 passed on: a deleted row stayed. The simulator found it in one of 600 seeds. Each row now draws a token of its own.
 
-**A repair is never claimed.** Otherwise one absent peer would hold the repair at all the others, and until then the recovered
+**A repair is never held.** Otherwise one absent peer would hold the repair at all the others, and until then the recovered
 peer's deletes would have no effect there. Instead neighbours claim whatever they send to a recovering peer, and nobody closes a
 claim on its links until it is ready. That alone showed transactions in parts: the claim on the way *to* the recovered peer was
 closed while the rest, now in the repair, was stuck further on. Three remedies were weighed:
@@ -27,7 +27,7 @@ closed while the rest, now in the repair, was stuck further on. Three remedies w
 | option | why not, or why |
 |---|---|
 | Stay in recovery until the repair has reached everybody | One absent campus anywhere downstream would keep the peer at 503 |
-| Claim repairs, and let such a claim hold whatever had waited | It cannot say which transactions it is about, so it would hold them all |
+| Let a claim on a repair hold whatever had waited | It cannot say which transactions it is about, so it would hold them all |
 | **Send what a claimed or unsealed transaction did under its own stamp** | It is then claimed, row by row, wherever it gets stuck, as it would have been the first time. Such a transaction also waits for the repair, which takes back the old rows |
 
 **An old copy may meet the wrong neighbour first.** The simulator had one show the echo of half of its own forgotten transaction.
@@ -36,28 +36,36 @@ An own stamp that the log lacks now starts a recovery, and `restore` marks the s
 **A gathering peer sends nothing.** With half of its inputs it would pass on values that the other half beats. But two neighbours
 that both gather would wait for each other, so those two do exchange, and count up hop by hop until the count spans the network.
 
+## Showing a repair
+
+At first a repair opened as soon as it was sealed. The fault test in virtual time failed 6 of 16 seeds, and a large run took back rows three hops from a wiped campus.
+
+| cause | remedy |
+|---|---|
+| It brought parts of transactions that were waiting | The receiver puts each value behind the gate of the transaction that made it |
+| The retraction came by one route while the replacement was stuck on another | Stuck repairs are claimed. While one is, a row is swapped only if all that it loses has a live twin |
+| A later delete could not end an old copy whose retraction was stuck | That delete waits |
+| The recovering peer passed on echoes of its old rows, which its own retraction then ended | It takes those back first |
+
+Holding a stuck repair as a whole would have been simpler and as safe, but one absent campus would then stop all edits of old rows downstream.
+
+**Wrong guesses about twins.** The same source and column is not enough: a correction's route brings the same source with placeholders, and names turned into
+placeholders. Nor is any twin enough, since one by another route may have ended long ago.
+
+**The recovered peer itself** showed other transactions than before, when campuses were away: 6 of 12 recoveries in a virtual grading week. It had judged them before
+its scouts were back, and no longer knew which edits had come by a live route. Keeping edits in gates until all claims close would cost memory in every row. It now judges
+nothing while it gathers, and leaves with one neighbour the stamps that it shows in spite of open claims.
+
 ## Deposits
 
 A transaction goes along in the first frame that has any message, until one neighbour has confirmed it, and later only with messages
 of its own. So nothing has an effect elsewhere that cannot be recovered, the usual case needs no frame or sync of its own, and a
 hub's laptops do not each keep its whole log. Nobody notes who has which deposit, so a neighbour that recovers is sent them all.
 
-## Changes of definition
-
-The first plan was to have every peer recover. That is right and needs no new code, but no peer would answer until the last laptop had
-been online. So a peer keeps what it had received, works out its rows alone, and repairs each link when the other end has the same
-definition. Changing rows in place was rejected: indexes, exports and holds all depend on the definition.
-
 ## Measured
 
-Single runs with real processes, on a 32-core machine whose load average was above 100, so they are upper bounds. The network was
-`crosswalk-lab week --peers 12 --rows 300000`.
+One run with real processes, on 4 cores of a 32-core machine whose load average was about 40, so it is an upper bound. In
+`crosswalk-lab week --peers 12 --rows 300000`, a campus with 54,000 rows lost its disk. The whole network was ready again after 134 s, and every row was then right.
 
-| | |
-|---|---|
-| A campus with 45,000 rows loses its disk | all inputs in after 20 s, ready after 72 s; all 300,005 rows then checked, with no difference |
-| All 12 peers restart with one table added | all answer after 73 s; resending was still going on after 167 s, when the run was ended unchecked |
-
-Most of the time goes to the retraction, since every row downstream gets new passes, and after a change of definition that happens once
-for each hop. Sparing the links that a change does not concern is the obvious next step. A repair also opens in a single step at each
-peer, whose memory grows with the rows that it touches.
+Most of the time goes to the retraction, since every row downstream gets new passes. A repair also opens in a single step at each
+peer, whose memory grows with the rows that it touches. [Changes of definition](changes-of-definition.md) use the same repair.
