@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,17 @@ public final class Swaps {
             rows.change(id);
         }
         return doers;
+    }
+
+    /** The reverse, for a recovering peer: what transactions that count as shown have brought opens with all the rest. */
+    public void adopt(RowId id, Predicate<Stamp> isShown, Stamp supply) {
+        Row row = rows.change(id);
+        UnaryOperator<Gate> adopted =
+                gate -> gate.visible() || gate.carrier().isRepair() || !isShown.test(gate.carrier())
+                        ? gate
+                        : new Gate(supply, gate.needs(), List.of(), gate.returned(), false);
+        row.adverts.forEach(advert -> advert.gate = adopted.apply(advert.gate));
+        row.news.replaceAll(item -> item.behind(adopted.apply(item.gate())));
     }
 
     /** The repairs without which a transaction would lack something in this row. */

@@ -11,6 +11,7 @@ import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Retraction;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Swaps;
 import org.crosswalk.exchange.Sweep;
 import org.crosswalk.log.Log;
 import org.crosswalk.plan.Ids;
@@ -187,7 +188,12 @@ final class Rebuild {
                 new Excuses(batch).of(self).forEach(gatekeeper::excuse);
                 areExcusesRead = true;
             }
-            gatekeeper.commit(Stamp.sealedRepair(self), census.next());
+            Set<Exchange.Arrival> found = census.next();
+            Swaps swaps = new Swaps(shared.rows());
+            found.stream()
+                    .filter(arrival -> !arrival.gate().carrier().isRepair())
+                    .forEach(arrival -> swaps.adopt(arrival.row(), gatekeeper::hasBeenShown, Stamp.sealedRepair(self)));
+            gatekeeper.commit(Stamp.sealedRepair(self), found);
             return;
         }
         Retraction retraction = echoes == null ? exchange.retraction(repair(), resending.series()) : echoes;

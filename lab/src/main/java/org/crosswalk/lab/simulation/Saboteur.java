@@ -1,9 +1,6 @@
 package org.crosswalk.lab.simulation;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +11,7 @@ import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.lab.simulation.check.Attempt;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Harm;
+import org.crosswalk.log.Transaction;
 import org.crosswalk.network.Network;
 import org.crosswalk.recovery.Reset;
 import org.jspecify.annotations.Nullable;
@@ -138,14 +136,15 @@ final class Saboteur {
         }
         lostItsDisk = fault.peer();
         Host host = cluster.host(fault.peer());
-        attempts.stream()
-                .filter(attempt -> attempt.peer().equals(host.name())
-                        && attempt.transaction().isPresent())
-                // One that was sent again may have been committed after its successor.
-                .sorted(Comparator.comparing((Attempt attempt) ->
-                                requireNonNull(Stamp.named(attempt.transaction().orElseThrow(), network)))
-                        .reversed())
+        List<Stamp> onOneDisk = host.engine().log(0, Integer.MAX_VALUE).reversed().stream()
                 .limit(host.engine().status().onOneDisk())
+                .map(Transaction::stamp)
+                .toList();
+        attempts.stream()
+                .filter(attempt -> attempt.transaction()
+                        .map(id -> Stamp.named(id, network))
+                        .filter(onOneDisk::contains)
+                        .isPresent())
                 .forEach(Attempt::loseItsDisk);
         during(fault, () -> host.restore(disk), host::start);
     }
