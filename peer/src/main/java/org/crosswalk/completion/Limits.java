@@ -8,7 +8,6 @@ package org.crosswalk.completion;
  * @param untakenBytes how much is sent on a link before the neighbour has taken it in
  * @param fewClaims with no more open claims than this, everybody is told, and need not rely on one route for the news
  * @param accessesPerTask how many keys a transaction or a message may read and write within a turn
- * @param slowMs how long a neighbour that is heard from may leave a message untaken
  */
 public record Limits(
         int deliveriesPerMessage,
@@ -16,7 +15,6 @@ public record Limits(
         int unsealedDeliveries,
         int untakenBytes,
         int fewClaims,
-        int accessesPerTask,
-        long slowMs) {
-    public static final Limits USUAL = new Limits(200, 600, 2_000, 256 * 1024, 64, 30_000, 4_000);
+        int accessesPerTask) {
+    public static final Limits USUAL = new Limits(200, 600, 2_000, 256 * 1024, 64, 30_000);
 }

@@ -34,7 +34,6 @@ final class Link {
 
     final List<Long> toAcknowledge = new ArrayList<>();
     private final Batch batch;
-    private final long slowMs;
     private final String takenCounter;
     private final Set<Integer> followed = new HashSet<>();
 
@@ -76,7 +75,6 @@ final class Link {
         this.isLeaf = isLeaf;
         this.batch = batch;
         id = Ids.of(name);
-        slowMs = limits.slowMs();
         outbox = new Outbox(batch, self, id, limits.untakenBytes());
         takenCounter = "taken " + id;
         followed.addAll(List.of(self, id));
@@ -181,12 +179,14 @@ final class Link {
             // New messages queue behind its backlog, however briskly it works through that.
             return nowMs - claimedAtMs >= GRACE_MS;
         }
-        return nowMs - Math.max(changedAtMs, outbox.oldestUntakenMs()) >= slowMs
+        return nowMs - Math.max(changedAtMs, outbox.oldestUntakenMs()) >= PATIENCE_MS
                 || nowMs - Math.max(changedAtMs, Math.max(heardAtMs, outbox.oldestMs())) >= PATIENCE_MS;
     }
 
     /** A neighbour that is heard from gets its time to acknowledge what overtakes, if that was queued after this. */
     long sparedAfterMs(long nowMs) {
-        return isConnected && !isRecovering && nowMs - heardAtMs < PATIENCE_MS ? nowMs - 2 * slowMs : Long.MAX_VALUE;
+        return isConnected && !isRecovering && nowMs - heardAtMs < PATIENCE_MS
+                ? nowMs - 2 * PATIENCE_MS
+                : Long.MAX_VALUE;
     }
 }

@@ -40,8 +40,7 @@ public record Timing(int turnMs, int syncMs, int frameMs, int dialMs, int giveUp
                 400 << random.nextInt(3),
                 8_192 << random.nextInt(4),
                 Limits.USUAL.fewClaims(),
-                100 << random.nextInt(4),
-                Limits.USUAL.slowMs());
+                100 << random.nextInt(4));
         return new Timing(
                 1 << random.nextInt(4),
                 1 << random.nextInt(5),
@@ -60,8 +59,6 @@ public record Timing(int turnMs, int syncMs, int frameMs, int dialMs, int giveUp
                 1 << random.nextInt(8),
                 1 << random.nextInt(16),
                 fewClaims + random.nextInt(3),
-                4 * deliveriesPerMessage * deliveriesPerTurn,
-                // Such links carry a few messages a second without any fault.
-                60_000);
+                4 * deliveriesPerMessage * deliveriesPerTurn);
     }
 }

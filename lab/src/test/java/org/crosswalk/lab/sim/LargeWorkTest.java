@@ -29,7 +29,7 @@ class LargeWorkTest {
     private static final int ACCESSES_PER_TASK = 300;
     private static final long JOB_MS = 6_000;
     private static final Timing TIMING =
-            new Timing(2, 10, 40, 500, 8_000, new Limits(10, 30, 100, 1_024, 64, ACCESSES_PER_TASK, 4_000));
+            new Timing(2, 10, 40, 500, 8_000, new Limits(10, 30, 100, 1_024, 64, ACCESSES_PER_TASK));
 
     private final Network network = network();
     private final Map<String, Long> readsSoFar = new HashMap<>();
