@@ -45,7 +45,10 @@ final class Usher {
 
     void work() {
         admit(gatekeeper.next());
-        gatekeeper.unpark();
+        if (items.isEmpty()) {
+            // Behind a docket, they would be admitted one by one.
+            gatekeeper.unpark();
+        }
     }
 
     private void admit(List<Cleared> cleared) {
