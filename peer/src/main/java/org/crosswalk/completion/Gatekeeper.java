@@ -363,7 +363,7 @@ public final class Gatekeeper {
             parcels.add(transaction, List.of(), contents.edits());
             excused.addAll(isLate ? List.of() : List.of(transaction));
         }
-        if (!isLate || hasWaited) {
+        if (!isLate || waiting.has(transaction)) {
             // Otherwise it may be listed because it is on the docket.
             waiting.remove(transaction);
         }
