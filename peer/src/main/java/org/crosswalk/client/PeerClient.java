@@ -61,8 +61,8 @@ public final class PeerClient {
     public static PeerClient of(Path networkFolder, Peer peer) throws IOException {
         Credentials credentials = Credentials.of(networkFolder, peer.name());
         if (!credentials.exist()) {
-            throw new IOException(
-                    peer.name() + " has no credentials in " + credentials.folder() + "; has it been started?");
+            throw new IOException(peer.name() + " has no credentials in " + credentials.folder()
+                    + ": it has never been started, or this is another peer's bundle");
         }
         HttpClient http = SHARED.get(networkFolder);
         if (http == null) {
@@ -211,6 +211,9 @@ public final class PeerClient {
             response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
         } catch (ConnectException | HttpTimeoutException e) {
             throw new IOException(peer + " does not answer at " + base, e);
+        } catch (IOException e) {
+            throw new IOException(
+                    "the connection to " + peer + " broke before it answered (" + e.getMessage() + ")", e);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while waiting for " + peer);
