@@ -36,6 +36,11 @@ public final class Tls {
             // Given the files instead, Netty would load all of BouncyCastle to read them.
             PrivateKey key = privateKey(credentials.folder().resolve(Credentials.TLS_KEY), "EC");
             X509Certificate certificate = certificate(credentials.folder().resolve(Credentials.TLS_CERTIFICATE));
+            if (!credentials.folder().endsWith(peerName(certificate))) {
+                // Neighbours would take this peer for the other one, and tell it that it had lost its data.
+                throw new IOException("the certificate in %s was issued to %s"
+                        .formatted(credentials.folder(), peerName(certificate)));
+            }
             return (asClient
                             ? SslContextBuilder.forClient().keyManager(key, certificate)
                             : SslContextBuilder.forServer(key, certificate))

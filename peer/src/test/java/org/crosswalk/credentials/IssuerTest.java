@@ -78,6 +78,18 @@ class IssuerTest {
     }
 
     @Test
+    void aPeerDoesNotTakeUpTheCertificateOfAnother() throws IOException {
+        Keyring running = new Keyring(north);
+        for (String file : List.of("tls.key", "tls.crt")) {
+            PrivateFiles.write(
+                    north.folder().resolve(file),
+                    Files.readString(south.folder().resolve(file)));
+        }
+        assertThatThrownBy(running::refresh).hasMessageContaining("was issued to south");
+        assertThatThrownBy(() -> new Keyring(north)).hasMessageContaining("was issued to south");
+    }
+
+    @Test
     void aBundleHasOnePeersSecretsAndCannotMakeMore() throws IOException {
         TestNetwork bundle = new TestNetwork(folder.resolve("bundle"));
         Bundles.write(network.folder(), "north", bundle.folder());
