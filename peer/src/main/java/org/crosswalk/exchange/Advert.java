@@ -3,6 +3,7 @@ package org.crosswalk.exchange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.value.Value;
 
 /** An entry with one whole derivation. It lives from {@code born} until {@link News} closes a token of its witness. */
 public final class Advert {
@@ -74,5 +75,20 @@ public final class Advert {
 
     boolean repeats(Advert other) {
         return Arrays.equals(witness, other.witness) && born.equals(other.born) && entry.equals(other.entry);
+    }
+
+    /** What a column that was left out gets from this advert of the row's existence, and loses with it. */
+    Advert defaulting(int column, Value value) {
+        Entry fallback = new Entry(
+                column,
+                Entry.Kind.DEFAULT,
+                value,
+                entry.source(),
+                Stamp.FIRST,
+                entry.conversions() + 1,
+                entry.depth(),
+                entry.patch(),
+                entry.sharing());
+        return new Advert(fallback, born, witness, route, gate).by(way);
     }
 }

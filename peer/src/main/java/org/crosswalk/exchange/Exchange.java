@@ -267,18 +267,7 @@ public final class Exchange {
                 && exists.column() == Relation.EXISTS
                 && exists.kind() == Entry.Kind.VALUE) {
             for (int column : nullable.getOrDefault(relation(row), Set.of())) {
-                Entry entry = new Entry(
-                        column,
-                        Entry.Kind.DEFAULT,
-                        Value.NULL,
-                        exists.source(),
-                        Stamp.FIRST,
-                        exists.conversions() + 1,
-                        exists.depth(),
-                        exists.patch(),
-                        exists.sharing());
-                row.adverts.add(
-                        new Advert(entry, advert.born, advert.witness, advert.route, advert.gate).by(advert.way));
+                row.adverts.add(advert.defaulting(column, Value.NULL));
             }
         }
     }

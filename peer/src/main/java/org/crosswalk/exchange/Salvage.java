@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
+import org.crosswalk.network.Table;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Batch;
@@ -68,13 +70,33 @@ public final class Salvage {
     /** What the new definition still lets in of one saved row. */
     public Delivery read(byte[] saved) {
         Delivery delivery = new Reader(new Decoder(saved)).delivery();
-        delivery.adverts()
-                .removeIf(advert -> !isAllowed(advert, tables.get(delivery.row().owner())));
+        Relation table = tables.get(delivery.row().owner());
+        delivery.adverts().removeIf(advert -> !isAllowed(advert, table));
+        if (table != null) {
+            addDefaults(delivery.adverts(), table.table());
+        }
         delivery.news()
                 .removeIf(news -> !isKnown(news.at().stamp())
                         || !isKnown(news.gate())
                         || delivery.adverts().isEmpty());
         return delivery;
+    }
+
+    /** A mapping's source fills in the defaults, so what it sent before a column was added has none. */
+    private static void addDefaults(List<Advert> adverts, Table table) {
+        List<Advert> existence = adverts.stream()
+                .filter(advert -> advert.entry.column() == Relation.EXISTS && advert.entry.kind() == Entry.Kind.VALUE)
+                .toList();
+        Set<Integer> filled =
+                adverts.stream().map(advert -> advert.entry.column()).collect(Collectors.toSet());
+        for (int column = 0; column < table.columns().size(); column++) {
+            Value fallback = table.columns().get(column).defaultValue();
+            if (fallback.isReal() && !filled.contains(column) && !table.key().contains(column)) {
+                for (Advert advert : existence) {
+                    adverts.add(advert.defaulting(column, fallback));
+                }
+            }
+        }
     }
 
     private static Delivery received(Row row, Predicate<Gate> isShown) {
