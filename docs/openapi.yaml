@@ -407,12 +407,13 @@ components:
               writes: {$ref: "#/components/schemas/Names"}
     Status:
       type: object
-      required: [peer, state, waiting_for, behind, ahead, offline, held, placeholders, stopped, on_one_disk, idle, activity, links]
+      required: [peer, state, waiting_for, definition, behind, ahead, offline, held, placeholders, stopped, on_one_disk, idle, activity, links]
       properties:
         peer: {type: string}
         state: {enum: [ready, recovering, failed]}
         problem: {type: string}
         waiting_for: {$ref: "#/components/schemas/Names"}
+        definition: {type: string}
         behind: {$ref: "#/components/schemas/Names"}
         ahead: {$ref: "#/components/schemas/Names"}
         offline: {type: boolean}

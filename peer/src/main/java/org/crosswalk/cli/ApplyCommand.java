@@ -53,10 +53,10 @@ final class ApplyCommand implements Callable<Integer> {
         if (preview) {
             return 0;
         }
-        if (!dropsRows && !change.peers().removed().isEmpty()) {
-            throw new IllegalArgumentException("nothing was changed; to retire a peer with its rows, add --drop-rows");
+        if (!dropsRows) {
+            Applied.requireNoneRetired(change);
         }
-        applied.update(sources, next, false);
+        applied.update(sources);
         return Uptake.await(applied, change.staying(), out) ? 0 : 1;
     }
 }

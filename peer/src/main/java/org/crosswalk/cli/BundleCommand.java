@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.crosswalk.credentials.Bundles;
 import org.crosswalk.credentials.Issuer;
+import org.crosswalk.definition.Sources;
+import org.crosswalk.process.Applied;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -28,7 +30,14 @@ final class BundleCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        new Issuer(peer.network.folder, peer.network.read()).ensure(List.of(peer.name()));
+        Issuer issuer = new Issuer(peer.network.folder, peer.network.read());
+        Applied applied = new Applied(peer.network.folder);
+        boolean isFirst = issuer.issued().isEmpty() || applied.digest().isEmpty();
+        issuer.ensure(List.of(peer.name()));
+        if (isFirst) {
+            // No peer may ever run from this folder, and its later edits still need something to be compared with.
+            applied.update(Sources.of(peer.network.folder));
+        }
         Bundles.write(peer.network.folder, peer.name(), bundle);
         spec.commandLine()
                 .getOut()

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.credentials.Bundles;
 import org.crosswalk.credentials.Issuer;
+import org.crosswalk.definition.DefinitionException;
 import org.crosswalk.definition.Laptop;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
@@ -76,7 +77,7 @@ final class LaptopCommand implements Callable<Integer> {
         if (bundle != null && Files.exists(bundle)) {
             throw new IOException(bundle + " exists already; name a new folder");
         }
-        Map<String, String> files = laptop.files(before);
+        Map<String, String> files = filesOf(laptop, before);
         Sources after = before.with(files);
         Network next = after.read();
         new Issuer(folder, next).ensure(List.of(name));
@@ -87,7 +88,7 @@ final class LaptopCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         out.println(
                 "Wrote " + String.join(", ", files.keySet().stream().sorted().toList()) + " and secrets/" + name + ".");
-        applied.update(after, next, false);
+        applied.update(after);
         boolean isTakenUp =
                 !isInForce || Uptake.await(applied, network.read().peers().keySet(), out);
         if (bundle != null) {
@@ -96,6 +97,18 @@ final class LaptopCommand implements Callable<Integer> {
         out.println("Start it with: crosswalk up %s --data DIR --only %s"
                 .formatted(bundle == null ? folder : bundle, name));
         return isTakenUp ? 0 : 1;
+    }
+
+    /** A mistake is in the arguments, so naming a line of a file that is never written would not help. */
+    private static Map<String, String> filesOf(Laptop laptop, Sources network) {
+        try {
+            return laptop.files(network);
+        } catch (DefinitionException e) {
+            throw new IllegalArgumentException(
+                    "nothing was written, because --where or --api is wrong: "
+                            + e.problems().getFirst().cause(),
+                    e);
+        }
     }
 
     private Map<String, String> filters() {

@@ -28,7 +28,8 @@ final class StatusCommand implements Callable<Integer> {
             Status status = sweep.statuses().get(peer);
             String problem = sweep.problems().getOrDefault(peer, "");
             String silence = sweep.busy().contains(peer) ? "busy" : "no answer";
-            rows.add(status != null ? row(status, problem) : List.of(peer, silence, "", "", "", "", "", problem));
+            rows.add(
+                    status != null ? row(status, problem, sweep) : List.of(peer, silence, "", "", "", "", "", problem));
         }
         Columns.print(rows, spec.commandLine().getOut());
         boolean allReady = sweep.problems().isEmpty()
@@ -37,7 +38,7 @@ final class StatusCommand implements Callable<Integer> {
         return allReady ? 0 : 1;
     }
 
-    private static List<String> row(Status status, String problem) {
+    private static List<String> row(Status status, String problem, Sweep sweep) {
         List<String> down = status.links().stream()
                 .filter(link -> !link.connected())
                 .map(Status.Link::peer)
@@ -47,7 +48,7 @@ final class StatusCommand implements Callable<Integer> {
             notes.add(problem);
         }
         note(notes, "waits for", status.waitingFor());
-        note(notes, "older definition at", status.behind());
+        note(notes, "older definition at", behind(status, sweep));
         note(notes, "newer definition at", status.ahead());
         note(notes, "no link to", status.offline() ? List.of() : down);
         note(notes, "chase stopped at", status.stopped());
@@ -61,6 +62,16 @@ final class StatusCommand implements Callable<Integer> {
                 Long.toString(status.placeholders()),
                 Long.toString(status.onOneDisk()),
                 String.join("; ", notes));
+    }
+
+    /** A peer takes a neighbour for behind until they meet, but that one may have said otherwise just now. */
+    private static List<String> behind(Status status, Sweep sweep) {
+        return status.behind().stream()
+                .filter(name -> {
+                    Status other = sweep.statuses().get(name);
+                    return other == null || !other.definition().equals(status.definition());
+                })
+                .toList();
     }
 
     /** A hub may have a hundred neighbours, and a row has one line. */

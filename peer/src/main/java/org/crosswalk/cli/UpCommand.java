@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.crosswalk.credentials.Issuer;
 import org.crosswalk.process.Starter;
 import org.crosswalk.process.Starter.Result;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ final class UpCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Collection<String> peers = only == null
-                ? network.read().peers().keySet()
+                ? new Issuer(network.folder, network.read()).residents()
                 : only.stream().map(name -> network.peer(name.strip()).name()).toList();
         PrintWriter err = spec.commandLine().getErr();
         int started = 0;

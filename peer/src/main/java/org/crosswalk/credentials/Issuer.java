@@ -93,7 +93,15 @@ public final class Issuer {
         return new Authority(authorityFolder);
     }
 
-    private List<String> issued() {
+    /** The peers to start from this folder: all, unless it is one peer's bundle. */
+    public Collection<String> residents() {
+        return !Files.exists(authorityFolder) && issued().size() == 1
+                ? issued()
+                : network.peers().keySet();
+    }
+
+    /** The peers that have credentials in this folder. */
+    public List<String> issued() {
         return network.peers().keySet().stream().filter(this::hasCredentials).toList();
     }
 

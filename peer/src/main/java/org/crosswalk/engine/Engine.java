@@ -179,6 +179,7 @@ public final class Engine {
                 self,
                 core.recovery.isRecovering() ? "recovering" : "ready",
                 core.recovery.waitingFor(),
+                core.recovery.definition(),
                 core.recovery.behind(),
                 core.recovery.ahead(),
                 isOffline,

@@ -67,6 +67,7 @@ final class Answers {
             out.writeStringField("problem", problem);
         }
         Json.writeStrings(out, "waiting_for", status.waitingFor());
+        out.writeStringField("definition", status.definition());
         Json.writeStrings(out, "behind", status.behind());
         Json.writeStrings(out, "ahead", status.ahead());
         out.writeBooleanField("offline", status.offline());

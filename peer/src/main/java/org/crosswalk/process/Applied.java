@@ -62,18 +62,10 @@ public record Applied(Path folder) {
         return new Sources(new TreeMap<>(Maps.fromProperties(files)));
     }
 
-    /**
-     * Puts a definition into force, unless it is already.
-     *
-     * @param hasData whether there are logs that an unsafe change would misread
-     */
-    public void update(Sources sources, Network network, boolean hasData) throws IOException {
-        String current = digest();
-        if (current.equals(sources.digest())) {
+    /** Puts a definition into force, unless it is already. */
+    public void update(Sources sources) throws IOException {
+        if (digest().equals(sources.digest())) {
             return;
-        }
-        if (hasData && !current.isEmpty()) {
-            requireSafe(new Change(sources().read(), network));
         }
         Properties files = new Properties();
         files.putAll(sources.files());
@@ -86,10 +78,41 @@ public record Applied(Path folder) {
         });
     }
 
-    /** The same for a peer that starts, which a read-only folder must not prevent. */
-    void updateIfWritable(Sources sources, Network network, boolean hasData) throws IOException {
-        if (Files.isWritable(folder)) {
-            update(sources, network, hasData);
+    /**
+     * The same for a peer that starts, which a read-only folder must not prevent. Nobody has seen a preview, so no rows may be at stake.
+     *
+     * @param hasData whether it starts on logs that an unsafe change would misread
+     */
+    void updateAtStart(Sources sources, Network network, boolean hasData) throws IOException {
+        String current = digest();
+        if (!Files.isWritable(folder) || current.equals(sources.digest())) {
+            return;
+        }
+        if (!current.isEmpty()) {
+            Change change = new Change(sources().read(), network);
+            if (hasData || isFollowed(change.before())) {
+                requireSafe(change);
+                requireNoneRetired(change);
+            }
+        }
+        update(sources);
+    }
+
+    private boolean isFollowed(Network network) throws IOException {
+        for (String peer : network.peers().keySet()) {
+            Receipt receipt = receipt(peer);
+            if (receipt != null && receipt.isOfLiveProcess()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public static void requireNoneRetired(Change change) {
+        if (!change.peers().removed().isEmpty()) {
+            throw new IllegalArgumentException(
+                    "nothing was changed; to retire %s and drop the rows entered there, run 'crosswalk apply --drop-rows'"
+                            .formatted(String.join(", ", change.peers().removed())));
         }
     }
 

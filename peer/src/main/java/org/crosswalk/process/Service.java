@@ -30,7 +30,7 @@ public final class Service implements AutoCloseable {
         this.data = data;
         applied = new Applied(folder);
         Sources sources = Sources.of(folder);
-        applied.updateIfWritable(sources, network, DataFolder.isOne(data));
+        applied.updateAtStart(sources, network, DataFolder.isOne(data));
         seen = Files.isWritable(folder) ? sources.digest() : applied.digest();
         peer = RunningPeer.start(folder, network, name, data);
         applied.report(name, sources.digest(), "");

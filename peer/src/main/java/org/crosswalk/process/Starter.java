@@ -59,7 +59,7 @@ public final class Starter {
 
     public SortedMap<String, Result> start(Collection<String> peers) throws IOException, InterruptedException {
         boolean hasData = network.peers().keySet().stream().map(folder::resolve).anyMatch(DataFolder::isOne);
-        new Applied(networkFolder).updateIfWritable(Sources.of(networkFolder), network, hasData);
+        new Applied(networkFolder).updateAtStart(Sources.of(networkFolder), network, hasData);
         new Issuer(networkFolder, network).ensure(peers);
         List<String> shared = ClassCache.addTo(Installation.peerOptions(), peers.size());
         List<String> plain = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1"));

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param state {@code ready} or {@code recovering}
  * @param waitingFor the neighbours that a recovering peer still has to hear from
+ * @param definition the same text at all peers that have the same definition
  * @param behind the neighbours that have not yet been there with this peer's definition
  * @param ahead the neighbours that are there with a definition which this peer has never had
  * @param placeholders how many visible cells hold a placeholder
@@ -19,6 +20,7 @@ public record Status(
         String peer,
         String state,
         List<String> waitingFor,
+        String definition,
         List<String> behind,
         List<String> ahead,
         boolean offline,

@@ -142,7 +142,7 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
             if (i == shape.columns().size()
                     || !shape.columns().get(i).equals(old.columns().get(i))) {
                 return "column " + (i + 1) + " is no longer " + old.columns().get(i)
-                        + ", and columns can only be added at the end";
+                        + ", and a column cannot be removed, renamed, moved or given another type";
             }
         }
         for (Table.Column added :

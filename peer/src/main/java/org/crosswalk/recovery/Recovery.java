@@ -143,6 +143,10 @@ public final class Recovery {
         return rebuild.waitingFor();
     }
 
+    public String definition() {
+        return Long.toHexString(definition);
+    }
+
     /** The neighbours that have not yet been there with this peer's definition. */
     public List<String> behind() {
         return names(neighbour -> neighbour.is(Fact.IS_BEHIND) || runsOther(neighbour, true));

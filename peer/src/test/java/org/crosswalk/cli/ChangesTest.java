@@ -78,11 +78,28 @@ class ChangesTest {
         assertThat(site.students("south")).isEqualTo(3);
 
         site.up();
+        assertThat(run(0, "status", net)).contains("no link to north").doesNotContain("definition");
         run(0, "online", net, "north");
         site.settle();
         assertThat(site.rows("south", "SELECT * FROM student ORDER BY id"))
                 .isEqualTo("[[2,\"STUDENT 2\",2],[3,\"STUDENT 3\",3],[4,\"STUDENT 4\",4]]");
         assertThat(run(0, "status", net)).doesNotContain("definition");
+    }
+
+    @Test
+    void derivedRowsShowTheDefaultOfANewColumnWhileTheirSourceIsAway() throws IOException {
+        run(0, "offline", net, "north");
+        run(0, "sql", net, "north", "DELETE FROM student WHERE id = 3");
+        replace("peers/south/schema.sql", "NOT NULL);", "NOT NULL, year INTEGER NOT NULL DEFAULT 7);");
+        apply();
+        String query = "SELECT id, year FROM student ORDER BY id";
+        assertThat(site.rows("south", query)).isEqualTo("[[1,7],[2,7],[3,7]]");
+
+        replace("peers/south/schema.sql", "DEFAULT 7", "DEFAULT 8");
+        apply();
+        run(0, "online", net, "north");
+        site.settle();
+        assertThat(site.rows("south", query)).isEqualTo("[[1,8],[2,8]]");
     }
 
     @Test
@@ -113,6 +130,9 @@ class ChangesTest {
         PrivateFiles.deleteAll(net.resolve("peers/north"));
         PrivateFiles.deleteAll(net.resolve("mappings"));
         assertThat(run(1, "apply", net)).contains("Removes peers: north", "--drop-rows");
+        assertThat(run(1, "up", net, "--data", site.data())).contains("--drop-rows");
+        assertThat(run(1, "peer", net, "south", "--data", net.resolveSibling("empty")))
+                .contains("--drop-rows");
         assertThat(site.students("south")).isEqualTo(4);
         run(0, "apply", net, "--drop-rows");
         site.settle();
@@ -126,7 +146,8 @@ class ChangesTest {
     void oneCommandMakesALaptopThatRunsFromItsBundle() throws Exception {
         run(0, "sql", net, "north", "INSERT INTO exam (student, course) VALUES (1, 'L1'), (1, 'A1'), (2, 'L1')");
         assertThat(run(1, "laptop", net, "north", "ada", "--where", "exam: cours = 'L1'"))
-                .contains("cours");
+                .contains("--where", "cours")
+                .doesNotContain("ada.map");
         assertThat(run(1, "laptop", net, "north", "ada", "--where", "exam: TRUE), (TRUE"))
                 .contains("not a condition");
         assertThat(net.resolve("peers/ada")).doesNotExist();

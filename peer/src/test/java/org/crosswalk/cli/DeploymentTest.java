@@ -40,7 +40,7 @@ class DeploymentTest {
         run(0, "bundle", office.net(), "north", north.net());
         run(0, "bundle", office.net(), "south", south.net());
         north.up("north");
-        south.up("south");
+        assertThat(run(0, "up", south.net(), "--data", data)).contains("1 started");
         office.client("north").commit(insertStudents(1, 2));
         office.settle();
     }
@@ -91,6 +91,7 @@ class DeploymentTest {
     void aChangeReachesOneMachineAfterTheOther() throws Exception {
         network.mapping(
                 "north_students_south", "north.student(id: s, name: n), s > 1 -> south.student(id: s, name: n)");
+        assertThat(run(0, "apply", office.net(), "--preview")).contains("Changes mappings: north_students_south");
         for (Site machine : List.of(south, north)) {
             assertThat(south.students("south")).isEqualTo(2);
             String file = "mappings/north_students_south.map";

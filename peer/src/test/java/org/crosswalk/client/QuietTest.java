@@ -84,6 +84,7 @@ class QuietTest {
                 peer,
                 "ready",
                 List.of(),
+                "",
                 List.of(),
                 List.of(),
                 offline,
