@@ -83,7 +83,7 @@ public final class Salvage {
     }
 
     /** A mapping's source fills in the defaults, so what it sent before a column was added has none. */
-    private static void addDefaults(List<Advert> adverts, Table table) {
+    private void addDefaults(List<Advert> adverts, Table table) {
         List<Advert> existence = adverts.stream()
                 .filter(advert -> advert.entry.column() == Relation.EXISTS && advert.entry.kind() == Entry.Kind.VALUE)
                 .toList();
@@ -91,12 +91,23 @@ public final class Salvage {
                 adverts.stream().map(advert -> advert.entry.column()).collect(Collectors.toSet());
         for (int column = 0; column < table.columns().size(); column++) {
             Value fallback = table.columns().get(column).defaultValue();
-            if (fallback.isReal() && !filled.contains(column) && !table.key().contains(column)) {
+            if (fallback.isReal() && !filled.contains(column)) {
                 for (Advert advert : existence) {
-                    adverts.add(advert.defaulting(column, fallback));
+                    if (isLeftOut(advert, table, column)) {
+                        adverts.add(advert.defaulting(column, fallback));
+                    }
                 }
             }
         }
+    }
+
+    /** Otherwise the lack of a value means that the mapping has given NULL. */
+    private boolean isLeftOut(Advert advert, Table table, int column) {
+        return !table.key().contains(column)
+                && requireNonNull(mappings.get(advert.route.getLast())).head().stream()
+                        .filter(atom -> atom.table().name().equals(table.name()))
+                        .flatMap(atom -> atom.terms().stream())
+                        .noneMatch(term -> term.column() == column);
     }
 
     private static Delivery received(Row row, Predicate<Gate> isShown) {
