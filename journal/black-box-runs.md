@@ -1,0 +1,52 @@
+# The runs before the last
+
+[The manual](../docs/faults.md) has the method and the latest figures. These are the earlier ones, each a single run. **All failed.**
+
+## Three machines
+
+All 180,027 edits were acknowledged in each, no step broke a constraint, and every read that was judged matched a step.
+A run before these, at 8d59193, is under [refusals](auditing-grading-week.md#refusals).
+
+| commit | at rest after | differences in 1,702,726 rows | split, of about 34,750 | changes that went back | named early, unnamed | what stood out |
+|---|---|---|---|---|---|---|
+| 4ab557c | 440 s | 0 | up to 175 | 12,431 | 1,270, 185 | rows that had shown were held again, and a peer refused edits of them |
+| b1aa4b8 | 475 s | 0 | 19 | 161 | 70, 23 | a correction made away from home lagged behind its sheet |
+| 6e9e6e3 | 410 s | 0 | 18 | 90 | 116, 6 | so did deletes |
+| 1ef4cd4 | 355 s | **5** | 31 | 387 | 88, 5 | two grades at two wiped peers stayed `arriving` until a restart |
+| 3b26586 | 370 s | 0 | 6 | 373 | 37, 1 | names became placeholders downstream of a wiped peer |
+| 7bc57ad | 520 s | **2** | 8 | 273 | 59, 0 | a grade stayed `arriving` at a peer that had never been stopped |
+| ca5469d | 530 s | 0 | 5 | 82 | 88, 0 | a recovered peer's first read still lacked 19 values |
+
+A cell that goes back and returns counts as two changes. The same cells went wrong from run to run, although the timing differed, which pointed to the data rather than to races.
+The nodes' processors are shared, so the times to rest do not compare commits.
+
+## One machine
+
+| run | commit | result |
+|---|---|---|
+| `week --peers 24 --rows 60000 --rate 200 --audit --offline 10 --seconds 300` | 6e9e6e3 | 14 of 6,215 deliveries were split, and 1,251 changes went back |
+| the same with `--mishaps 10 --seconds 120` | 8a62f6c | 1 of 2,519 deliveries was split |
+| `faults --peers 8 --seconds 90` | 8a62f6c | a wiped peer's sheets went back to old states downstream |
+
+## Virtual time
+
+| commit | `simulate`: failed, undecided | `faults --virtual 1000`: failed | what was new |
+|---|---|---|---|
+| 3b26586 | 79, 16 of 70,000 from 2,000,000 | 50, from 200,000 | honest frames were refused as malformed; a transaction that was being admitted was not listed as held |
+| b904a2b | 145, 8 of 100,000 from 2,100,000 | 75, from 220,000 | a wiped peer's first read had sheets without their grades |
+| 00b6afa | 114, 16 of 100,000 from 2,200,000 | 51, from 230,000 | nothing |
+
+The first stopped short because three batches hung: the time limit counted only calls of the engine, and large work had moved into jobs.
+
+The later two include 29 and 31 lost edits that were the simulator's own mistake: it picked the edits that a wipe may lose by their stamps, and a clock had gone back.
+The first guess, that status counted too few, was wrong. The faults in the last column came with changes made for something else, and the fixed seeds of the tests are too few to show one case in 3,000.
+The virtual fault test shows in three minutes on 32 cores much of what takes a quarter of an hour on three machines.
+
+## Where a test was made to fit
+
+Each was measured at b904a2b by taking the allowance out.
+
+| allowance | seeds | more failures without it |
+|---|---|---|
+| With tiny windows, a link counts as stuck after 60 s, and not after the 4 s of a real peer | 1,200, with `campuses` and `invented_ids` | 2 split transactions, without any fault. The allowance is gone since 4de6184 |
+| No change of definition at a peer with two unanswered edits | 1,500, with `redefinitions` and `concurrency` | 1 of `OwnEditsShowAtOnce`, which cannot see a step that a rebuild drops |
