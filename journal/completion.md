@@ -46,6 +46,9 @@ A link *follows* an origin once anything of that origin has used it. An origin's
 the links that follow it. In `BystanderTest`, 1,000 stuck transactions cost a stranger less than a byte each. The price is that in a large outage a peer that has
 never had anything of an origin does not list that origin's waiting transactions.
 
+The 4 s rule costs a bulk load, in which healthy hubs are that slow. Loading 300,000 rows on 60 peers took 8.6 GiB and 0.37 GiB of disk just before it (three runs), and 10.2 to 10.5 GiB
+and 0.55 GiB just after (two runs; a third broke off after five seconds, for an unknown reason). Processor time rose from 479 to 552 s to 571 to 591 s.
+
 The 4 s rule then fired in the simulator without any fault, on links that its tiny windows had slowed to two messages a second. That was luck: the exact checker
 judged those runs, and showed that waiting was unsound (see [waiting.md](waiting.md)).
 

@@ -12,6 +12,9 @@ import {whyView} from './why.js';
 
 const POLL_MS = 1000;
 
+/** Just after going online, so that a short catch-up is seen too. */
+const QUICK_POLL_MS = 100;
+
 /** A slow view, such as a filter on a large table, is followed by a pause this many times as long. */
 const REST = 4;
 
@@ -81,14 +84,18 @@ function run(network) {
         shown = state;
         restsUntil = Infinity;
         const start = performance.now();
-        view.refresh().finally(() => restsUntil = start + (1 + REST) * (performance.now() - start));
+        view.refresh().finally(() => restsUntil = start + Math.max(POLL_MS, (1 + REST) * (performance.now() - start)));
       }
     } catch (error) {
       if (error.status === 401) return signOut();
       bar.fail(error.message);
       shown = '';
     }
-    setTimeout(poll, POLL_MS);
+    rest(performance.now() + POLL_MS);
+  }
+
+  function rest(until) {
+    setTimeout(() => bar.isJustBack() || performance.now() >= until ? poll() : rest(until), QUICK_POLL_MS);
   }
 
   addEventListener('hashchange', open);

@@ -2,6 +2,8 @@
 import {call} from './api.js';
 import {count, digits, html} from './dom.js';
 
+const JUST_BACK_MS = 30_000;
+
 export function statusBar(peer) {
   const summary = html('span', {class: 'summary', role: 'status'});
   const refusal = html('span', {class: 'refusal', role: 'alert'});
@@ -41,7 +43,9 @@ export function statusBar(peer) {
     summary.textContent = message;
   }
 
-  return {element, show, fail};
+  const isJustBack = () => isReturning && !toggle.checked && performance.now() - switchedAt < JUST_BACK_MS;
+
+  return {element, show, fail, isJustBack};
 }
 
 const total = (links, field) => links.reduce((sum, link) => sum + link[field], 0);
