@@ -93,7 +93,7 @@ final class Obstacles {
     Block block(List<Claim> claims, Parcels.Contents contents, Predicate<Claim> isNear) {
         Set<Long> arrived = contents.edits();
         Set<Reach.Cut> cuts = new HashSet<>();
-        claims.forEach(claim -> cuts.add(new Reach.Cut(claim.sender(), claim.addressee())));
+        claims.forEach(claim -> cuts.add(Reach.Cut.of(claim)));
         // An update may end cells that it does not write, and send them again, as when a grade is looked up in a scale.
         Supplier<Boolean> takesMore = Suppliers.memoize(() -> contents.rows().stream()
                 .anyMatch(row -> Losses.hasAnyBy(

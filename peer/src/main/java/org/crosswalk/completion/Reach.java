@@ -17,7 +17,15 @@ import org.crosswalk.plan.Ways;
 /** Whether live routes lead from a table of the network to one of this peer's, going by the mappings alone. */
 final class Reach {
     /** The direction of a link on which a message is stuck. */
-    record Cut(int sender, int addressee) {}
+    record Cut(int sender, int addressee) {
+        static Cut of(Claim claim) {
+            return new Cut(claim.sender(), claim.addressee());
+        }
+
+        static Cut of(Mapping mapping) {
+            return new Cut(Ids.of(mapping.source()), Ids.of(mapping.target()));
+        }
+    }
 
     private record Question(int from, int to, Set<Cut> cuts) {}
 
@@ -50,8 +58,7 @@ final class Reach {
     /** Whether a route of mappings uses one of these links, or passes through a peer that one of them leads to. */
     boolean isCut(List<Integer> route, Set<Cut> cuts) {
         for (int hop = 0; hop < route.size(); hop++) {
-            Mapping mapping = catalogue.mapping(route.get(hop));
-            Cut link = new Cut(Ids.of(mapping.source()), Ids.of(mapping.target()));
+            Cut link = Cut.of(catalogue.mapping(route.get(hop)));
             if (cuts.contains(link) || (hop > 0 && cuts.stream().anyMatch(cut -> cut.addressee() == link.sender()))) {
                 return true;
             }

@@ -15,7 +15,6 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Swaps;
 import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Ids;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,12 +50,12 @@ final class Repairs {
     }
 
     void claimed(Claim claim) {
-        cuts.add(new Reach.Cut(claim.sender(), claim.addressee()));
+        cuts.add(Reach.Cut.of(claim));
     }
 
     /** Returns what must be judged again. */
     List<Stamp> closed(Claim claim) {
-        Reach.Cut cut = new Reach.Cut(claim.sender(), claim.addressee());
+        Reach.Cut cut = Reach.Cut.of(claim);
         return cuts.remove(cut, 1) == 1 ? release(_ -> true) : List.of();
     }
 
@@ -123,10 +122,7 @@ final class Repairs {
     }
 
     private boolean crosses(List<Integer> route, Reach.Cut cut) {
-        return route.stream()
-                .map(catalogue::mapping)
-                .anyMatch(mapping ->
-                        Ids.of(mapping.source()) == cut.sender() && Ids.of(mapping.target()) == cut.addressee());
+        return route.stream().map(catalogue::mapping).map(Reach.Cut::of).anyMatch(cut::equals);
     }
 
     private List<Stamp> release(Predicate<Stamp> isDue) {

@@ -19,15 +19,12 @@ public final class Losses {
             if (advert.gate.carrier().equals(transaction)) {
                 byColumn.put(advert.entry.column(), false);
             } else if (advert.gate.visible()
-                    && !isEnded(row, advert, Gate::visible)
-                    && isEnded(row, advert, gate -> gate.carrier().equals(transaction))) {
+                    && row.end(advert, Gate::visible).equals(Time.NEVER)
+                    && row.end(advert, gate -> gate.carrier().equals(transaction))
+                            .isBefore(Time.NEVER)) {
                 byColumn.merge(advert.entry.column(), isStuck.test(advert.route), Boolean::logicalAnd);
             }
         }
         return byColumn.containsValue(true);
-    }
-
-    private static boolean isEnded(Row row, Advert advert, Predicate<Gate> counts) {
-        return row.news.stream().anyMatch(item -> counts.test(item.gate()) && advert.restsOn(item.token()));
     }
 }

@@ -155,6 +155,15 @@ public final class Row {
         return pass.ends;
     }
 
+    /** When the advert ends, by the news that the test lets through. */
+    Time end(Advert advert, Predicate<Gate> counts) {
+        Time end = Time.NEVER;
+        for (News item : news) {
+            end = advert.restsOn(item.token()) && counts.test(item.gate()) ? end.min(item.at()) : end;
+        }
+        return end;
+    }
+
     /** When the pass ends, by the first {@code among} news and of those only what the test lets through. */
     Time end(Pass pass, int among, Predicate<Gate> counts) {
         Time end = Time.NEVER;

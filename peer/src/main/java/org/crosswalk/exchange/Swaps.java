@@ -113,7 +113,7 @@ public final class Swaps {
     private static boolean wouldVanish(Row row, Advert old, Predicate<Gate> before, Predicate<Gate> after) {
         // A twin by another route may have ended long ago. An end that a transaction brings now is no flicker.
         Predicate<Gate> isHistory = gate -> gate.visible() || (gate.carrier().isRepair() && after.test(gate));
-        return end(row, old, after).equals(Time.FIRST)
+        return row.end(old, after).equals(Time.FIRST)
                 && lives(row, old, before)
                 && twins(row, old)
                         .filter(twin -> !before.test(old.gate) || after.test(twin.gate))
@@ -121,7 +121,7 @@ public final class Swaps {
     }
 
     private static boolean wouldReturn(Row row, Advert old, Predicate<Gate> before, Predicate<Gate> after) {
-        Time end = end(row, old, before);
+        Time end = row.end(old, before);
         return !end.equals(Time.NEVER)
                 && twins(row, old)
                         .anyMatch(twin -> !twin.gate.visible()
@@ -133,7 +133,7 @@ public final class Swaps {
     }
 
     private static boolean lives(Row row, Advert advert, Predicate<Gate> counts) {
-        return end(row, advert, counts).equals(Time.NEVER);
+        return row.end(advert, counts).equals(Time.NEVER);
     }
 
     /** The twins that would live on although a transaction ends their entry, if only these other gates open with it. */
@@ -142,7 +142,7 @@ public final class Swaps {
         Predicate<Gate> isIts = gate -> gate.carrier().equals(transaction);
         Predicate<Gate> after = gate -> gate.visible() || isIts.test(gate) || mayOpen.test(gate);
         return row.adverts.stream()
-                .filter(advert -> end(row, advert, isIts).stamp().equals(transaction))
+                .filter(advert -> row.end(advert, isIts).stamp().equals(transaction))
                 .filter(advert -> row.adverts.stream().noneMatch(later -> replaces(later, advert)))
                 .flatMap(advert -> twins(row, advert))
                 .filter(twin -> lives(row, twin, after))
@@ -198,13 +198,5 @@ public final class Swaps {
     private static Stream<News> twins(Row row, News item) {
         return row.news.stream()
                 .filter(other -> other.at().stamp().equals(item.at().stamp()));
-    }
-
-    private static Time end(Row row, Advert advert, Predicate<Gate> counts) {
-        Time end = Time.NEVER;
-        for (News item : row.news) {
-            end = advert.restsOn(item.token()) && counts.test(item.gate()) ? end.min(item.at()) : end;
-        }
-        return end;
     }
 }
