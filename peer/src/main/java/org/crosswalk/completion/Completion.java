@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,25 +39,21 @@ public final class Completion {
     /** What one part of an errand counts as. */
     private static final int DELIVERIES_PER_ERRAND = 500;
 
-    private static final int CLAIMS_PER_FRAME = 2_000;
     private static final long TICK_MS = 250;
     private static final long START_GRACE_MS = 3_000;
 
     private final int self;
     private final Limits limits;
     private final Catalogue catalogue;
-    private final Sightings sightings;
     private final Intake intake;
     private final Gatekeeper gatekeeper;
     private final Map<Integer, Link> links = new LinkedHashMap<>();
     private final Queue<Link> rota = new ArrayDeque<>();
     private final Debts debts = new Debts();
     private final Customs customs;
-    private final Board board;
-    private final Gossip gossip;
+    private final Notary notary;
+    private final Framer framer;
     private final Launcher launcher;
-    private final Estate estate;
-    private final Closer closer;
     private int connections;
     private long nowMs;
     private long activity;
@@ -76,15 +71,11 @@ public final class Completion {
             Limits limits) {
         this.limits = limits;
         catalogue = parts.catalogue();
-        this.sightings = sightings;
         this.intake = intake;
         this.gatekeeper = gatekeeper;
         self = Ids.of(name);
         customs = new Customs(parts.catalogue(), name);
-        board = new Board(parts.batch());
-
         launcher = new Launcher(parts.batch(), self, debts, limits.unsealedDeliveries());
-        estate = new Estate(self, parts.seals());
         Network network = parts.catalogue().network();
         for (String neighbour : network.neighbours(name)) {
             Link link = new Link(neighbour, Link.isLeaf(network, neighbour), self, parts.batch(), limits);
@@ -98,8 +89,8 @@ public final class Completion {
                 }
             }
         }
-        gossip = new Gossip(parts.seals(), board, links.size(), limits.fewClaims());
-        closer = new Closer(self, board, links.values());
+        notary = new Notary(self, parts, links, debts, sightings, gatekeeper, limits);
+        framer = new Framer(links, notary.gossip(), launcher, () -> isRecovering);
     }
 
     /** Sets the time, which counts from this peer's start. */
@@ -182,43 +173,20 @@ public final class Completion {
         letters(new Message.Wave(transaction, 2), outgoing).forEach(this::send);
     }
 
-    /** The transactions with an open claim on one of this peer's links. */
     public Set<Stamp> claimedHere() {
-        Set<Stamp> claimed = new HashSet<>();
-        board.readAll(
-                claim -> {
-                    if (claim.sender() == self || claim.addressee() == self) {
-                        claimed.add(claim.carrier());
-                    }
-                },
-                _ -> {});
-        return claimed;
+        return notary.claimedHere();
     }
 
-    /** Publishes the claims of a {@link Handover}. */
     public void takeOver(Exchange.Parts parts) {
-        gatekeeper.recountWaiting();
-        Handover.restore(parts.batch(), parts.catalogue(), claim -> {
-            Link link = claim.sender() == self ? links.get(claim.addressee()) : null;
-            if (link == null || !link.isLeaf) {
-                publish(claim);
-            }
-        });
+        notary.takeOver(parts);
     }
 
-    /** Claims that these tables of a neighbour have yet to be sent a repair. */
     public void claimAhead(String neighbour, Stamp repair, Set<Integer> tables) {
-        Link link = link(neighbour);
-        if (!link.isLeaf) {
-            publishForRepair(new Claim(
-                    self,
-                    link.id,
-                    link.outbox.last(),
-                    repair,
-                    tables.stream()
-                            .map(table -> new Claim.Part(Claim.UNKNOWN_EDIT, table))
-                            .toList()));
-        }
+        notary.claimAhead(link(neighbour), repair, tables);
+    }
+
+    public void leapPastClaims() {
+        notary.leapPastClaims();
     }
 
     /** Queues an errand for a neighbour's {@link Escort}. */
@@ -239,16 +207,6 @@ public final class Completion {
         links.values().forEach(link -> link.awaitsNews = true);
     }
 
-    /** Numbers further messages beyond all that this peer had claimed before it started over. */
-    public void leapPastClaims() {
-        Map<Integer, Long> highest = new HashMap<>();
-        board.readAll(
-                claim -> highest.merge(claim.addressee(), claim.sender() == self ? claim.sequence() : 0, Math::max),
-                closing -> highest.merge(
-                        closing.addressee(), closing.sender() == self ? closing.sequence() : 0, Math::max));
-        links.forEach((id, link) -> new Port(link).leapPast(highest.getOrDefault(id, 0L)));
-    }
-
     /** Takes in a bounded amount from the neighbours in turn, and then settles, claims, seals and closes what it can. */
     public void work() {
         for (int budget = limits.deliveriesPerTurn(), empty = 0; budget > 0 && empty < rota.size(); ) {
@@ -261,35 +219,19 @@ public final class Completion {
         if (connections > 0) {
             launcher.launchQueued(this::send);
         }
-        for (Link link : links.values()) {
-            if (!link.outbox.unsettled.isEmpty() && (link.isRecovering || link.isStuck(nowMs))) {
-                claimAll(link);
-            }
-            if (!estate.isEmpty() && link.isAbsent(nowMs) && link.inbox.isEmpty()) {
-                // Only its neighbour knows what is still queued for a leaf, unless that has no other business.
-                boolean mayAct = links.size() > 1 || link.isLeaf;
-                estate.execute(link, mayAct ? this::publish : _ -> {}, mayAct ? this::seal : _ -> {});
-            }
+        if (notary.claim(nowMs)) {
+            changed();
         }
-        for (List<Closing> due = isRecovering ? List.of() : closer.due(); !due.isEmpty(); due = closer.due()) {
-            due.forEach(this::publish);
+        if (!isRecovering) {
+            notary.close();
         }
-        seal(new Stamp(Math.min(launcher.seal().clock(), openRepair - 1), self));
+        notary.seal(new Stamp(Math.min(launcher.seal().clock(), openRepair - 1), self));
         gatekeeper.tick(nowMs, id -> links.containsKey(id) && links.get(id).isTalking(nowMs));
     }
 
     /** Sends what is due, and returns whether the turn's writes must be durable before that leaves. */
     public boolean flush(long clock, Escort escort, Wire wire) {
-        for (Link link : links.values()) {
-            List<Frame.Numbered> messages = link.isConnected ? depart(link, escort) : List.of();
-            if (link.isConnected
-                    && (!messages.isEmpty()
-                            || !link.toAcknowledge.isEmpty()
-                            || link.owesReceipt(nowMs)
-                            || nowMs >= gossipAtMs(link))) {
-                flush(link, clock, messages, wire);
-            }
-        }
+        framer.flush(nowMs, clock, escort, wire);
         boolean result = mustSync;
         mustSync = false;
         return result;
@@ -298,7 +240,7 @@ public final class Completion {
     public long wakeAtMs() {
         long wake = isSettled() ? Long.MAX_VALUE : nowMs + TICK_MS;
         for (Link link : links.values()) {
-            wake = Math.min(wake, link.inbox.next() == null ? gossipAtMs(link) : nowMs);
+            wake = Math.min(wake, link.inbox.next() == null ? framer.gossipAtMs(link) : nowMs);
         }
         return gatekeeper.hasDue() || (connections > 0 && launcher.queued() > 0 && launcher.hasRoom()) ? nowMs : wake;
     }
@@ -309,12 +251,12 @@ public final class Completion {
                 && (connections == 0 || launcher.queued() == 0)
                 && links.values().stream()
                         .allMatch(link -> link.inbox.isEmpty()
-                                && gossipAtMs(link) > 0
-                                && !(link.isConnected && (link.outbox.size() > 0 || link.boardTold < board.last())));
+                                && framer.gossipAtMs(link) > 0
+                                && !(link.isConnected && (link.outbox.size() > 0 || !notary.hasTold(link))));
     }
 
     public long activity() {
-        return activity;
+        return activity + notary.activity();
     }
 
     /** A backlog counts a link's own messages and the transactions that are not launched yet. */
@@ -329,9 +271,7 @@ public final class Completion {
         link.heardAtMs = nowMs;
         link.unsentThere = frame.unsent();
         link.outbox.noteTaken(frame.taken());
-        frame.claims().forEach(this::publish);
-        frame.closings().forEach(this::publish);
-        frame.seals().forEach(this::seal);
+        notary.hear(frame);
         for (long sequence : frame.acknowledged()) {
             Outbox.Unsettled settled = link.outbox.acknowledge(sequence, sequence > frame.taken());
             if (settled != null) {
@@ -339,7 +279,6 @@ public final class Completion {
             }
             activity++;
         }
-        frame.wills().forEach(estate::add);
     }
 
     /** Returns how much work that was. */
@@ -366,7 +305,7 @@ public final class Completion {
             link.take(inbound.sequence());
             if (isGathering && message.wave().carrier().isRepair()) {
                 // It goes no further until this peer has recovered.
-                publishForRepair(new Claim(
+                notary.publishForRepair(new Claim(
                                 link.id,
                                 self,
                                 inbound.sequence(),
@@ -411,117 +350,15 @@ public final class Completion {
                     .forEach(advert -> link.follow(advert.entry().source().origin()));
         }
         named.add(letter.message().wave().carrier());
-        named.forEach(transaction -> gossip.await(link, transaction));
+        named.forEach(transaction -> notary.gossip().await(link, transaction));
         debts.sent(letter.message().wave());
         changed();
         return link.outbox.add(letter.message(), letter.bytes(), nowMs).claim();
     }
 
-    /** A repair is waited for while that is possible. Its claims name only tables, and the last stands for all. */
-    private void claimAll(Link link) {
-        link.claimedAtMs = nowMs;
-        Map<Stamp, Claim> ofRepairs = new LinkedHashMap<>();
-        for (Outbox.Unsettled message : link.outbox.claimAll(!link.isConnected, link.sparedAfterMs(nowMs))) {
-            if (!link.isLeaf && message.wave().carrier().isRepair()) {
-                ofRepairs.merge(message.wave().carrier(), message.claim().coarse(), Claim::andThen);
-            } else if (!link.isLeaf) {
-                publish(message.claim()
-                        .precise(link.outbox.message(message.claim().sequence()), sightings));
-            }
-            debts.settled(message.wave());
-            changed();
-        }
-        ofRepairs.values().forEach(this::publishForRepair);
-    }
-
-    /** What supplies a recovering peer takes nothing back, so it needs no claim. */
-    private void publishForRepair(Claim claim) {
-        if (claim.carrier().clock() != 0 && !claim.parts().isEmpty()) {
-            publish(claim);
-        }
-    }
-
-    private void publish(Claim claim) {
-        if (board.add(claim)) {
-            gatekeeper.claimed(claim);
-            closer.note(claim);
-            Link stuck = claim.sender() == self
-                    ? links.get(claim.addressee())
-                    : claim.addressee() == self ? links.get(claim.sender()) : null;
-            if (stuck != null) {
-                stuck.follow(claim.carrier().origin());
-            }
-            activity++;
-        }
-    }
-
-    private void publish(Closing closing) {
-        if (board.add(closing, gatekeeper::closed)) {
-            links.values().forEach(link -> link.awaitsNews |= link.follows(closing.origin()));
-            activity++;
-        }
-    }
-
-    private void seal(Stamp last) {
-        if (gossip.advance(last)) {
-            gatekeeper.sealed(last.origin());
-            estate.sealed(last.origin());
-        }
-    }
-
-    private static List<Frame.Numbered> depart(Link link, Escort escort) {
-        if (!link.outbox.hasUnsent()) {
-            return List.of();
-        }
-        List<Frame.Numbered> messages = new ArrayList<>();
-        link.outbox.send(messages, () -> escort.clear(link.name));
-        for (Frame.Numbered numbered : messages) {
-            Message.Wave wave = Message.Wave.read(new Decoder(numbered.message()));
-            if (wave.isLaunched()) {
-                escort.accompany(link.name, wave.carrier());
-            }
-        }
-        return messages;
-    }
-
-    private void flush(Link link, long clock, List<Frame.Numbered> messages, Wire wire) {
-        Frame frame = new Frame(clock, link.takenOnConnection, link.outbox.unsent() + launcher.queued());
-        link.untoldDeliveries = 0;
-        link.toldAtMs = nowMs;
-        gossip.tellBoard(link, claim -> {
-            frame.claims().add(claim);
-            if (frame.claims().size() == CLAIMS_PER_FRAME) {
-                Frame part = new Frame(clock, frame.taken(), frame.unsent());
-                part.claims().addAll(frame.claims());
-                frame.claims().clear();
-                wire.send(link.name, part.write(new Encoder()));
-            }
-        });
-        if (mayHearSeals(link)) {
-            gossip.tellSeals(link, frame);
-        }
-        frame.acknowledged().addAll(link.toAcknowledge);
-        link.toAcknowledge.clear();
-        frame.messages().addAll(messages);
-        if (!frame.messages().isEmpty()) {
-            launcher.bequeath(link, links, frame.wills());
-        }
-        wire.send(link.name, frame.write(new Encoder()));
-    }
-
-    /** A leaf is told of no seal while a part of it may have been lost. */
-    private boolean mayHearSeals(Link link) {
-        return !(link.isLeaf && (isRecovering || link.isOwed));
-    }
-
-    private long gossipAtMs(Link link) {
-        return gossip.dueAtMs(link, mayHearSeals(link));
-    }
-
     private boolean isSettled() {
         return links.values().stream().allMatch(link -> link.outbox.unsettled.isEmpty())
-                && estate.isEmpty()
-                && !closer.isBusy()
+                && notary.isSettled()
                 && !gatekeeper.isExpecting();
     }
 

@@ -1,0 +1,190 @@
+package org.crosswalk.completion;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Sightings;
+import org.crosswalk.exchange.Stamp;
+
+/** Makes this peer's claims, closings and seals, and takes note of those that it hears of. */
+final class Notary {
+    private final int self;
+    private final Map<Integer, Link> links;
+    private final Debts debts;
+    private final Sightings sightings;
+    private final Gatekeeper gatekeeper;
+    private final Board board;
+    private final Gossip gossip;
+    private final Estate estate;
+    private final Closer closer;
+    private long activity;
+
+    Notary(
+            int self,
+            Exchange.Parts parts,
+            Map<Integer, Link> links,
+            Debts debts,
+            Sightings sightings,
+            Gatekeeper gatekeeper,
+            Limits limits) {
+        this.self = self;
+        this.links = links;
+        this.debts = debts;
+        this.sightings = sightings;
+        this.gatekeeper = gatekeeper;
+        board = new Board(parts.batch());
+        gossip = new Gossip(parts.seals(), board, links.size(), limits.fewClaims());
+        estate = new Estate(self, parts.seals());
+        closer = new Closer(self, board, links.values());
+    }
+
+    /** The transactions with an open claim on one of this peer's links. */
+    Set<Stamp> claimedHere() {
+        Set<Stamp> claimed = new HashSet<>();
+        board.readAll(
+                claim -> {
+                    if (claim.sender() == self || claim.addressee() == self) {
+                        claimed.add(claim.carrier());
+                    }
+                },
+                _ -> {});
+        return claimed;
+    }
+
+    /** Publishes the claims of a {@link Handover}. */
+    void takeOver(Exchange.Parts parts) {
+        gatekeeper.recountWaiting();
+        Handover.restore(parts.batch(), parts.catalogue(), claim -> {
+            Link link = claim.sender() == self ? links.get(claim.addressee()) : null;
+            if (link == null || !link.isLeaf) {
+                publish(claim);
+            }
+        });
+    }
+
+    /** Claims that these tables of a neighbour have yet to be sent a repair. */
+    void claimAhead(Link link, Stamp repair, Set<Integer> tables) {
+        if (!link.isLeaf) {
+            publishForRepair(new Claim(
+                    self,
+                    link.id,
+                    link.outbox.last(),
+                    repair,
+                    tables.stream()
+                            .map(table -> new Claim.Part(Claim.UNKNOWN_EDIT, table))
+                            .toList()));
+        }
+    }
+
+    /** Numbers further messages beyond all that this peer had claimed before it started over. */
+    void leapPastClaims() {
+        Map<Integer, Long> highest = new HashMap<>();
+        board.readAll(
+                claim -> highest.merge(claim.addressee(), claim.sender() == self ? claim.sequence() : 0, Math::max),
+                closing -> highest.merge(
+                        closing.addressee(), closing.sender() == self ? closing.sequence() : 0, Math::max));
+        links.forEach((id, link) -> new Port(link).leapPast(highest.getOrDefault(id, 0L)));
+    }
+
+    Gossip gossip() {
+        return gossip;
+    }
+
+    long activity() {
+        return activity;
+    }
+
+    boolean isSettled() {
+        return estate.isEmpty() && !closer.isBusy();
+    }
+
+    boolean hasTold(Link link) {
+        return link.boardTold >= board.last();
+    }
+
+    void hear(Frame frame) {
+        frame.claims().forEach(this::publish);
+        frame.closings().forEach(this::publish);
+        frame.seals().forEach(this::seal);
+        frame.wills().forEach(estate::add);
+    }
+
+    /** Claims what is stuck on the links, and acts for the neighbours that have vanished. Returns whether it settled a message. */
+    boolean claim(long nowMs) {
+        boolean hasSettled = false;
+        for (Link link : links.values()) {
+            if (!link.outbox.unsettled.isEmpty() && (link.isRecovering || link.isStuck(nowMs))) {
+                hasSettled |= claimAll(link, nowMs);
+            }
+            if (!estate.isEmpty() && link.isAbsent(nowMs) && link.inbox.isEmpty()) {
+                // Only its neighbour knows what is still queued for a leaf, unless that has no other business.
+                boolean mayAct = links.size() > 1 || link.isLeaf;
+                estate.execute(link, mayAct ? this::publish : _ -> {}, mayAct ? this::seal : _ -> {});
+            }
+        }
+        return hasSettled;
+    }
+
+    void close() {
+        for (List<Closing> due = closer.due(); !due.isEmpty(); due = closer.due()) {
+            due.forEach(this::publish);
+        }
+    }
+
+    void seal(Stamp last) {
+        if (gossip.advance(last)) {
+            gatekeeper.sealed(last.origin());
+            estate.sealed(last.origin());
+        }
+    }
+
+    /** What supplies a recovering peer takes nothing back, so it needs no claim. */
+    void publishForRepair(Claim claim) {
+        if (claim.carrier().clock() != 0 && !claim.parts().isEmpty()) {
+            publish(claim);
+        }
+    }
+
+    /** A repair is waited for while that is possible. Its claims name only tables, and the last stands for all. */
+    private boolean claimAll(Link link, long nowMs) {
+        link.claimedAtMs = nowMs;
+        Map<Stamp, Claim> ofRepairs = new LinkedHashMap<>();
+        List<Outbox.Unsettled> claimed = link.outbox.claimAll(!link.isConnected, link.sparedAfterMs(nowMs));
+        for (Outbox.Unsettled message : claimed) {
+            if (!link.isLeaf && message.wave().carrier().isRepair()) {
+                ofRepairs.merge(message.wave().carrier(), message.claim().coarse(), Claim::andThen);
+            } else if (!link.isLeaf) {
+                publish(message.claim()
+                        .precise(link.outbox.message(message.claim().sequence()), sightings));
+            }
+            debts.settled(message.wave());
+        }
+        ofRepairs.values().forEach(this::publishForRepair);
+        return !claimed.isEmpty();
+    }
+
+    private void publish(Claim claim) {
+        if (board.add(claim)) {
+            gatekeeper.claimed(claim);
+            closer.note(claim);
+            Link stuck = claim.sender() == self
+                    ? links.get(claim.addressee())
+                    : claim.addressee() == self ? links.get(claim.sender()) : null;
+            if (stuck != null) {
+                stuck.follow(claim.carrier().origin());
+            }
+            activity++;
+        }
+    }
+
+    private void publish(Closing closing) {
+        if (board.add(closing, gatekeeper::closed)) {
+            links.values().forEach(link -> link.awaitsNews |= link.follows(closing.origin()));
+            activity++;
+        }
+    }
+}
