@@ -3,7 +3,6 @@ package org.crosswalk.engine;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -85,18 +84,9 @@ record Bench(
         gates.forget();
     }
 
-    /** A repair is no transaction. In its place a step names those that made the rows which it changes. */
+    /** A repair is no transaction, so no step names it. */
     private Showing describe(Admission.Result result, Gates.Opening opening) {
-        if (result.transactions().removeIf(Stamp::isRepair)) {
-            Set<List<Object>> changed = new HashSet<>();
-            result.changes()
-                    .forEach(change -> changed.add(List.of(change.table().name(), change.key())));
-            opening.rows().forEach((row, opened) -> {
-                if (changed.contains(List.of(tables.relation(row).table().name(), row.key()))) {
-                    opened.named().stream().filter(stamp -> !stamp.isRepair()).forEach(result.transactions()::add);
-                }
-            });
-        }
+        result.transactions().removeIf(Stamp::isRepair);
         return new Showing(
                 result.transactions(),
                 result.changes(),

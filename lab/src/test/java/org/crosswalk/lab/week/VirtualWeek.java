@@ -1,6 +1,8 @@
 package org.crosswalk.lab.week;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.http.Bodies;
 import org.crosswalk.lab.sim.Cluster;
@@ -35,6 +38,14 @@ final class VirtualWeek implements Observer {
     private final Map<String, Set<String>> shown = new HashMap<>();
     private final Map<String, Replay> replays = new HashMap<>();
     private final List<Transaction> sent = new ArrayList<>();
+    private final List<Transaction> unsent = new ArrayList<>();
+    private final Multiset<String> steps = HashMultiset.create();
+
+    /** For a peer that has lost its disk and shown no step since, what a read would give, and since when. */
+    private final Map<String, Read> firstReads = new HashMap<>();
+
+    private record Read(List<Step.Change> rows, long nanos) {}
+
     private int second;
 
     VirtualWeek(Path folder, int peers, int rows, int rate, long seed) throws IOException {
@@ -46,11 +57,7 @@ final class VirtualWeek implements Observer {
         for (Campus campus : registers.consortium.campuses()) {
             Tables tables = host(campus.index()).tables();
             Replay replay = new Replay(tables.peer(), campus.family(), this::found);
-            List<Step.Change> start = new ArrayList<>();
-            for (Table table : tables.peer().tables().values()) {
-                tables.rows(table.name()).forEach((key, row) -> start.add(new Step.Change(table, key, row)));
-            }
-            replay.step(0, List.of(), start);
+            replay.step(0, List.of(), rows(tables));
             replays.put(campus.name(), replay);
         }
         SplittableRandom random = new SplittableRandom(seed);
@@ -85,17 +92,53 @@ final class VirtualWeek implements Observer {
             long startMs = cluster.nowMs() - 1_000L * second;
             for (Schedule.Slot slot : schedule.second(second)) {
                 cluster.runFor(Math.max(0, startMs + slot.dueNanos() / 1_000_000 - cluster.nowMs()));
-                for (Transaction transaction : traffic.write(slot)) {
-                    if (commit(transaction.origin, transaction.edits) instanceof Outcome.Committed done) {
-                        transaction.answer = new Transaction.Answer(done.transaction(), done.stamp());
-                        transaction.onAnswer.accept(transaction.answer);
-                        sent.add(transaction);
-                    }
-                }
+                registers.consortium.campuses().forEach(campus -> traffic.closed.set(campus.index(), !serves(campus)));
+                unsent.addAll(traffic.write(slot));
+                send();
             }
             cluster.runFor(Math.max(0, startMs + 1_000L * (second + 1) - cluster.nowMs()));
-            cluster.hosts().forEach(this::lookAtHolds);
+            cluster.hosts().stream().filter(VirtualWeek::serves).forEach(this::lookAtHolds);
         }
+    }
+
+    /** Replaces a campus's disk, unless that would lose a transaction. */
+    boolean wipe(Host host) {
+        if (!serves(host) || host.engine().status().onOneDisk() > 0) {
+            return false;
+        }
+        host.wipe();
+        host.start();
+        return true;
+    }
+
+    /** What a campus cannot take just now stays, in its order. */
+    private void send() {
+        Set<Campus> away = new HashSet<>();
+        for (Transaction transaction : List.copyOf(unsent)) {
+            if (away.contains(transaction.origin) || !serves(transaction.origin)) {
+                away.add(transaction.origin);
+                continue;
+            }
+            unsent.remove(transaction);
+            transaction.dueNanos = nowNanos();
+            if (commit(transaction.origin, transaction.edits) instanceof Outcome.Committed done) {
+                transaction.answer = new Transaction.Answer(done.transaction(), done.stamp());
+                transaction.onAnswer.accept(transaction.answer);
+                sent.add(transaction);
+            }
+        }
+    }
+
+    private boolean serves(Campus campus) {
+        return serves(host(campus.index()));
+    }
+
+    private static boolean serves(Host host) {
+        return host.isUp() && !host.isPaused() && host.engine().status().state().equals("ready");
+    }
+
+    private long nowNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(cluster.nowMs());
     }
 
     /** How many holds there are for each reason. */
@@ -109,13 +152,41 @@ final class VirtualWeek implements Observer {
     public void stepped(String peer, Step step, Tables tables) {
         shown.computeIfAbsent(peer, _ -> new HashSet<>()).addAll(step.transactions());
         if (replays.containsKey(peer)) {
-            replays.get(peer).step((int) step.number(), step.transactions(), step.changes());
+            bridgeGap(peer);
+            replays.get(peer).step(steps.add(peer, 1) + 1, step.transactions(), step.changes());
         }
+    }
+
+    @Override
+    public void startedOver(String peer, Tables tables) {
+        if (replays.containsKey(peer)) {
+            firstReads.put(peer, new Read(rows(tables), nowNanos()));
+        }
+    }
+
+    private void bridgeGap(String peer) {
+        Read read = firstReads.remove(peer);
+        if (read != null) {
+            int step = steps.add(peer, 1) + 1;
+            replays.get(peer).leap(step, List.of(), read.rows());
+            replays.get(peer).timeline.gap(step, read.nanos());
+        }
+    }
+
+    private static List<Step.Change> rows(Tables tables) {
+        List<Step.Change> rows = new ArrayList<>();
+        for (Table table : tables.peer().tables().values()) {
+            tables.rows(table.name()).forEach((key, row) -> rows.add(new Step.Change(table, key, row)));
+        }
+        return rows;
     }
 
     /** Lets the network come to rest, and returns all that was wrong. */
     List<String> audit() {
         cluster.runUntilQuiet();
+        send();
+        cluster.runUntilQuiet();
+        replays.keySet().forEach(this::bridgeGap);
         Writes writes = new Writes(sent);
         for (Campus campus : registers.consortium.campuses()) {
             new Hearing(campus, replays.get(campus.name()).timeline, writes, this::found).judge();
