@@ -298,7 +298,10 @@ public final class Completion {
                 }
                 changed();
             });
-        } else if (isNew && errand != null && !errand.run(result -> follow(link, message.wave(), result, Set.of()))) {
+        } else if (isNew
+                && errand != null
+                && !errand.run((carrier, result) ->
+                        follow(link, new Message.Wave(carrier, message.wave().depth()), result, Set.of()))) {
             return DELIVERIES_PER_ERRAND;
         }
         if (link.inbox.pass(inbound)) {

@@ -1,6 +1,6 @@
 package org.crosswalk.completion;
 
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Stamp;
 
@@ -8,8 +8,8 @@ import org.crosswalk.exchange.Stamp;
 public interface Escort {
     /** Work that a message asks for, and that is done in the order of the link's messages. */
     interface Errand {
-        /** Does a bounded part, hands over what exchange makes of it, and returns whether the errand is done. */
-        boolean run(Consumer<Exchange.Result> results);
+        /** Does a bounded part, hands over what exchange makes of it under each carrier, and returns whether the errand is done. */
+        boolean run(BiConsumer<Stamp, Exchange.Result> results);
     }
 
     /** Sends ahead what a neighbour must have before any message, and returns whether that is all on its way. */

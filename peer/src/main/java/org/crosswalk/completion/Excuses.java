@@ -2,6 +2,7 @@ package org.crosswalk.completion;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
@@ -36,14 +37,15 @@ public final class Excuses {
         return shown;
     }
 
-    /** Now and then drops those whose origins have no open claim left. */
-    public void prune(long wallMs) {
+    /** Now and then drops those whose origins have no open claim left. Only its seal shows that a transaction's claims have been heard of. */
+    public void prune(long wallMs, Seals seals) {
         if (Math.abs(wallMs - prunedAtMs) >= PRUNE_EVERY_MS) {
             prunedAtMs = wallMs;
             Board board = new Board(batch);
             int start = all().fixed32(NOBODY).size();
             batch.forEach(all(), (key, _) -> {
-                if (!board.hasOpenClaims(Stamp.read(new Decoder(key, start)).origin())) {
+                Stamp shown = Stamp.read(new Decoder(key, start));
+                if (seals.has(shown) && !board.hasOpenClaims(shown.origin())) {
                     batch.delete(key);
                 }
             });

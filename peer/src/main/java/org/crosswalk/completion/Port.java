@@ -22,6 +22,11 @@ public final class Port {
         return link.isLeaf;
     }
 
+    /** See {@link Link#isKeptInTheDark}. */
+    public boolean isKeptInTheDark() {
+        return link.isKeptInTheDark();
+    }
+
     /** The last of the neighbour's messages that has been taken in. */
     public long taken() {
         return link.taken();

@@ -57,7 +57,7 @@ public final class Carriers {
         return parts.isEmpty() ? Map.of(Stamp.FIRST, whole) : parts;
     }
 
-    private static Gate gate(Stamp carrier, Gate repair, Seals seals) {
+    static Gate gate(Stamp carrier, Gate repair, Seals seals) {
         return carrier.equals(Stamp.FIRST)
                 ? repair
                 : Gate.of(carrier, List.of()).and(repair, seals);

@@ -3,8 +3,11 @@ package org.crosswalk.exchange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.crosswalk.plan.Ids;
 import org.jspecify.annotations.Nullable;
 
@@ -47,47 +50,74 @@ public final class Retraction {
         }
     }
 
-    /** The news for the next few rows, or null if there are no more. */
-    public @Nullable List<Delivery> next() {
+    /** The news for the next few rows by its carrier, the repair's last; or null if there are no more. */
+    public @Nullable Map<Stamp, List<Delivery>> next() {
         List<RowId> ids = RowWalk.after(last, parts.rows(), parts.batch());
         if (ids.isEmpty()) {
             return null;
         }
         last = ids.getLast();
-        List<Delivery> deliveries = new ArrayList<>();
+        Gate gate = Gate.of(repair, List.of());
+        Map<Stamp, List<Delivery>> news = new LinkedHashMap<>();
+        List<Delivery> retracted = new ArrayList<>();
         for (RowId id : ids) {
             parts.rows().thaw(id);
-            if (parts.rows().get(id).adverts.stream().anyMatch(this::isStale)) {
-                deliveries.add(retract(parts.rows().change(id)));
+            List<Advert> stale =
+                    parts.rows().get(id).adverts.stream().filter(this::isStale).toList();
+            if (!stale.isEmpty()) {
+                Row row = parts.rows().change(id);
+                untoldEnds(row, stale)
+                        .forEach((at, ended) -> news.computeIfAbsent(at.stamp(), _ -> new ArrayList<>())
+                                .add(end(row, ended, at, Carriers.gate(at.stamp(), gate, parts.seals()))));
+                retracted.add(end(row, stale, Time.FIRST, gate));
             }
         }
-        return deliveries;
+        news.put(repair, retracted);
+        return news;
     }
 
-    private Delivery retract(Row row) {
-        Gate gate = Gate.of(repair, List.of());
-        // The stale adverts may share every token that this peer can name with sound ones, so they get one of their
-        // own.
+    /**
+     * The stale adverts that live on although the neighbour now says that their entry has ended, by that time. The news was
+     * lost with its disk. It goes on under its own transaction, which would otherwise show without it wherever the repair is stuck.
+     */
+    private Map<Time, List<Advert>> untoldEnds(Row row, List<Advert> stale) {
+        Map<Time, List<Advert>> ends = new TreeMap<>();
+        for (Advert old : isOwn ? List.<Advert>of() : stale) {
+            row.adverts.stream()
+                    .filter(twin -> twin.entry.equals(old.entry) && isFromOrigin(twin) && !isStale(twin))
+                    .map(twin -> row.end(twin, _ -> true))
+                    .reduce(Time::max)
+                    .filter(end -> old.born.isBefore(end) && end.isBefore(Time.NEVER))
+                    .filter(_ -> row.end(old, _ -> true).equals(Time.NEVER))
+                    .ifPresent(end ->
+                            ends.computeIfAbsent(end, _ -> new ArrayList<>()).add(old));
+        }
+        return ends;
+    }
+
+    private Delivery end(Row row, List<Advert> stale, Time at, Gate gate) {
+        // They may share every token that this peer can name with sound ones, so they get one of their own.
         long mark = picker.draw();
         Delivery delivery = new Delivery(row.id);
-        delivery.news().add(new News(mark, Time.FIRST, gate));
+        delivery.news().add(new News(mark, at, gate));
         row.passes.stream()
-                .filter(pass -> isStale(pass.advert))
-                .forEach(pass -> delivery.news().add(new News(pass.token, Time.FIRST, gate)));
-        row.adverts.stream()
-                .filter(this::isStale)
-                .forEach(advert -> advert.witness = Tokens.union(advert.witness, new long[] {mark}));
+                .filter(pass -> stale.contains(pass.advert))
+                .forEach(pass -> delivery.news().add(new News(pass.token, at, gate)));
+        stale.forEach(advert -> advert.witness = Tokens.union(advert.witness, new long[] {mark}));
         row.renumberNews();
         return delivery;
     }
 
     private boolean isStale(Advert advert) {
+        return isFromOrigin(advert) && Arrays.stream(advert.witness).noneMatch(this::isFresh);
+    }
+
+    private boolean isFromOrigin(Advert advert) {
         return advert.way == Advert.Way.RECEIVED
                 && !advert.route.isEmpty()
                 && (isOwn
                         ? advert.route.stream().anyMatch(mappings::contains)
-                        : mappings.contains(advert.route.getLast()))
-                && Arrays.stream(advert.witness).noneMatch(this::isFresh);
+                        : mappings.contains(advert.route.getLast()));
     }
 
     private boolean isFresh(long token) {

@@ -117,6 +117,9 @@ public final class Swaps {
                 && lives(row, old, before)
                 && twins(row, old)
                         .filter(twin -> !before.test(old.gate) || after.test(twin.gate))
+                        // One that takes over with a hidden transaction is no support yet.
+                        .filter(twin ->
+                                !old.bornIn().isBefore(twin.bornIn()) || after.test(Gate.of(twin.bornIn(), List.of())))
                         .noneMatch(twin -> isAsGood(twin.entry, old.entry) && lives(row, twin, isHistory));
     }
 

@@ -3,6 +3,7 @@ package org.crosswalk.recovery;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
+import java.util.Map;
 import org.crosswalk.completion.Escort;
 import org.crosswalk.completion.Excuses;
 import org.crosswalk.exchange.Delivery;
@@ -53,7 +54,7 @@ final class Errands {
         int kind = in.octet();
         checkArgument(carrier.isRepair() && carrier.origin() == sender.id);
         return switch (kind) {
-            case RETURN -> adopting(in.list(() -> vault.open(in.bytes())));
+            case RETURN -> adopting(carrier, in.list(() -> vault.open(in.bytes())));
             case RETRACT -> retracting(carrier, in.longs());
             case EXCUSE -> excusing(sender, in.fixed32(), in.list(() -> Stamp.read(in)));
             default -> throw new IllegalArgumentException("there is no errand of kind " + kind);
@@ -68,9 +69,9 @@ final class Errands {
         };
     }
 
-    private Escort.Errand adopting(List<byte[]> pages) {
+    private Escort.Errand adopting(Stamp supply, List<byte[]> pages) {
         return results -> {
-            pages.forEach(page -> replay.adopt(page, results));
+            pages.forEach(page -> replay.adopt(page, result -> results.accept(supply, result)));
             return true;
         };
     }
@@ -79,9 +80,9 @@ final class Errands {
         checkArgument(series.length > 0);
         Retraction retraction = exchange.retraction(repair, series);
         return results -> {
-            List<Delivery> news = retraction.next();
+            Map<Stamp, List<Delivery>> news = retraction.next();
             if (news != null) {
-                results.accept(exchange.receive(repair, news));
+                news.forEach((carrier, some) -> results.accept(carrier, exchange.receive(carrier, some)));
             }
             return news == null;
         };

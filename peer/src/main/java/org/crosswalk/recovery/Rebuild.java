@@ -2,6 +2,7 @@ package org.crosswalk.recovery;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Excuses;
@@ -81,6 +82,9 @@ final class Rebuild {
         batch.setCounter(LIFE, nonce | 1);
         batch.setCounter(STAGE, first.code());
         Replay.begin(batch);
+        if (first == Stage.GATHERING) {
+            Curtain.lower(batch);
+        }
     }
 
     static Stage stage(Batch batch) {
@@ -198,11 +202,11 @@ final class Rebuild {
         }
         Retraction retraction = echoes == null ? exchange.retraction(repair(), resending.series()) : echoes;
         echoes = retraction;
-        List<Delivery> news = retraction.next();
+        Map<Stamp, List<Delivery>> news = retraction.next();
         if (news == null) {
             enter(Stage.RESENDING);
-        } else if (!news.isEmpty()) {
-            Exchange.Result result = exchange.receive(repair(), news);
+        } else {
+            Exchange.Result result = exchange.receive(repair(), news.getOrDefault(repair(), List.of()));
             gatekeeper.commit(repair(), result.arrivals());
             completion.spread(repair(), result.outgoing());
         }

@@ -16,6 +16,7 @@ import org.crosswalk.completion.Excuses;
 import org.crosswalk.completion.Gatekeeper;
 import org.crosswalk.completion.Gates;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;
@@ -55,6 +56,7 @@ public final class Recovery {
     private final long definition;
     private final Batch batch;
     private final Log log;
+    private final Seals seals;
     private final Completion completion;
     private final Map<String, Neighbour> neighbours = new LinkedHashMap<>();
     private final Lineage lineage;
@@ -65,6 +67,7 @@ public final class Recovery {
     private final Supply supply;
     private final Revision revision;
     private final Rebuild rebuild;
+    private final Curtain curtain;
     private final Escort escort = new Deposits();
     private boolean mustSync = true;
 
@@ -76,6 +79,7 @@ public final class Recovery {
     public Recovery(Start start, Parts parts) {
         this.start = start;
         log = parts.log();
+        seals = parts.shared().seals();
         completion = parts.completion();
         batch = parts.shared().batch();
         Network network = parts.shared().catalogue().network();
@@ -83,6 +87,7 @@ public final class Recovery {
         for (String name : network.neighbours(start.name())) {
             neighbours.put(name, new Neighbour(network.peer(name), completion.port(name), batch));
         }
+        curtain = new Curtain(batch, neighbours.values());
         lineage = new Lineage(batch, start.nonce());
         Vault vault = new Vault(start.peerKey(), start.nonce());
         depositor = new Depositor(batch, log, vault, neighbours.values());
@@ -136,11 +141,11 @@ public final class Recovery {
     }
 
     public boolean isRecovering() {
-        return rebuild.stage() != Stage.READY;
+        return isRebuilding() || curtain.isDown();
     }
 
     public List<String> waitingFor() {
-        return rebuild.waitingFor();
+        return isRebuilding() ? rebuild.waitingFor() : names(curtain.awaited()::contains);
     }
 
     public String definition() {
@@ -182,7 +187,7 @@ public final class Recovery {
             changed();
         }
         if (!isRecovering()) {
-            excuses.prune(wallMs);
+            excuses.prune(wallMs, seals);
         }
         for (Neighbour neighbour : neighbours.values()) {
             if (neighbour.session != null && !neighbour.session.isOpen) {
@@ -197,6 +202,9 @@ public final class Recovery {
 
     /** The next of the rows that a recovery has brought back, or null. */
     public Gates.@Nullable Opening sweep() {
+        if (!isRebuilding() && !gatekeeper.hasDue() && curtain.raise()) {
+            changed();
+        }
         return rebuild.sweep();
     }
 
@@ -220,21 +228,24 @@ public final class Recovery {
             if (session != null) {
                 Consumer<byte[]> send = frame -> wire.send(neighbour.name, session.connection, frame);
                 greet(neighbour, session, send);
-                wrap(session, isRecovering() || neighbour.is(Fact.IS_OWED), frame -> Fragments.cut(frame, send));
+                wrap(neighbour, session, frame -> Fragments.cut(frame, send));
             }
         }
         return syncs;
     }
 
-    /** One neighbour is enough, since a recovery hears them all. */
+    /** A recovery hears all neighbours, so two that keep up are enough, even if one of them loses its disk too. */
     private void leaveExcuses() {
         List<Stamp> shown = gatekeeper.takeExcused();
         if (!shown.isEmpty()) {
             int self = Ids.of(start.name());
+            excuses.keep(self, shown);
             neighbours.values().stream()
-                    .filter(neighbour -> neighbour.open() != null && !neighbour.is(Fact.IS_RECOVERING))
-                    .min(Comparator.comparing(neighbour -> neighbour.isLaptop))
-                    .ifPresent(keeper ->
+                    .filter(neighbour -> neighbour.open() != null)
+                    .sorted(Comparator.comparing((Neighbour neighbour) -> neighbour.isLaptop)
+                            .thenComparing(neighbour -> neighbour.port.backlog()))
+                    .limit(2)
+                    .forEach(keeper ->
                             completion.post(keeper.name, Stamp.sealedRepair(self), Errands.excuse(self, shown)));
         }
     }
@@ -298,6 +309,7 @@ public final class Recovery {
             log.observe(rest.getAsLong());
             // Only now, since the seal of its repair comes in the same frame.
             neighbour.setRecovering(envelope.isRecovering());
+            curtain.heard(neighbour, envelope);
         }
     }
 
@@ -322,22 +334,31 @@ public final class Recovery {
         }
     }
 
-    private void wrap(Session session, boolean isRecovering, Consumer<byte[]> send) {
+    private void wrap(Neighbour neighbour, Session session, Consumer<byte[]> send) {
+        boolean isRecovering = isRebuilding() || neighbour.is(Fact.IS_OWED);
+        boolean withholds = neighbour.port.isKeptInTheDark();
         boolean hasNews = !session.deposits.isEmpty()
                 || session.kept != session.keptTold
-                || session.toldRecovering != isRecovering;
+                || session.toldRecovering != isRecovering
+                || (session.toldWithholding && !withholds);
         if (session.isOpen && session.frames.isEmpty() && hasNews) {
             session.frames.add(Batch.NOTHING);
         }
         for (byte[] frame : session.frames) {
             long theirs = requireNonNull(session.heard).session();
-            send.accept(new Envelope(theirs, lineage.current().turn(), isRecovering, session.kept, session.deposits)
+            send.accept(new Envelope(
+                            theirs, lineage.current().turn(), isRecovering, withholds, session.kept, session.deposits)
                     .wrap(frame));
             session.deposits.clear();
             session.keptTold = session.kept;
             session.toldRecovering = isRecovering;
+            session.toldWithholding = withholds;
         }
         session.frames.clear();
+    }
+
+    private boolean isRebuilding() {
+        return rebuild.stage() != Stage.READY;
     }
 
     private boolean runsOther(Neighbour neighbour, boolean isFormer) {
@@ -380,7 +401,7 @@ public final class Recovery {
         /** The neighbour that brings it may not have heard from this peer since the copy was made. */
         @Override
         public void cameHome(Stamp own) {
-            hasForgotten |= !isRecovering() && !own.isRepair() && log.find(own.clock()) == null;
+            hasForgotten |= !isRebuilding() && !own.isRepair() && log.find(own.clock()) == null;
         }
 
         @Override

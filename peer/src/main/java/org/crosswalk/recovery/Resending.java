@@ -85,8 +85,9 @@ final class Resending {
         if (last != null) {
             batch.put(key(job), last.write(new Encoder()));
             var inFlight = Carriers.extract(chunk.outgoing(), isInFlight, seals);
+            // The latest goes first, so that no twin arrives before its end and is passed on as if it lived.
+            inFlight.reversed().forEach(completion::relay);
             completion.spread(repair, chunk.outgoing());
-            inFlight.forEach(completion::relay);
         }
         return last != null;
     }

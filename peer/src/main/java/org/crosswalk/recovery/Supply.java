@@ -51,8 +51,11 @@ final class Supply {
                     deposits.isEmpty() ? ALL : deposits.getLast().clock());
             completion.post(neighbour.name, carrier, Errands.giveBack(deposits));
         } else if (!resending.next(neighbour.id, List.of(neighbour), carrier)) {
-            for (List<Stamp> some : Lists.partition(new Excuses(batch).of(neighbour.id), EXCUSES_PER_MESSAGE)) {
-                completion.post(neighbour.name, carrier, Errands.excuse(neighbour.id, some));
+            // It may have kept this peer's, too.
+            for (int owner : List.of(neighbour.id, carrier.origin())) {
+                for (List<Stamp> some : Lists.partition(new Excuses(batch).of(owner), EXCUSES_PER_MESSAGE)) {
+                    completion.post(neighbour.name, carrier, Errands.excuse(owner, some));
+                }
             }
             // The neighbour knows that it has everything when it has taken this one in.
             completion.post(neighbour.name, carrier, Errands.giveBack(List.of()));

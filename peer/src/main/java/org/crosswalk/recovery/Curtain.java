@@ -1,0 +1,54 @@
+package org.crosswalk.recovery;
+
+import java.util.Collection;
+import java.util.List;
+import org.crosswalk.store.Batch;
+
+/**
+ * Keeps clients away from a peer that has started over until it shows all that it can have shown before. Its rows may be
+ * back while the seals that open them are not: a neighbour withholds those while it recovers too, and from a leaf that is behind.
+ */
+final class Curtain {
+    private static final String IS_DOWN = "curtain";
+
+    private final Batch batch;
+    private final Collection<Neighbour> neighbours;
+
+    Curtain(Batch batch, Collection<Neighbour> neighbours) {
+        this.batch = batch;
+        this.neighbours = neighbours;
+    }
+
+    static void lower(Batch batch) {
+        batch.setCounter(IS_DOWN, 1);
+    }
+
+    boolean isDown() {
+        return batch.counter(IS_DOWN) != 0;
+    }
+
+    void heard(Neighbour neighbour, Envelope envelope) {
+        if (isDown() && !envelope.isRecovering() && !envelope.withholdsSeals()) {
+            batch.setCounter(hasTold(neighbour), 1);
+        }
+    }
+
+    List<Neighbour> awaited() {
+        return neighbours.stream()
+                .filter(neighbour -> isDown() && batch.counter(hasTold(neighbour)) == 0)
+                .toList();
+    }
+
+    /** To be called when the peer has nothing left to show. Returns whether that ends its recovery. */
+    boolean raise() {
+        boolean rises = isDown() && awaited().isEmpty();
+        if (rises) {
+            batch.setCounter(IS_DOWN, 0);
+        }
+        return rises;
+    }
+
+    private static String hasTold(Neighbour neighbour) {
+        return "has all seals of " + neighbour.id;
+    }
+}
