@@ -23,6 +23,8 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
         FILLED,
         /** A child needs a parent in this slot. */
         NEEDED,
+        /** A row has had this referred value at some time, so whoever ended that may be blamed for an orphan. */
+        FORMER,
         UNIQUE
     }
 
@@ -53,9 +55,13 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
                 Slot parent = reference.parentOf(state);
                 if (parent != null) {
                     add(parent, Kind.NEEDED, Kind.FILLED);
+                    if (!parent.isKey()) {
+                        watches.add(hash(parent.first().write(start(Kind.FORMER))));
+                    }
                 }
             }
         }
+        tables.formerSlots(actor.history).forEach(slot -> probes.add(hash(slot.write(start(Kind.FORMER)))));
         for (Reference reference : tables.toChildren(relation)) {
             List<Integer> columns = reference.key().parentColumns();
             for (List<Value> state : actor.states) {

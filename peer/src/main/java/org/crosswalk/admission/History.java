@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.crosswalk.exchange.Advert;
 import org.crosswalk.exchange.Candidate;
 import org.crosswalk.exchange.Candidates;
@@ -14,6 +15,7 @@ import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
 
 /**
  * What complete transactions have done to one row. It is the same in whatever order they came.
@@ -46,7 +48,7 @@ record History(
                 spells.add(new Spell(
                         candidate,
                         new Unit(source, policy.isOwn(source)),
-                        new Unit(start, policy.isOwn(start) && start.equals(source) && candidate.isEnteredHere()),
+                        new Unit(start, start.equals(source) && candidate.wasEnteredAsSuch()),
                         end.equals(Stamp.LAST) ? null : new Unit(end, candidate.wasOverriddenBy(end))));
             }
         }
@@ -59,6 +61,15 @@ record History(
                     : arriving;
         }
         return new History(relation, row.id(), spells, arriving, row.overtakings(), sequel);
+    }
+
+    Stream<Value> valuesEver(int column) {
+        int position = relation.keyPosition(column);
+        return position >= 0
+                ? Stream.of(id.key().get(position))
+                : spells.stream()
+                        .filter(spell -> spell.column() == column)
+                        .map(spell -> spell.entry().value());
     }
 
     boolean isChangedBy(Stamp transaction) {

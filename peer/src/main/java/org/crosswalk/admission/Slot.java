@@ -22,6 +22,11 @@ public record Slot(Relation relation, List<Integer> columns, List<Value> values)
         return columns.equals(relation.table().key());
     }
 
+    /** The slot of its first column alone. */
+    Slot first() {
+        return new Slot(relation, columns.subList(0, 1), values.subList(0, 1));
+    }
+
     Encoder write(Encoder out) {
         return out.fixed32(relation.id())
                 .list(columns, column -> out.number(column))

@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
 import org.crosswalk.network.Table;
@@ -100,33 +99,29 @@ public final class Tables {
         if (slot.isKey()) {
             found.add(RowId.of(slot.relation(), slot.values()));
         } else {
-            listed(
-                    former(
-                            slot.relation(),
-                            slot.columns().getFirst(),
-                            slot.values().getFirst()),
-                    slot.relation(),
-                    found);
+            listed(slot.first().write(Space.FORMER.key()), slot.relation(), found);
         }
         return found;
     }
 
     void noteFormer(History history) {
-        Relation relation = history.relation();
-        for (Reference reference : toChildren(relation)) {
-            int column = reference.key().parentColumns().getFirst();
-            Consumer<Value> note = value ->
-                    batch.put(former(relation, column, value).tuple(history.id().key()), Batch.NOTHING);
-            if (reference.key().parentColumns().equals(relation.table().key())) {
-                continue;
-            }
-            if (relation.keyPosition(column) >= 0) {
-                note.accept(history.id().key().get(relation.keyPosition(column)));
-            }
-            history.spells().stream()
-                    .filter(spell -> spell.column() == column)
-                    .forEach(spell -> note.accept(spell.entry().value()));
+        for (Slot slot : formerSlots(history)) {
+            batch.put(slot.write(Space.FORMER.key()).tuple(history.id().key()), Batch.NOTHING);
         }
+    }
+
+    /** The values that a row has ever had in the first column of each UNIQUE rule that a foreign key refers to. */
+    List<Slot> formerSlots(History history) {
+        Relation relation = history.relation();
+        List<Slot> slots = new ArrayList<>(0);
+        for (Reference reference : toChildren(relation)) {
+            List<Integer> columns = reference.key().parentColumns();
+            if (!columns.equals(relation.table().key())) {
+                history.valuesEver(columns.getFirst())
+                        .forEach(value -> slots.add(new Slot(relation, columns.subList(0, 1), List.of(value))));
+            }
+        }
+        return slots;
     }
 
     /** Makes these rows show as given, and returns what that changes. */
@@ -180,10 +175,6 @@ public final class Tables {
 
     private void listed(Encoder prefix, Relation relation, List<RowId> found) {
         batch.forEach(prefix, (key, _) -> found.add(RowId.of(relation, new Decoder(key, prefix.size()).tuple())));
-    }
-
-    private static Encoder former(Relation relation, int column, Value value) {
-        return Space.FORMER.key().fixed32(relation.id()).number(column).value(value);
     }
 
     private static boolean startsKey(Relation relation, List<Integer> columns) {

@@ -67,6 +67,18 @@ public final class Candidate {
         return adverts.stream().anyMatch(advert -> advert.way == Advert.Way.LOGGED);
     }
 
+    /** Whether it is what an edit of its source had become when that transaction ended. Bindings may make it so earlier or later. */
+    public boolean wasEnteredAsSuch() {
+        for (int i = 0; i < adverts.size(); i++) {
+            if (adverts.get(i).way == Advert.Way.LOGGED
+                    && lives.get(i).start(0).stamp().equals(entry.source())
+                    && entry.source().isBefore(lives.get(i).end(0).stamp())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** When it should pass in all of these roles. Whatever joins also carries. */
     Lifetime passing(int roles) {
         return (roles & Pass.JOINS) != 0 ? joins : carries;
