@@ -187,7 +187,6 @@ final class Inspector {
         }
         RowId row = loan.history.id();
         Relation relation = loan.history.relation();
-        scene.note(scene.actor(row), loan);
         for (Reference reference : scene.tables.toParents(relation)) {
             Slot slot = reference.parentOf(values);
             if (slot != null && scene.overlay.find(slot).isEmpty()) {

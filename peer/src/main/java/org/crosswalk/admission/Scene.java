@@ -46,7 +46,7 @@ final class Scene {
             History history = moves.history(row);
             actor = new Actor(history, tables.get(row), new View(history, isHeld, false));
             actors.put(row, actor);
-            note(actor, actor.view);
+            note(actor);
         }
         return actor;
     }
@@ -60,7 +60,7 @@ final class Scene {
                 actor(row);
             } else {
                 actor.view = new View(actor.history, isHeld, false);
-                note(actor, actor.view);
+                note(actor);
             }
         }
         return rows;
@@ -81,7 +81,16 @@ final class Scene {
         return actors;
     }
 
-    void note(Actor actor, View view) {
+    /** A hidden row claims its UNIQUE values against other loans, even if no child ever asks for it. */
+    private void note(Actor actor) {
+        note(actor, actor.view);
+        if (actor.view.values() == null
+                && !tables.toChildren(actor.history.relation()).isEmpty()) {
+            note(actor, new View(actor.history, isHeld, true));
+        }
+    }
+
+    private void note(Actor actor, View view) {
         if (!actor.states.contains(view.values())) {
             actor.states.add(view.values());
             overlay.note(actor.history.id(), view.values());
