@@ -98,8 +98,8 @@ final class Editor {
             moved.forEach(column -> bindings.put(old.get(column), values.set(column, old.get(column))));
             Draft draft = set(row, values);
             cells.keySet().stream()
-                    .filter(column ->
-                            values.get(column).isReal() || !values.get(column).equals(old.get(column)))
+                    .filter(column -> !(values.get(column) instanceof Value.Placeholder)
+                            || !values.get(column).equals(old.get(column)))
                     .forEach(draft.written::set);
         } else {
             set(row, null);
