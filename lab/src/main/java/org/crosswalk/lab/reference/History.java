@@ -50,10 +50,13 @@ final class History {
 
     void record(Stamp now, List<Entry> standing, Set<Fact> direct) {
         spells.replaceAll(spell -> {
-            if (spell.end() != null || standing.contains(spell.entry())) {
+            Unit known = spell.end();
+            if (known == null ? standing.contains(spell.entry()) : known.part() == Unit.Part.DIRECT) {
                 return spell;
             }
-            Unit end = Unit.of(site, now, cuts.editsOf(spell.entry()).contains(now));
+            // A binding may bring a marker to this row long after its transaction.
+            Stamp at = known == null ? now : known.stamp();
+            Unit end = Unit.of(site, at, cuts.editsOf(spell.entry()).contains(at));
             return new Spell(spell.entry(), spell.source(), spell.start(), end);
         });
         for (Entry entry : standing) {

@@ -16,7 +16,8 @@ final class Order {
             .thenComparing(Entry::value, Values::compare)
             .thenComparing(Entry::kind)
             .thenComparing(Entry::sharing)
-            .thenComparing(Entry::patch);
+            .thenComparing(Entry::patch)
+            .thenComparing(entry -> entry.value().toString());
 
     private Order() {}
 

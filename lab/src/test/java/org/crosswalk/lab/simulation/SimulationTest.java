@@ -2,6 +2,7 @@ package org.crosswalk.lab.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.EnumSet;
@@ -13,6 +14,8 @@ import org.crosswalk.lab.simulation.script.Case;
 import org.crosswalk.lab.simulation.script.Feature;
 import org.crosswalk.lab.simulation.script.Menu;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     /** Lost disks have a test of their own, and rows with long histories do not yet keep every promise. */
@@ -37,6 +40,14 @@ class SimulationTest {
         Set<Feature> allowed =
                 Set.of(Feature.CYCLES, Feature.MARKS, Feature.CONCURRENCY, Feature.CUTS, Feature.CRASHES);
         requirePasses(50, new Menu(allowed, Set.of(Feature.WIPES, Feature.RESTORES, Feature.FULL_DISKS)));
+    }
+
+    /** In turn: a lifted hold restores what an edit deletes; a hidden row rivals a loan. */
+    @ParameterizedTest
+    @ValueSource(longs = {3047085, 2081973})
+    void rareCasesMeanWhatTheReferenceSays(long seed) {
+        Verdict verdict = Trial.play(seed, Menu.without());
+        assertNull(verdict.failure(), verdict::describe);
     }
 
     private static void requirePasses(int seeds, Menu menu) {

@@ -7,11 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.crosswalk.engine.Engine;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.script.Change;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
 
@@ -26,6 +29,9 @@ final class OwnEditsShowAtOnce implements Checker {
     private final Map<String, Tables> lastShown = new HashMap<>();
     private final Map<String, Tables> shownBefore = new HashMap<>();
     private final Set<String> shownWithOthers = new HashSet<>();
+    private final Map<String, Set<String>> lastHeld = new HashMap<>();
+    /** The attempts during which their peer has lifted a hold. */
+    private final Set<Attempt> lifting = new HashSet<>();
 
     OwnEditsShowAtOnce(Scene scene) {
         this.scene = scene;
@@ -37,6 +43,16 @@ final class OwnEditsShowAtOnce implements Checker {
                 attempt,
                 new ArrayList<>(
                         List.of(scene.cluster().host(attempt.peer()).tables().copy())));
+    }
+
+    @Override
+    public void turned(String peer, Engine engine, List<Step> steps) {
+        Set<String> held = Scene.holds(engine).stream().map(Hold::transaction).collect(Collectors.toSet());
+        if (!held.containsAll(Objects.requireNonNullElse(lastHeld.put(peer, held), Set.of()))) {
+            shownSinceSent.keySet().stream()
+                    .filter(attempt -> attempt.peer().equals(peer))
+                    .forEach(lifting::add);
+        }
     }
 
     @Override
@@ -65,6 +81,10 @@ final class OwnEditsShowAtOnce implements Checker {
     @Override
     public void acknowledged(Attempt attempt, String transaction) {
         List<Tables> shown = Objects.requireNonNull(shownSinceSent.remove(attempt));
+        // What a lifted hold brings may be just what the edits took away. There is then no step to name it.
+        boolean liftsHold = shownBefore.containsKey(transaction)
+                ? shownWithOthers.contains(transaction)
+                : lifting.contains(attempt);
         // Another transaction of the peer may have gone first.
         Tables before = Objects.requireNonNullElse(shownBefore.remove(transaction), shown.getFirst());
         List<Change> plain = IntStream.range(0, attempt.changes().size())
@@ -72,7 +92,7 @@ final class OwnEditsShowAtOnce implements Checker {
                 .mapToObj(attempt.changes()::get)
                 .filter(change -> !mayMerge(change, before))
                 .toList();
-        if (!shownWithOthers.contains(transaction)
+        if (!liftsHold
                 && shown.stream().noneMatch(tables -> plain.stream().allMatch(change -> shows(tables, change)))) {
             Tables last = shown.getLast();
             Change missing = plain.stream()
