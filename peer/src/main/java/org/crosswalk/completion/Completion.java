@@ -138,7 +138,7 @@ public final class Completion {
         }
         return () -> {
             receive(link, frame);
-            messages.forEach(link.inbox::add);
+            messages.forEach(link::receive);
             return frame.clock();
         };
     }
@@ -270,7 +270,7 @@ public final class Completion {
     private void receive(Link link, Frame frame) {
         link.heardAtMs = nowMs;
         link.unsentThere = frame.unsent();
-        link.outbox.noteTaken(frame.taken());
+        link.outbox.noteReceipt(frame.received(), frame.taken(), nowMs);
         notary.hear(frame);
         for (long sequence : frame.acknowledged()) {
             Outbox.Unsettled settled = link.outbox.acknowledge(sequence, sequence > frame.taken());

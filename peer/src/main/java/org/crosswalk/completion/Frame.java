@@ -10,12 +10,14 @@ import org.crosswalk.store.Encoder;
  * What one peer tells a neighbour in one turn. It is taken in field by field, so that no peer learns of an acknowledgement
  * or a seal before the claims that it rests on.
  *
- * @param taken the last of the neighbour's messages that has been taken in on this connection
+ * @param received the last of the neighbour's messages that has come in its turn on this connection
+ * @param taken the last of those that has been taken in
  * @param unsent how many messages and transactions the sender has yet to send after these, for status alone
  * @param wills claims that the neighbour is to make if the sender vanishes before it has sealed its own transactions
  */
 record Frame(
         long clock,
+        long received,
         long taken,
         long unsent,
         List<Claim> claims,
@@ -30,9 +32,10 @@ record Frame(
     record Numbered(long sequence, boolean isExpress, byte[] message) {}
 
     /** A frame to be filled. */
-    Frame(long clock, long taken, long unsent) {
+    Frame(long clock, long received, long taken, long unsent) {
         this(
                 clock,
+                received,
                 taken,
                 unsent,
                 new ArrayList<>(),
@@ -48,6 +51,7 @@ record Frame(
                 in.number(),
                 in.number(),
                 in.number(),
+                in.number(),
                 in.list(() -> Claim.read(in)),
                 in.list(() -> Closing.read(in)),
                 in.list(() -> Stamp.read(in)),
@@ -58,6 +62,7 @@ record Frame(
 
     Encoder write(Encoder out) {
         return out.number(clock)
+                .number(received)
                 .number(taken)
                 .number(unsent)
                 .list(claims, claim -> claim.write(out))

@@ -25,7 +25,7 @@ final class Framer {
 
     void flush(long nowMs, long clock, Escort escort, Completion.Wire wire) {
         for (Link link : links.values()) {
-            List<Frame.Numbered> messages = link.isConnected ? depart(link, escort) : List.of();
+            List<Frame.Numbered> messages = link.isConnected ? depart(link, escort, nowMs) : List.of();
             if (link.isConnected
                     && (!messages.isEmpty()
                             || !link.toAcknowledge.isEmpty()
@@ -41,12 +41,12 @@ final class Framer {
         return gossip.dueAtMs(link, mayHearSeals(link));
     }
 
-    private static List<Frame.Numbered> depart(Link link, Escort escort) {
+    private static List<Frame.Numbered> depart(Link link, Escort escort, long nowMs) {
         if (!link.outbox.hasUnsent()) {
             return List.of();
         }
         List<Frame.Numbered> messages = new ArrayList<>();
-        link.outbox.send(messages, () -> escort.clear(link.name));
+        link.outbox.send(messages, nowMs, () -> escort.clear(link.name));
         for (Frame.Numbered numbered : messages) {
             Message.Wave wave = Message.Wave.read(new Decoder(numbered.message()));
             if (wave.isLaunched()) {
@@ -57,12 +57,12 @@ final class Framer {
     }
 
     private void send(Link link, long clock, List<Frame.Numbered> messages, Completion.Wire wire) {
-        Frame frame = new Frame(clock, link.takenOnConnection, link.outbox.unsent() + launcher.queued());
+        Frame frame = new Frame(clock, link.receivedOnConnection, link.takenOnConnection, link.outbox.unsent() + launcher.queued());
         link.untoldDeliveries = 0;
         gossip.tellBoard(link, claim -> {
             frame.claims().add(claim);
             if (frame.claims().size() == CLAIMS_PER_FRAME) {
-                Frame part = new Frame(clock, frame.taken(), frame.unsent());
+                Frame part = new Frame(clock, frame.received(), frame.taken(), frame.unsent());
                 part.claims().addAll(frame.claims());
                 frame.claims().clear();
                 wire.send(link.name, part.write(new Encoder()));

@@ -67,6 +67,7 @@ final class Link {
     int untoldDeliveries;
     long untoldSinceMs;
     long toldAtMs;
+    long receivedOnConnection;
     long takenOnConnection;
     boolean awaitsNews;
 
@@ -123,6 +124,7 @@ final class Link {
         someSealsTold = 0;
         willsTold = 0;
         untoldDeliveries = 0;
+        receivedOnConnection = 0;
         takenOnConnection = 0;
         unsentThere = 0;
         awaitsNews = true;
@@ -143,6 +145,11 @@ final class Link {
         return isConnected ? unsentThere + inbox.size() : 0;
     }
 
+    void receive(Inbox.Inbound inbound) {
+        inbox.add(inbound);
+        receivedOnConnection = inbound.isExpress() ? receivedOnConnection : inbound.sequence();
+    }
+
     /** Notes that a message has been taken in, and all before it. */
     void take(long sequence) {
         takenOnConnection = sequence;
@@ -152,6 +159,7 @@ final class Link {
     /** A receipt normally goes with the acknowledgement. It gets a frame of its own before the neighbour must stop or worry. */
     boolean owesReceipt(long nowMs) {
         return untoldDeliveries >= RECEIPT_DELIVERIES
+                || (untoldDeliveries > 0 && unsentThere > 0 && inbox.isEmpty())
                 || (untoldDeliveries > 0 && nowMs - untoldSinceMs >= GRACE_MS / 2)
                 || (!(inbox.isEmpty() && owed.isEmpty()) && nowMs - toldAtMs >= GRACE_MS);
     }
@@ -170,7 +178,7 @@ final class Link {
         return !isConnected && nowMs - changedAtMs >= GRACE_MS;
     }
 
-    /** Whether to stop waiting for its acknowledgements. Being wrong about this costs time, and nothing else. */
+    /** Whether to stop waiting for its acknowledgements, which lets a live route stand in for it. */
     boolean isStuck(long nowMs) {
         if (!isConnected) {
             return isAbsent(nowMs);
@@ -179,8 +187,13 @@ final class Link {
             // New messages queue behind its backlog, however briskly it works through that.
             return nowMs - claimedAtMs >= GRACE_MS;
         }
-        return nowMs - Math.max(changedAtMs, outbox.oldestUntakenMs()) >= PATIENCE_MS
+        return (nowMs - Math.max(changedAtMs, outbox.oldestUntakenMs()) >= PATIENCE_MS && !isBusy(nowMs))
                 || nowMs - Math.max(changedAtMs, Math.max(heardAtMs, outbox.oldestMs())) >= PATIENCE_MS;
+    }
+
+    /** It answers promptly and keeps taking messages, so it is only sent too much. The origins' windows see to that. */
+    private boolean isBusy(long nowMs) {
+        return nowMs - outbox.takenAtMs() < PATIENCE_MS && nowMs - outbox.oldestUnreceivedMs() < 2 * GRACE_MS;
     }
 
     /** A neighbour that is heard from gets its time to acknowledge what overtakes, if that was queued after this. */

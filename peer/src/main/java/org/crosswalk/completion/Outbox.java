@@ -30,7 +30,7 @@ final class Outbox {
         }
     }
 
-    private record InFlight(long sequence, int origin, int bytes) {}
+    private record InFlight(long sequence, int origin, int bytes, long sentAtMs) {}
 
     private static final int EXPRESS_SHARE = 4;
 
@@ -46,7 +46,9 @@ final class Outbox {
     private int inFlightBytes;
     private long first;
     private long sent;
+    private long received;
     private long taken;
+    private long takenAtMs;
 
     /** The sizes of the unsettled messages that have been sent express. */
     private final Map<Long, Integer> expressed = new HashMap<>();
@@ -159,10 +161,17 @@ final class Outbox {
         expressed.clear();
         inFlightBytes = 0;
         sent = first() - 1;
+        received = sent;
         taken = sent;
     }
 
-    void noteTaken(long sequence) {
+    void noteReceipt(long lastReceived, long lastTaken, long nowMs) {
+        takenAtMs = lastTaken > taken ? nowMs : takenAtMs;
+        received = Math.max(received, lastReceived);
+        noteTaken(lastTaken);
+    }
+
+    private void noteTaken(long sequence) {
         while (!inFlight.isEmpty() && inFlight.element().sequence() <= sequence) {
             inFlightBytes -= inFlight.remove().bytes();
         }
@@ -178,6 +187,20 @@ final class Outbox {
     /** The same among those that the neighbour has not taken in. */
     long oldestUntakenMs() {
         return queuedAtMs(unsettled.higherEntry(taken));
+    }
+
+    /** When the neighbour last took in a message. */
+    long takenAtMs() {
+        return takenAtMs;
+    }
+
+    /** When the first message that is not known to have got there was sent. */
+    long oldestUnreceivedMs() {
+        return inFlight.stream()
+                .filter(message -> message.sequence() > received)
+                .mapToLong(InFlight::sentAtMs)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     private static long queuedAtMs(Map.@Nullable Entry<Long, Unsettled> message) {
@@ -199,7 +222,7 @@ final class Outbox {
     }
 
     /** Adds to a frame what the window has room for, and what is to go express. The neighbour may first need a deposit. */
-    void send(List<Frame.Numbered> frame, BooleanSupplier isClear) {
+    void send(List<Frame.Numbered> frame, long nowMs, BooleanSupplier isClear) {
         if (hasUnsent() && inFlightBytes < windowBytes && !isClear.getAsBoolean()) {
             return;
         }
@@ -211,7 +234,7 @@ final class Outbox {
             } else {
                 frame.add(new Frame.Numbered(sent, false, bytes));
                 int origin = Message.Wave.read(new Decoder(bytes)).carrier().origin();
-                inFlight.add(new InFlight(sent, origin, bytes.length));
+                inFlight.add(new InFlight(sent, origin, bytes.length, nowMs));
                 inFlightBytes += bytes.length;
             }
         }
