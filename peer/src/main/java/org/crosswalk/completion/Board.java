@@ -108,14 +108,15 @@ final class Board {
         return true;
     }
 
-    /** The first message of a link on which an origin's transaction has an open claim, or 0. */
-    long firstOpen(int origin, int sender, int addressee) {
+    /** The first message of a link, after this one, on which an origin's transaction has an open claim; or 0. */
+    long firstOpen(int origin, int sender, int addressee, long after) {
         Lane lane = new Lane(origin, sender, addressee);
         long[] first = {0};
-        batch.scan(lane.key(Space.CLAIM), lane.key(Space.CLAIM).fixed64(closed(lane) + 1), (key, _) -> {
-            first[0] = sequence(key);
-            return false;
-        });
+        batch.scan(
+                lane.key(Space.CLAIM), lane.key(Space.CLAIM).fixed64(Math.max(after, closed(lane)) + 1), (key, _) -> {
+                    first[0] = sequence(key);
+                    return false;
+                });
         return first[0];
     }
 

@@ -1,26 +1,35 @@
 package org.crosswalk.completion;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 
-/** Closes the claims on messages for this peer: once it has taken them in, and everything it had then sent is settled. */
+/**
+ * Closes the claims on messages for this peer: once it has taken them in, and what it had then sent for their origin is
+ * settled. No closing waits for another origin's messages, or for later ones.
+ */
 final class Closer {
+    private record Round(Closing closing, long lastDebt) {}
+
     private final int self;
     private final Board board;
+    private final Debts debts;
     private final Collection<Link> links;
 
-    /** For each neighbour and each origin, a message no later than the first with an open claim. */
+    /** For each neighbour and each origin, a message no later than the first with an open claim that no round covers. */
     private final Map<Integer, Map<Integer, Long>> claimed = new HashMap<>();
 
-    private List<Closing> underWay = List.of();
-    private final Map<Link, Long> barrier = new HashMap<>();
+    /** By origin, the oldest first. */
+    private final Map<Integer, Queue<Round>> underWay = new HashMap<>();
 
-    Closer(int self, Board board, Collection<Link> links) {
+    Closer(int self, Board board, Debts debts, Collection<Link> links) {
         this.self = self;
         this.board = board;
+        this.debts = debts;
         this.links = links;
         board.readAll(this::note, _ -> {});
     }
@@ -36,35 +45,36 @@ final class Closer {
         return !underWay.isEmpty();
     }
 
-    /** The closings that may be published now. Call it again after publishing them, since more may be due. */
+    /** The closings that may be published now. */
     List<Closing> due() {
-        if (underWay.isEmpty() && !claimed.isEmpty()) {
-            start();
+        if (!claimed.isEmpty()) {
+            links.forEach(this::start);
+            claimed.values().removeIf(Map::isEmpty);
         }
-        barrier.entrySet().removeIf(last -> last.getKey().outbox.unsettled.floorKey(last.getValue()) == null);
-        List<Closing> done = barrier.isEmpty() ? underWay : List.of();
-        underWay = barrier.isEmpty() ? List.of() : underWay;
-        return done;
+        List<Closing> due = new ArrayList<>(0);
+        underWay.forEach((origin, rounds) -> {
+            while (!rounds.isEmpty()
+                    && debts.areSettled(origin, rounds.element().lastDebt())) {
+                due.add(rounds.remove().closing());
+            }
+        });
+        underWay.values().removeIf(Queue::isEmpty);
+        return due;
     }
 
-    private void start() {
-        underWay = new ArrayList<>();
-        for (Link link : links) {
-            Map<Integer, Long> origins = claimed.get(link.id);
-            if (origins != null && !link.isRecovering) {
-                long taken = link.taken();
-                origins.replaceAll((origin, first) -> first > taken ? first : board.firstOpen(origin, link.id, self));
-                origins.values().removeIf(first -> first == 0);
-                origins.forEach((origin, first) -> {
-                    if (first <= taken) {
-                        underWay.add(new Closing(origin, link.id, self, taken));
-                    }
-                });
-            }
-        }
-        claimed.values().removeIf(Map::isEmpty);
-        if (!underWay.isEmpty()) {
-            links.forEach(link -> barrier.put(link, link.outbox.last()));
+    private void start(Link link) {
+        Map<Integer, Long> origins = claimed.get(link.id);
+        if (origins != null && !link.isRecovering) {
+            long taken = link.taken();
+            origins.replaceAll((origin, first) -> {
+                if (first > taken) {
+                    return first;
+                }
+                underWay.computeIfAbsent(origin, _ -> new ArrayDeque<>())
+                        .add(new Round(new Closing(origin, link.id, self, taken), debts.last()));
+                return board.firstOpen(origin, link.id, self, taken);
+            });
+            origins.values().removeIf(first -> first == 0);
         }
     }
 }

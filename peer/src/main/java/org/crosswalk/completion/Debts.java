@@ -1,5 +1,6 @@
 package org.crosswalk.completion;
 
+import com.google.common.collect.TreeMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,20 +14,31 @@ final class Debts {
     private record Owed(Link link, long sequence) {}
 
     private static final class Debt {
-        int unsettled;
+        final long number;
         final List<Owed> owed = new ArrayList<>(1);
+        int unsettled;
+
+        Debt(long number) {
+            this.number = number;
+        }
     }
 
     private final Map<Message.Wave, Debt> debts = new HashMap<>();
+    private final TreeMultimap<Integer, Long> numbersByOrigin = TreeMultimap.create();
+    private long last;
 
     void sent(Message.Wave wave) {
-        debts.computeIfAbsent(wave, _ -> new Debt()).unsettled++;
+        Debt debt = debts.computeIfAbsent(wave, _ -> new Debt(++last));
+        if (debt.unsettled++ == 0) {
+            numbersByOrigin.put(wave.carrier().origin(), debt.number);
+        }
     }
 
     void settled(Message.Wave wave) {
         Debt debt = debts.get(wave);
         if (debt != null && --debt.unsettled == 0) {
             debts.remove(wave);
+            numbersByOrigin.remove(wave.carrier().origin(), debt.number);
             debt.owed.forEach(owed -> acknowledge(owed.link(), owed.sequence()));
         }
     }
@@ -39,6 +51,16 @@ final class Debts {
             debt.owed.add(new Owed(link, sequence));
             link.owed.add(sequence);
         }
+    }
+
+    /** The number of the latest wave that has been sent. */
+    long last() {
+        return last;
+    }
+
+    /** Whether an origin's waves are all settled, up to the one with this number. */
+    boolean areSettled(int origin, long number) {
+        return numbersByOrigin.get(origin).floor(number) == null;
     }
 
     boolean isOpen(Message.Wave wave) {

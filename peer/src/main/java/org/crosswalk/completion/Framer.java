@@ -57,7 +57,8 @@ final class Framer {
     }
 
     private void send(Link link, long clock, List<Frame.Numbered> messages, Completion.Wire wire) {
-        Frame frame = new Frame(clock, link.receivedOnConnection, link.takenOnConnection, link.outbox.unsent() + launcher.queued());
+        Frame frame = new Frame(
+                clock, link.receivedOnConnection, link.takenOnConnection, link.outbox.unsent() + launcher.queued());
         link.untoldDeliveries = 0;
         gossip.tellBoard(link, claim -> {
             frame.claims().add(claim);

@@ -193,13 +193,15 @@ final class Link {
 
     /** It answers promptly and keeps taking messages, so it is only sent too much. The origins' windows see to that. */
     private boolean isBusy(long nowMs) {
-        return nowMs - outbox.takenAtMs() < PATIENCE_MS && nowMs - outbox.oldestUnreceivedMs() < 2 * GRACE_MS;
+        return isPrompt(nowMs) && nowMs - outbox.takenAtMs() < PATIENCE_MS;
     }
 
-    /** A neighbour that is heard from gets its time to acknowledge what overtakes, if that was queued after this. */
+    private boolean isPrompt(long nowMs) {
+        return nowMs - heardAtMs < PATIENCE_MS && nowMs - outbox.oldestUnreceivedMs() < 2 * GRACE_MS;
+    }
+
+    /** A neighbour that answers promptly gets its time to acknowledge what overtakes, if that was queued after this. */
     long sparedAfterMs(long nowMs) {
-        return isConnected && !isRecovering && nowMs - heardAtMs < PATIENCE_MS
-                ? nowMs - 2 * PATIENCE_MS
-                : Long.MAX_VALUE;
+        return isConnected && !isRecovering && isPrompt(nowMs) ? nowMs - 2 * PATIENCE_MS : Long.MAX_VALUE;
     }
 }

@@ -39,7 +39,7 @@ final class Notary {
         board = new Board(parts.batch());
         gossip = new Gossip(parts.seals(), board, links.size(), limits.fewClaims());
         estate = new Estate(self, parts.seals());
-        closer = new Closer(self, board, links.values());
+        closer = new Closer(self, board, debts, links.values());
     }
 
     /** The transactions with an open claim on one of this peer's links. */
@@ -130,9 +130,7 @@ final class Notary {
     }
 
     void close() {
-        for (List<Closing> due = closer.due(); !due.isEmpty(); due = closer.due()) {
-            due.forEach(this::publish);
-        }
+        closer.due().forEach(this::publish);
     }
 
     void seal(Stamp last) {

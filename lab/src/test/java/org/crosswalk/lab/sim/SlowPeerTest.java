@@ -1,0 +1,81 @@
+package org.crosswalk.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.crosswalk.completion.Limits;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.network.Network;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.Test;
+
+/** Each grade of home gives far one row directly, and four more by way of the relay. Links carry one row at a time. */
+class SlowPeerTest implements Observer {
+    private static final Limits ONE_AT_A_TIME = new Limits(1, 1, 2_000, 1, 64, 30_000);
+
+    private final Network network = network();
+    private final Cluster cluster = new Cluster(network, 1, new Timing(2, 10, 100, 500, 8_000, ONE_AT_A_TIME), this);
+    private final List<Integer> shownAtFar = new ArrayList<>();
+
+    @Override
+    public void stepped(String peer, Step step, Tables tables) {
+        if (peer.equals("far")) {
+            shownAtFar.add(tables.rows("grade").size());
+        }
+    }
+
+    @Test
+    void aRelayThatIsOnlyBusyIsWaitedFor() {
+        cluster.startAll();
+        cluster.runUntilQuiet();
+        enterGrades();
+
+        assertThat(cluster.runUntilQuiet()).isGreaterThan(10_000);
+        assertThat(shownAtFar).containsExactly(500);
+    }
+
+    @Test
+    void aBusyRelayThatFallsSilentIsNotWaitedFor() {
+        cluster.startAll();
+        cluster.runUntilQuiet();
+        enterGrades();
+        cluster.runFor(10_000);
+        assertThat(shownAtFar).isEmpty();
+        cluster.host("relay").lag(15_000);
+        cluster.runFor(6_000);
+
+        assertThat(shownAtFar).hasSize(1);
+    }
+
+    private void enterGrades() {
+        List<Edit> edits = IntStream.range(0, 100)
+                .<Edit>mapToObj(
+                        id -> new Edit.Insert(network.peer("home").tables().get("grade"), Map.of(0, new Value.Int(id))))
+                .toList();
+        cluster.commit("home", null, edits);
+    }
+
+    private static Network network() {
+        Map<String, String> files = new TreeMap<>();
+        int port = 7_000;
+        for (String peer : List.of("home", "relay", "far")) {
+            files.put("peers/" + peer + "/schema.sql", "CREATE TABLE grade (id INTEGER PRIMARY KEY);");
+            files.put(
+                    "peers/" + peer + "/peer.toml",
+                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(++port, ++port));
+        }
+        files.put("mappings/all.map", """
+            mapping direct: home.grade(id: i) -> far.grade(id: i).
+            mapping copies: home.grade(id: i) -> relay.grade(id: i + 1000), relay.grade(id: i + 2000),
+                relay.grade(id: i + 3000), relay.grade(id: i + 4000).
+            mapping onwards: relay.grade(id: i) -> far.grade(id: i).
+            """);
+        return NetworkReader.read(files);
+    }
+}
