@@ -31,7 +31,7 @@ record History(
         Stamp arrivingInsert,
         List<Row.Overtaking> overtakings,
         Supplier<List<Spell>> sequel) {
-    /** What a waiting transaction ends counts already, as a held end, so that a later transaction can deal with the cell. */
+    /** What a waiting transaction ends for good counts already, as a held end, so that a later one can deal with the cell. */
     static History of(
             Relation relation, Row row, Policy policy, Predicate<Stamp> isWaiting, Supplier<List<Spell>> sequel) {
         List<Spell> spells = new ArrayList<>();
@@ -39,7 +39,9 @@ record History(
                 row,
                 policy,
                 Gate::visible,
-                news -> news.gate().visible() || (isWaiting.test(news.at().stamp()) && !row.isOvertaken(news)))) {
+                news -> isWaiting.test(news.at().stamp())
+                        ? !news.renews() && (news.gate().visible() || !row.isOvertaken(news))
+                        : news.gate().visible())) {
             Stamp source = candidate.entry().source();
             Lifetime life = candidate.standing().byTransaction();
             for (int i = 0; i < life.spells() && !candidate.entry().isMarker(); i++) {

@@ -1,7 +1,5 @@
 package org.crosswalk.admission;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,14 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.crosswalk.exchange.Candidate;
-import org.crosswalk.exchange.Candidates;
-import org.crosswalk.exchange.Entry;
-import org.crosswalk.exchange.Lifetime;
+import org.crosswalk.exchange.Renewals;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Relation;
-import org.crosswalk.value.Value;
 
 /**
  * Finds the arrivals that would break a constraint for want of something that has not had its turn. A {@link Trial} could
@@ -35,8 +29,13 @@ public final class Screening {
         this.holds = holds;
     }
 
-    /** Takes the rows that each transaction has just opened, and changes nothing. */
-    public Map<Stamp, Objection> objections(Map<Stamp, Set<RowId>> opened, List<Stamp> released) {
+    /**
+     * Takes the rows that each transaction has just opened, and changes nothing.
+     *
+     * @param isLate the transactions that show already. More of them may be on its way, whatever the rows say
+     */
+    public Map<Stamp, Objection> objections(
+            Map<Stamp, Set<RowId>> opened, List<Stamp> released, Predicate<Stamp> isLate) {
         Map<RowId, Set<Stamp>> openers = new LinkedHashMap<>();
         opened.forEach((stamp, rows) -> note(stamp, rows, openers));
         released.forEach(stamp -> court.touched().from(stamp, false).forEach((_, rows) -> note(stamp, rows, openers)));
@@ -44,8 +43,13 @@ public final class Screening {
         Scene scene = new Scene(court, unit -> hidden.computeIfAbsent(unit, _ -> isWaiting(unit) || holds.has(unit)));
         List<Fault> faults =
                 new ArrayList<>(new Inspector(scene, court.policy(), scene.refresh(openers.keySet())).faults());
-        faults.removeIf(fault -> fault.involved().stream().noneMatch(row -> isIncomplete(scene.actor(row).history)));
-        openers.forEach((row, stamps) -> faults.addAll(gaps(scene.actor(row), stamps)));
+        faults.removeIf(fault -> culprits(fault, openers).stream().noneMatch(isLate)
+                && fault.involved().stream().noneMatch(row -> isIncomplete(scene.actor(row).history)));
+        openers.forEach((row, stamps) -> {
+            if (isIncomplete(scene.actor(row).history)) {
+                faults.addAll(new Gaps(court, scene.actor(row), stamps).faults());
+            }
+        });
         Map<Stamp, Objection> objections = new LinkedHashMap<>();
         for (Fault fault : faults) {
             Violation violation = fault.violation();
@@ -64,62 +68,6 @@ public final class Screening {
         return objections;
     }
 
-    /** Looks for an entry that has come and is only hidden, and without which the row would flicker or show half an arrival. */
-    private List<Fault> gaps(Scene.Actor actor, Set<Stamp> openers) {
-        RowId row = actor.history.id();
-        List<Fault> found = new ArrayList<>(0);
-        if (actor.states.getFirst() == null
-                || court.rows().closedGates(row).findAny().isEmpty()) {
-            return found;
-        }
-        for (Candidate candidate : Candidates.of(
-                court.rows().get(row),
-                court.policy(),
-                _ -> true,
-                news -> news.gate().visible())) {
-            Entry entry = candidate.entry();
-            Predicate<Spell> isItsOwn = spell -> spell.entry().equals(entry);
-            if (entry.isMarker()
-                    || !lasts(candidate.standing())
-                    || actor.history.spells().stream().filter(isItsOwn).anyMatch(actor.view::isOn)) {
-                continue;
-            }
-            Unit blamed = goes(actor, entry)
-                    ? actor.view.remover(isItsOwn)
-                    : openers.contains(entry.source()) && lacks(actor.view, entry)
-                            ? new Unit(entry.source(), false)
-                            : null;
-            if (blamed != null) {
-                found.add(new Fault(
-                        Violation.supportHeld(actor.history.relation(), row.key()), blamed, row, List.of(row)));
-            }
-        }
-        return found;
-    }
-
-    private static boolean lasts(Lifetime life) {
-        return !life.isEmpty() && life.end(life.spells() - 1).stamp().equals(Stamp.LAST);
-    }
-
-    private static boolean goes(Scene.Actor actor, Entry entry) {
-        List<Value> before = requireNonNull(actor.states.getFirst());
-        List<Value> after = actor.view.values();
-        return entry.column() == Relation.EXISTS
-                ? after == null
-                : after != null
-                        && entry.value().equals(before.get(entry.column()))
-                        && !entry.value().equals(after.get(entry.column()));
-    }
-
-    /** Whether the row shows, with an older value in this entry's cell. */
-    private static boolean lacks(View view, Entry entry) {
-        Spell shown = view.shown(entry.column());
-        return view.values() != null
-                && entry.column() != Relation.EXISTS
-                && entry.value().isReal()
-                && (shown == null || shown.entry().source().isBefore(entry.source()));
-    }
-
     private static void note(Stamp opener, Set<RowId> rows, Map<RowId, Set<Stamp>> openers) {
         rows.forEach(
                 row -> openers.computeIfAbsent(row, _ -> new LinkedHashSet<>()).add(opener));
@@ -134,8 +82,9 @@ public final class Screening {
 
     /** A row that nothing has come for may be stuck on its way. */
     private boolean isIncomplete(History history) {
-        return history.spells().isEmpty()
+        return history.spells().stream().noneMatch(spell -> spell.column() == Relation.EXISTS)
                 || court.rows().closedGates(history.id()).findAny().isPresent()
+                || Renewals.areAnyIn(court.rows().get(history.id()))
                 || history.spells().stream()
                         .anyMatch(spell -> isWaiting(spell.source())
                                 || isWaiting(spell.start())

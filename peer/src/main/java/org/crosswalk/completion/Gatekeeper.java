@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Seals;
@@ -238,6 +239,11 @@ public final class Gatekeeper {
                 rows.computeIfAbsent(carrier, _ -> new LinkedHashSet<>()).add(arrival.row());
             }
         }
+        if (link != null && gates.isInOutage()) {
+            arrivals.forEach(arrival -> hiddenSources(arrival.row())
+                    .forEach(source -> rows.computeIfAbsent(source, _ -> new LinkedHashSet<>())
+                            .add(arrival.row())));
+        }
         rows.forEach((transaction, behind) -> {
             long serial = parcels.add(
                     transaction,
@@ -253,6 +259,14 @@ public final class Gatekeeper {
                 parking.withhold(transaction);
             }
         });
+    }
+
+    /** A message that comes late can bring what another transaction has entered, and no gate names one that is sealed. */
+    private Stream<Stamp> hiddenSources(RowId row) {
+        return parts.rows().get(row).adverts().stream()
+                .filter(advert -> !advert.gate().visible())
+                .map(advert -> advert.entry().source())
+                .filter(source -> !source.isRepair() && parts.seals().has(source) && isHidden(source));
     }
 
     /** A transaction that has been shown stays shown, whatever is claimed afterwards. */

@@ -137,8 +137,10 @@ public final class Gates {
 
     /** Takes out of the step what cannot show without something that waits. If there is any, all gates are closed again. */
     private boolean park(Map<Stamp, Cleared> cleared, Opening opening, Screening screening) {
-        Map<Stamp, Screening.Objection> objections =
-                screening.objections(Maps.transformValues(cleared, Cleared::rows), opening.released());
+        Map<Stamp, Screening.Objection> objections = screening.objections(
+                Maps.transformValues(cleared, Cleared::rows),
+                opening.released(),
+                stamp -> requireNonNull(cleared.get(stamp)).isLate());
         // Under strict order, later transactions would wait behind it as if for a peer.
         objections
                 .keySet()

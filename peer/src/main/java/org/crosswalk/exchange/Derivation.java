@@ -159,7 +159,7 @@ final class Derivation {
                 }
             }
         }
-        return due;
+        return Renewals.ofOneDerivation(due);
     }
 
     /** When it ends for a peer at which this gate, and nothing more, is open. */

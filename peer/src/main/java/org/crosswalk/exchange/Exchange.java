@@ -209,6 +209,7 @@ public final class Exchange {
         parts.rows().change(row.id);
         picker.pick(row, carrier);
         if (row.id.kind() == RowId.Kind.TABLE) {
+            Renewals.mark(row, known);
             keepEchoesUntilSealed(row);
             scouts.follow(relation(row), row, known, mail);
             row.adverts

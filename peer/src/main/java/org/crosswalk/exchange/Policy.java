@@ -91,7 +91,7 @@ public final class Policy {
     }
 
     /** By column, with competitors next to each other and the better first. It is 0 only for equal entries. */
-    Comparator<Entry> order(RowId row) {
+    public Comparator<Entry> order(RowId row) {
         return (a, b) -> {
             int order = contest(a, b);
             order = order != 0 || a.isMarker() ? order : Integer.compare(grade(row, b), grade(row, a));

@@ -77,7 +77,7 @@ public final class Reader {
     }
 
     private News news(Tokens tokens) {
-        return new News(tokens.at(in.integer()), time(), gate());
+        return new News(tokens.at(in.integer()), time(), gate(), in.flag());
     }
 
     private Gate gate() {

@@ -81,6 +81,7 @@ public final class Writer {
             out.number(tokens.position(item.token()));
             time(item.at());
             gate(kept.apply(item.gate()));
+            out.flag(item.renews());
         });
         return tokens;
     }
