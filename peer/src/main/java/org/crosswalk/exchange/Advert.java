@@ -77,6 +77,17 @@ public final class Advert {
         return Arrays.equals(witness, other.witness) && born.equals(other.born) && entry.equals(other.entry);
     }
 
+    /**
+     * Whether a twin can neither pass in a table's row nor hold anything back while this lasts. It must wait a phase for its
+     * conversions, and this says the same and was there from the first. Any other twin may get ahead for good.
+     */
+    boolean forestalls(Entry twin) {
+        return born.equals(new Time(twin.source(), 0))
+                && entry.source().equals(twin.source())
+                && entry.conversions() < twin.conversions()
+                && Passing.restates(twin, entry);
+    }
+
     /** What a column that was left out gets from this advert of the row's existence, and loses with it. */
     Advert defaulting(int column, Value value) {
         Entry fallback = new Entry(

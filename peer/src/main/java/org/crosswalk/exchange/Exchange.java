@@ -240,18 +240,14 @@ public final class Exchange {
         }
     }
 
-    /** An echo rests on the passing of an entry that is at least as good, so it is not kept unless it names a placeholder. */
-    private boolean isNew(Row row, int known, Advert advert) {
-        boolean mayIntroduce = advert.way == Advert.Way.RECEIVED && row.id.kind() != RowId.Kind.TABLE;
-        for (Pass pass : mayIntroduce ? List.<Pass>of() : row.passes) {
-            Entry passed = pass.entry();
-            if (Policy.contest(passed, advert.entry) == 0
-                    && passed.source().equals(advert.entry.source())
-                    && advert.restsOn(pass.token)) {
-                int order = parts.policy().order(row.id).compare(passed, advert.entry);
-                if (order == 0 || (order < 0 && row.id.kind() != RowId.Kind.STAGED)) {
-                    return false;
-                }
+    /** An echo is not kept unless it may change what passes, tells of a placeholder, or shows that the entry was logged here. */
+    private static boolean isNew(Row row, int known, Advert advert) {
+        boolean isTable = row.id.kind() == RowId.Kind.TABLE;
+        boolean isEvidence = advert.way == (isTable ? Advert.Way.LOGGED : Advert.Way.RECEIVED);
+        for (Pass pass : isEvidence ? List.<Pass>of() : row.passes) {
+            if (advert.restsOn(pass.token)
+                    && (pass.entry().equals(advert.entry) || (isTable && pass.advert.forestalls(advert.entry)))) {
+                return false;
             }
         }
         for (int i = 0; i < known; i++) {

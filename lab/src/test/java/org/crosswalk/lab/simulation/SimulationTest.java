@@ -42,9 +42,14 @@ class SimulationTest {
         requirePasses(50, new Menu(allowed, Set.of(Feature.WIPES, Feature.RESTORES, Feature.FULL_DISKS)));
     }
 
-    /** In turn: a lifted hold restores what an edit deletes; a hidden row rivals a loan. */
     @ParameterizedTest
-    @ValueSource(longs = {3047085, 2081973})
+    @ValueSource(
+            longs = {
+                3047085, // A lifted hold brings back what the edit deletes.
+                2081973, // A hidden row that no child asks for rivals a loan.
+                3088554, // An echo passes in an alias.
+                3015962 // An echo that could not be computed passes in a table.
+            })
     void rareCasesMeanWhatTheReferenceSays(long seed) {
         Verdict verdict = Trial.play(seed, Menu.without());
         assertNull(verdict.failure(), verdict::describe);
