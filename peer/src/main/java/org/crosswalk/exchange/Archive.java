@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
@@ -93,17 +94,18 @@ final class Archive {
                 .removeIf(advert -> advert.entry.column() == Relation.EXISTS && erased.contains(advert.entry.source()));
     }
 
-    /** Whether an entry is free depends on the twins that it has met since its spell began, so those stay with it. */
+    /** Whether an entry passes depends on how its spell began: among which twins, and how late. Where that may matter, they go together. */
     private static void keepTwins(Row row, Map<Advert, Stamp> finished) {
-        Map<Cell, List<Advert>> staying = new HashMap<>();
-        row.adverts.stream()
-                .filter(advert -> !finished.containsKey(advert) && !advert.entry.isMarker())
-                .forEach(advert -> staying.computeIfAbsent(cell(advert), _ -> new ArrayList<>())
-                        .add(advert));
-        finished.entrySet()
-                .removeIf(cold -> staying.getOrDefault(cell(cold.getKey()), List.of()).stream()
-                        .anyMatch(twin -> !twin.entry.equals(cold.getKey().entry)
-                                && !cold.getValue().isBefore(twin.bornIn())));
+        Map<Cell, List<Advert>> cells = row.adverts.stream()
+                .filter(advert -> !advert.entry.isMarker())
+                .collect(Collectors.groupingBy(Archive::cell));
+        for (List<Advert> twins : cells.values()) {
+            Entry first = twins.getFirst().entry;
+            if (!finished.keySet().containsAll(twins)
+                    && twins.stream().anyMatch(twin -> !twin.entry.equals(first) || twin.born.round() > 0)) {
+                twins.forEach(finished::remove);
+            }
+        }
     }
 
     /** The adverts that are over for everybody, with their passes, and the transactions by which they were. */
