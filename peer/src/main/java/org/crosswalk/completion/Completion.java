@@ -79,7 +79,7 @@ public final class Completion {
         Network network = parts.catalogue().network();
         for (String neighbour : network.neighbours(name)) {
             Link link = new Link(neighbour, Link.isLeaf(network, neighbour), self, parts.batch(), limits);
-            link.changedAtMs = START_GRACE_MS;
+            link.awaitFrom(START_GRACE_MS);
             links.put(link.id, link);
             rota.add(link);
             for (Outbox.Unsettled message : link.outbox.unsettled.values()) {
@@ -102,7 +102,7 @@ public final class Completion {
     public void connected(String neighbour) {
         if (connections == 0) {
             // It was this peer that was away, so the others get their time to answer.
-            links.values().forEach(link -> link.changedAtMs = Math.max(link.changedAtMs, nowMs));
+            links.values().forEach(link -> link.awaitFrom(nowMs));
         }
         Link link = link(neighbour);
         connections += link.isConnected ? 0 : 1;

@@ -44,6 +44,7 @@ final class Link {
     /** When it was last connected or cut off. */
     long changedAtMs;
 
+    private long awaitedFromMs;
     long heardAtMs;
     long claimedAtMs;
     long unsentThere;
@@ -114,6 +115,12 @@ final class Link {
                 && (network.peer(peer).link() == null || read.isEmpty() || read.containsAll(written));
     }
 
+    /** The neighbour is not to blame for the time before this. */
+    void awaitFrom(long atMs) {
+        awaitedFromMs = Math.max(awaitedFromMs, atMs);
+        changedAtMs = Math.max(changedAtMs, atMs);
+    }
+
     void connect(long nowMs) {
         isConnected = true;
         changedAtMs = nowMs;
@@ -181,14 +188,20 @@ final class Link {
     /** Whether to stop waiting for its acknowledgements, which lets a live route stand in for it. */
     boolean isStuck(long nowMs) {
         if (!isConnected) {
-            return isAbsent(nowMs);
+            return isAbsent(nowMs) || isOverdue(outbox.oldestMs(), nowMs);
         }
         if (outbox.isBehind()) {
             // New messages queue behind its backlog, however briskly it works through that.
             return nowMs - claimedAtMs >= GRACE_MS;
         }
-        return (nowMs - Math.max(changedAtMs, outbox.oldestUntakenMs()) >= PATIENCE_MS && !isBusy(nowMs))
-                || nowMs - Math.max(changedAtMs, Math.max(heardAtMs, outbox.oldestMs())) >= PATIENCE_MS;
+        return nowMs - changedAtMs >= GRACE_MS
+                && ((isOverdue(outbox.oldestUntakenMs(), nowMs) && !isBusy(nowMs))
+                        || isOverdue(Math.max(heardAtMs, outbox.oldestMs()), nowMs));
+    }
+
+    /** A new connection does not start this anew, or a neighbour that keeps coming and going would hold others up. */
+    private boolean isOverdue(long sinceMs, long nowMs) {
+        return nowMs - Math.max(sinceMs, awaitedFromMs) >= PATIENCE_MS;
     }
 
     /** It answers promptly and keeps taking messages, so it is only sent too much. The origins' windows see to that. */

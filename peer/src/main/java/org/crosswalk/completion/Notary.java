@@ -151,7 +151,7 @@ final class Notary {
     private boolean claimAll(Link link, long nowMs) {
         link.claimedAtMs = nowMs;
         Map<Stamp, Claim> ofRepairs = new LinkedHashMap<>();
-        List<Outbox.Unsettled> claimed = link.outbox.claimAll(!link.isConnected, link.sparedAfterMs(nowMs));
+        List<Outbox.Unsettled> claimed = link.outbox.claimAll(link.isAbsent(nowMs), link.sparedAfterMs(nowMs));
         for (Outbox.Unsettled message : claimed) {
             if (!link.isLeaf && message.wave().carrier().isRepair()) {
                 ofRepairs.merge(message.wave().carrier(), message.claim().coarse(), Claim::andThen);

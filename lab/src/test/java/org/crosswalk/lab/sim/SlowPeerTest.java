@@ -20,7 +20,7 @@ class SlowPeerTest implements Observer {
     private static final Limits ONE_AT_A_TIME = new Limits(1, 1, 2_000, 1, 64, 30_000);
 
     private final Network network = network();
-    private final Cluster cluster = new Cluster(network, 1, new Timing(2, 10, 100, 500, 8_000, ONE_AT_A_TIME), this);
+    private final Cluster cluster = new Cluster(network, 1, new Timing(2, 10, 100, 10, 8_000, ONE_AT_A_TIME), this);
     private final List<Integer> shownAtFar = new ArrayList<>();
 
     @Override
@@ -53,12 +53,27 @@ class SlowPeerTest implements Observer {
         assertThat(shownAtFar).hasSize(1);
     }
 
+    @Test
+    void aRelayThatKeepsCallingAndNeverAnswersIsNotWaitedFor() {
+        cluster.startAll();
+        cluster.runUntilQuiet();
+        cluster.host("relay").lag(700);
+        cluster.commit("home", null, List.of(grade(0)));
+        for (int call = 0; call < 7; call++) {
+            cluster.hangUp("relay", "home");
+            cluster.runFor(1_200);
+        }
+
+        assertThat(shownAtFar).hasSize(1);
+    }
+
+    private Edit grade(int id) {
+        return new Edit.Insert(network.peer("home").tables().get("grade"), Map.of(0, new Value.Int(id)));
+    }
+
     private void enterGrades() {
-        List<Edit> edits = IntStream.range(0, 100)
-                .<Edit>mapToObj(
-                        id -> new Edit.Insert(network.peer("home").tables().get("grade"), Map.of(0, new Value.Int(id))))
-                .toList();
-        cluster.commit("home", null, edits);
+        cluster.commit(
+                "home", null, IntStream.range(0, 100).mapToObj(this::grade).toList());
     }
 
     private static Network network() {
