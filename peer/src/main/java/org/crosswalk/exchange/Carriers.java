@@ -60,6 +60,6 @@ public final class Carriers {
     static Gate gate(Stamp carrier, Gate repair, Seals seals) {
         return carrier.equals(Stamp.FIRST)
                 ? repair
-                : Gate.of(carrier, List.of()).and(repair, seals);
+                : Gate.of(carrier, repair.edits()).and(repair, seals);
     }
 }

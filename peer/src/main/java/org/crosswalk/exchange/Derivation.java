@@ -1,5 +1,6 @@
 package org.crosswalk.exchange;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -109,6 +110,7 @@ final class Derivation {
             return null;
         }
         List<News> news = news(born, gate, isNew);
+        gate = credited(gate, born, Lists.transform(passes, pass -> pass.gate));
         if (isShared) {
             gate = gate.shared();
             news = news.stream().map(item -> item.behind(item.gate().shared())).toList();
@@ -154,12 +156,23 @@ final class Derivation {
                     Gate both = gate.and(item.gate(), seals);
                     if (isNew || born.max(item.at()).isBefore(end(both, false))) {
                         due = due.isEmpty() ? new ArrayList<>() : due;
-                        due.add(item.behind(both));
+                        due.add(item.behind(credited(both, item.at(), List.of(item.gate()))));
                     }
                 }
             }
         }
         return Renewals.ofOneDerivation(due);
+    }
+
+    /** What a repair derives may go on under the transaction that did it, so it names that one's edits if they are known. */
+    private Gate credited(Gate gate, Time done, List<Gate> causes) {
+        if (!carrier.carrier().isRepair()) {
+            return gate;
+        }
+        List<Long> edits = causes.stream()
+                .reduce(Gate.of(done.stamp(), List.of()), Gate::causedBy)
+                .edits();
+        return new Gate(gate.carrier(), gate.needs(), edits, gate.returned(), gate.visible());
     }
 
     /** When it ends for a peer at which this gate, and nothing more, is open. */
