@@ -79,7 +79,7 @@ public final class Completion {
         Network network = parts.catalogue().network();
         for (String neighbour : network.neighbours(name)) {
             Link link = new Link(neighbour, Link.isLeaf(network, neighbour), self, parts.batch(), limits);
-            link.awaitFrom(START_GRACE_MS);
+            link.changedAtMs = START_GRACE_MS;
             links.put(link.id, link);
             rota.add(link);
             for (Outbox.Unsettled message : link.outbox.unsettled.values()) {
