@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Swaps;
@@ -104,7 +105,10 @@ final class Repairs {
                 return stuckAt(cut);
             }
         }
-        if (gates.isHalfDone(row)) {
+        // It may be waiting now, but the row is judged as it would be opened.
+        Predicate<Gate> opensWithIt = gate -> Stream.concat(Stream.of(gate.carrier()), gate.needs().stream())
+                .allMatch(need -> need.equals(transaction) || gates.isShown(need, gate));
+        if (isAnyStuck() && swaps.isHalfDone(row, opensWithIt)) {
             return stuckAt(cuts.iterator().next());
         }
         return Stream.concat(

@@ -125,7 +125,7 @@ public final class Swaps {
 
     private static boolean wouldReturn(Row row, Advert old, Predicate<Gate> before, Predicate<Gate> after) {
         Time end = row.end(old, before);
-        return !end.equals(Time.NEVER)
+        return !end.equals(Time.NEVER) && before.test(old.gate)
                 && twins(row, old)
                         .anyMatch(twin -> !twin.gate.visible()
                                 && needsRepair(twin.gate)
