@@ -164,18 +164,20 @@ public final class Gates {
         return true;
     }
 
-    /** A gate that needs nothing but its carrier is opened with that, even if it has come late. */
-    private boolean isWithheld(Gate gate) {
+    /** A gate that needs nothing but its carrier is opened with that, even if it has come late. So is one that needs a repair, unless it is a twin's. */
+    private boolean isWithheld(RowId row, Gate gate) {
         Stamp carrier = gate.carrier();
         return (gate.returned() || !parts.policy().isOwn(carrier))
                 && (parking.has(carrier) || docket.hasLate(carrier))
-                && gate.needs().stream().allMatch(carrier::equals);
+                && gate.needs().stream()
+                        .allMatch(
+                                need -> need.equals(carrier) || (need.isRepair() && !swaps.showsPartOf(carrier, row)));
     }
 
     private void open(RowId row, Stamp transaction, Opening opening) {
         boolean isHalfDone = isHalfDone(row);
         Rows.Opened more = parts.rows().open(row, gate -> {
-            if (!gate.carrier().equals(transaction) && isWithheld(gate)) {
+            if (!gate.carrier().equals(transaction) && isWithheld(row, gate)) {
                 return false;
             }
             boolean opens = !(isHalfDone && Swaps.needsRepair(gate)) && mayOpen(gate);

@@ -92,6 +92,17 @@ public final class Swaps {
                 .filter(Stamp::isRepair);
     }
 
+    /** Whether the row shows anything that this transaction has done, of which a repair could bring a twin. */
+    public boolean showsPartOf(Stamp transaction, RowId id) {
+        Row row = rows.get(id);
+        return row.adverts.stream()
+                        .anyMatch(advert ->
+                                advert.gate.visible() && advert.bornIn().equals(transaction))
+                || row.news.stream()
+                        .anyMatch(item ->
+                                item.gate().visible() && item.at().stamp().equals(transaction));
+    }
+
     public boolean isUnopened(RowId id) {
         return rows.closedGates(id).anyMatch(Swaps::needsRepair);
     }
@@ -125,7 +136,8 @@ public final class Swaps {
 
     private static boolean wouldReturn(Row row, Advert old, Predicate<Gate> before, Predicate<Gate> after) {
         Time end = row.end(old, before);
-        return !end.equals(Time.NEVER) && before.test(old.gate)
+        return !end.equals(Time.NEVER)
+                && before.test(old.gate)
                 && twins(row, old)
                         .anyMatch(twin -> !twin.gate.visible()
                                 && needsRepair(twin.gate)

@@ -41,7 +41,9 @@ public final class Log {
 
     private long recentAfter;
     private long recentBytes;
-    private boolean hasLeapt;
+
+    /** No stamp of this start is earlier. It is kept apart from the clock, which goes back with work that is taken back. */
+    private long earliest;
 
     public Log(Exchange.Parts parts, long nonce) {
         this.nonce = nonce;
@@ -156,16 +158,17 @@ public final class Log {
 
     /** A stamp after all that this peer has seen. */
     public Stamp draw(long wallMs) {
-        long aheadUs = clock() - wallMs * 1000;
-        if (!hasLeapt && aheadUs > 0) {
+        if (earliest == 0) {
+            long aheadUs = clock() - wallMs * 1000;
             // This disk may be an old copy. Where the time of day does not keep it from counting the same stamps again,
             // chance must.
-            observe(clock() + Math.floorMod(nonce, Math.clamp(aheadUs / 16, 1, MAX_LEAP_US)));
+            earliest = aheadUs > 0
+                    ? clock() + Math.floorMod(nonce, Math.clamp(aheadUs / 16, 1, MAX_LEAP_US))
+                    : wallMs * 1000;
         }
-        hasLeapt = true;
         Stamp stamp;
         do {
-            observe(Math.max(clock() + 1, wallMs * 1000));
+            observe(Math.max(Math.max(clock() + 1, earliest), wallMs * 1000));
             stamp = new Stamp(clock(), parts.policy().self());
         } while (stamp.isRepair());
         return stamp;

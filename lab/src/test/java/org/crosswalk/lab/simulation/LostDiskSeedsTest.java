@@ -5,11 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.crosswalk.lab.simulation.script.Menu;
 import org.junit.jupiter.api.Test;
 
-class LostDeletesTest {
+class LostDiskSeedsTest {
     /** In each, a disk is lost with a delete on its way, and the repair then gets stuck further on. */
     @Test
     void aDeleteThatWasLostWithADiskShowsWithItsTransaction() {
-        for (long seed : new long[] {2_087_242, 3_008_317, 3_056_359, 3_100_509}) {
+        requirePasses(2_087_242, 3_008_317, 3_056_359, 3_100_509);
+    }
+
+    /** In each, the clock has gone back, and the old copy's first edit is taken back once. */
+    @Test
+    void anOldCopyGivesNoIdTwice() {
+        requirePasses(4_001_341, 4_016_413);
+    }
+
+    private static void requirePasses(long... seeds) {
+        for (long seed : seeds) {
             Verdict verdict = Trial.play(seed, Menu.without());
             assertThat(verdict.kind()).as(verdict::describe).isEmpty();
         }
