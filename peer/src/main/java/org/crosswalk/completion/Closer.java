@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /**
  * Closes the claims on messages for this peer: once it has taken them in, and what it had then sent for their origin is
@@ -43,6 +44,12 @@ final class Closer {
 
     boolean isBusy() {
         return !underWay.isEmpty();
+    }
+
+    /** Tells whether the rounds that are now under way have all ended. */
+    BooleanSupplier watch() {
+        List<Round> now = underWay.values().stream().flatMap(Queue::stream).toList();
+        return () -> underWay.values().stream().map(Queue::element).noneMatch(now::contains);
     }
 
     /** The closings that may be published now. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.crosswalk.exchange.Delivery;
@@ -235,6 +236,11 @@ public final class Completion {
         boolean result = mustSync;
         mustSync = false;
         return result;
+    }
+
+    /** See {@link Closer#watch}. */
+    public BooleanSupplier watchClosings() {
+        return notary.watchClosings();
     }
 
     public long wakeAtMs() {

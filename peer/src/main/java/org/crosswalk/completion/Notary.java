@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
@@ -96,6 +97,10 @@ final class Notary {
 
     long activity() {
         return activity;
+    }
+
+    BooleanSupplier watchClosings() {
+        return closer.watch();
     }
 
     boolean isSettled() {

@@ -22,6 +22,11 @@ public final class Port {
         return link.isLeaf;
     }
 
+    /** Whether anything of this origin has used the link. */
+    public boolean follows(int origin) {
+        return link.follows(origin);
+    }
+
     /** See {@link Link#isKeptInTheDark}. */
     public boolean isKeptInTheDark() {
         return link.isKeptInTheDark();

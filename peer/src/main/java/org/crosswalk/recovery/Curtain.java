@@ -2,7 +2,10 @@ package org.crosswalk.recovery;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.crosswalk.completion.Completion;
 import org.crosswalk.store.Batch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps clients away from a peer that has started over until it shows all that it can have shown before. Its rows may be
@@ -13,6 +16,9 @@ final class Curtain {
 
     private final Batch batch;
     private final Collection<Neighbour> neighbours;
+
+    /** The claims on what was sent to it meanwhile, which keep rows shut until it has closed them. */
+    private @Nullable BooleanSupplier areClosed;
 
     Curtain(Batch batch, Collection<Neighbour> neighbours) {
         this.batch = batch;
@@ -40,8 +46,12 @@ final class Curtain {
     }
 
     /** To be called when the peer has nothing left to show. Returns whether that ends its recovery. */
-    boolean raise() {
-        boolean rises = isDown() && awaited().isEmpty();
+    boolean raise(Completion completion) {
+        if (!isDown() || !awaited().isEmpty()) {
+            return false;
+        }
+        areClosed = areClosed == null ? completion.watchClosings() : areClosed;
+        boolean rises = areClosed.getAsBoolean();
         if (rises) {
             batch.setCounter(IS_DOWN, 0);
         }

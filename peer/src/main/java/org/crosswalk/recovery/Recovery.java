@@ -3,6 +3,9 @@ package org.crosswalk.recovery;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -202,7 +205,7 @@ public final class Recovery {
 
     /** The next of the rows that a recovery has brought back, or null. */
     public Gates.@Nullable Opening sweep() {
-        if (!isRebuilding() && !gatekeeper.hasDue() && curtain.raise()) {
+        if (!isRebuilding() && !gatekeeper.hasDue() && curtain.raise(completion)) {
             changed();
         }
         return rebuild.sweep();
@@ -234,20 +237,23 @@ public final class Recovery {
         return syncs;
     }
 
-    /** A recovery hears all neighbours, so two that keep up are enough, even if one of them loses its disk too. */
+    /** A recovery hears all neighbours, so two that have to do with the origin are enough, even if one loses its disk too. */
     private void leaveExcuses() {
+        int self = Ids.of(start.name());
         List<Stamp> shown = gatekeeper.takeExcused();
-        if (!shown.isEmpty()) {
-            int self = Ids.of(start.name());
-            excuses.keep(self, shown);
+        excuses.keep(self, shown);
+        ListMultimap<String, Stamp> byKeeper = LinkedListMultimap.create();
+        for (Stamp transaction : shown) {
             neighbours.values().stream()
-                    .filter(neighbour -> neighbour.open() != null)
+                    .filter(neighbour -> neighbour.open() != null && neighbour.port.follows(transaction.origin()))
                     .sorted(Comparator.comparing((Neighbour neighbour) -> neighbour.isLaptop)
                             .thenComparing(neighbour -> neighbour.port.backlog()))
                     .limit(2)
-                    .forEach(keeper ->
-                            completion.post(keeper.name, Stamp.sealedRepair(self), Errands.excuse(self, shown)));
+                    .forEach(keeper -> byKeeper.put(keeper.name, transaction));
         }
+        Multimaps.asMap(byKeeper)
+                .forEach((keeper, some) ->
+                        completion.post(keeper, Stamp.sealedRepair(self), Errands.excuse(self, some)));
     }
 
     private boolean hear(Neighbour neighbour, Hello hello) {
