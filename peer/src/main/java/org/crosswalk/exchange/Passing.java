@@ -81,7 +81,7 @@ final class Passing {
                 && !distinctions.tellApart(relation, loser.column(), loser.value(), winner.value());
     }
 
-    /** Restating a value sends nothing, unless its origin has said something else in between. */
+    /** Restating a value sends nothing, unless its origin has said something else since, or at the same time. */
     private static void firstOfEachRun(List<Candidate> contest) {
         Map<Integer, List<Candidate>> origins = new HashMap<>();
         for (Candidate candidate : contest) {
@@ -112,22 +112,27 @@ final class Passing {
             Arrays.fill(added, Lifetime.NONE);
             for (Candidate candidate : ofSource) {
                 int i = statementOf(candidate.entry, statements, shadows);
+                Lifetime earlier = unopposed(shadows.get(i), candidate.entry, ofSource);
                 candidate.carries = candidate
                         .live
                         .settled()
-                        .startingOutside(shadows.get(i).or(added[i]).remembered());
+                        .startingOutside(earlier.or(added[i]).remembered());
                 added[i] = added[i].or(candidate.live);
             }
             for (int i = 0; i < statements.size(); i++) {
-                Lifetime shadow = shadows.get(i);
-                for (Candidate candidate : ofSource) {
-                    boolean breaksRun = !candidate.entry.isMarker() && !candidate.entry.agreesWith(statements.get(i));
-                    shadow = breaksRun ? shadow.minus(candidate.live) : shadow;
-                }
-                shadows.set(i, shadow.or(added[i]));
+                shadows.set(i, unopposed(shadows.get(i).or(added[i]), statements.get(i), ofSource));
             }
             start = end;
         }
+    }
+
+    /** Those of the times at which none of these candidates says anything else. */
+    private static Lifetime unopposed(Lifetime times, Entry statement, List<Candidate> others) {
+        Lifetime left = times;
+        for (int i = 0; i < others.size() && !left.isEmpty(); i++) {
+            left = others.get(i).entry.agreesWith(statement) ? left : left.minus(others.get(i).live);
+        }
+        return left;
     }
 
     private static int statementOf(Entry entry, List<Entry> statements, List<Lifetime> shadows) {

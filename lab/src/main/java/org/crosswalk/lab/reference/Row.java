@@ -240,20 +240,22 @@ final class Row {
     }
 
     private boolean shadows(Entry by, Entry entry, Set<Entry> among) {
-        return by.column() == entry.column()
-                && sameOrigin(by, entry)
-                && by.value().equals(entry.value())
-                && by.kind() == entry.kind()
-                && by.patch() == entry.patch()
-                && by.target().equals(entry.target())
-                && (by.source().isBefore(entry.source()) || (by.source().equals(entry.source()) && beats(by, entry)))
-                && among.stream()
-                        .noneMatch(between -> between.column() == entry.column()
-                                && sameOrigin(between, entry)
-                                && !Order.agree(between, entry)
-                                && !between.isMarker()
-                                && by.source().isBefore(between.source())
-                                && between.source().isBefore(entry.source()));
+        if (!Order.compete(by, entry)
+                || !sameOrigin(by, entry)
+                || !by.value().equals(entry.value())
+                || by.kind() != entry.kind()
+                || by.patch() != entry.patch()) {
+            return false;
+        }
+        return by.source().equals(entry.source())
+                ? beats(by, entry)
+                : by.source().isBefore(entry.source())
+                        && among.stream()
+                                .noneMatch(between -> Order.compete(between, entry)
+                                        && sameOrigin(between, entry)
+                                        && !Order.agree(between, entry)
+                                        && !between.source().isBefore(by.source())
+                                        && !entry.source().isBefore(between.source()));
     }
 
     private List<Entry> standing() {
