@@ -27,7 +27,7 @@ final class Cuts {
     void remember(Entry entry) {
         if (entry.isMarker() && (row.kind() == RowId.Kind.TABLE || row.kind() == RowId.Kind.STAGED)) {
             markers.add(entry);
-        } else if (entry.column() == Relation.EXISTS) {
+        } else if (entry.column() == Relation.EXISTS && !(entry.value() instanceof Value.Null)) {
             existences.add(entry.source());
         }
     }
