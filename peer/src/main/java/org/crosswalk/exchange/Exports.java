@@ -153,13 +153,23 @@ final class Exports {
                     && kept.stream()
                             .noneMatch(other -> standsFor(other.entry, advert.entry)
                                     && !advert.born.isBefore(other.born)
-                                    && !other.end(closed).isBefore(end))) {
+                                    && !other.end(closed).isBefore(end)
+                                    && kept.stream().noneMatch(rival -> comesBetween(rival, other, advert, closed)))) {
                 kept.add(advert);
             }
         }
         row.adverts.retainAll(kept);
         row.forget(news -> kept.stream().noneMatch(advert -> advert.restsOn(news.token()))
                 && row.passes.stream().noneMatch(pass -> pass.token == news.token()));
+    }
+
+    /** Whether the rival keeps an earlier statement from shadowing a later one, for some of that one's life. */
+    private static boolean comesBetween(Advert rival, Advert earlier, Advert later, Map<Long, Time> closed) {
+        return !earlier.entry.equals(later.entry)
+                && contradicts(rival.entry, later.entry)
+                && !rival.entry.source().isBefore(earlier.entry.source())
+                && !later.entry.source().isBefore(rival.entry.source())
+                && rival.born.max(later.born).isBefore(rival.end(closed).min(later.end(closed)));
     }
 
     private static boolean standsFor(Entry kept, Entry later) {
