@@ -2,6 +2,7 @@ package org.crosswalk.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,8 @@ import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.store.Chunks;
+import org.crosswalk.store.Space;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what has become complete into one atomic change of the tables that breaks no constraint. */
@@ -32,6 +35,9 @@ public final class Admission {
             Set<RowId> rows,
             Set<Stamp> lifted,
             List<Stamp> newlyHeld) {}
+
+    /** A counter that is set until all rows that a change of trust bears on have been admitted again. */
+    public static final String HAS_NEW_TRUST = "has new trust";
 
     private final Exchange.Parts parts;
     private final Holds holds;
@@ -72,7 +78,7 @@ public final class Admission {
                 court.tables().noteFormer(trial.scene.actor(row).history);
             }
             views = trial.run(rows);
-        } while (thaw(trial) || reopen(trial, named.keySet(), rows, wereHeld));
+        } while (thaw(trial) || reopen(trial, named.keySet(), rows, wereHeld) || catchUp(views, rows));
         Verdict verdict = Verdict.of(trial, parts.catalogue(), parts.policy());
         wereHeld.removeAll(verdict.holds().keySet());
         wereHeld.forEach(holds::remove);
@@ -94,6 +100,22 @@ public final class Admission {
         }
         shown.removeIf(stamp -> !parts.policy().isOwn(stamp) && holds.get(stamp) != null);
         return new Result(shown, new ArrayList<>(changes.values()), changes.keySet(), wereHeld, newlyHeld);
+    }
+
+    /** A row of each standing dispute. Admitting it has the dispute tried again. */
+    public List<RowId> disputed() {
+        return disputes.all().stream()
+                .flatMap(id -> disputes.get(id).accused().stream()
+                        .flatMap(stamp -> rowsOf(stamp).stream())
+                        .limit(1))
+                .toList();
+    }
+
+    /** Forgets all that it has decided. No row may show. */
+    public void startOver() {
+        disputes.all().forEach(id -> disputes.remove(id).held().forEach(holds::remove));
+        court.tables().startOver();
+        Chunks.clear(parts.batch(), Space.TOUCHED.key());
     }
 
     /** Drops what it has in memory, after another admission has written to its batch. */
@@ -148,6 +170,16 @@ public final class Admission {
                                 .filter(parts.rows()::thaw)
                                 .count()
                         > 0;
+    }
+
+    /** Under new trust, a row that a trial only looks at may change, and must then be inspected too. Returns whether any was added. */
+    private boolean catchUp(Map<RowId, View> views, Set<RowId> rows) {
+        return parts.batch().counter(HAS_NEW_TRUST) != 0
+                && rows.addAll(Maps.filterEntries(
+                                views,
+                                row -> !Objects.equals(
+                                        row.getValue().values(), court.tables().get(row.getKey())))
+                        .keySet());
     }
 
     /** Brings the standing disputes that a trial bears on into the next one, and returns whether there were any. */

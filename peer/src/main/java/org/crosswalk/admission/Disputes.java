@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -51,11 +52,21 @@ final class Disputes {
         return found;
     }
 
+    List<Long> all() {
+        List<Long> ids = new ArrayList<>();
+        batch.forEach(
+                Space.DISPUTE.key(), (key, _) -> ids.add(Decoder.ofKey(key).number()));
+        return ids;
+    }
+
+    Dispute get(long id) {
+        Decoder in = new Decoder(requireNonNull(batch.get(Space.DISPUTE.key().number(id))));
+        return new Dispute(in.list(() -> Stamp.read(in)), in.list(() -> Stamp.read(in)), in.list(in::fixed64));
+    }
+
     /** Takes a dispute out, to be tried again. */
     Dispute remove(long id) {
-        Decoder in = new Decoder(requireNonNull(batch.get(Space.DISPUTE.key().number(id))));
-        Dispute dispute =
-                new Dispute(in.list(() -> Stamp.read(in)), in.list(() -> Stamp.read(in)), in.list(in::fixed64));
+        Dispute dispute = get(id);
         batch.delete(Space.DISPUTE.key().number(id));
         dispute.watches()
                 .forEach(fact -> batch.delete(Space.WATCH.key().fixed64(fact).number(id)));

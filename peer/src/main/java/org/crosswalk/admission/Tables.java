@@ -13,6 +13,7 @@ import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.store.Batch;
+import org.crosswalk.store.Chunks;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
@@ -122,6 +123,12 @@ public final class Tables {
             }
         }
         return slots;
+    }
+
+    /** For when all rows have been taken away. */
+    void startOver() {
+        List.of(Space.UNIQUE, Space.CHILD, Space.FORMER).forEach(space -> Chunks.clear(batch, space.key()));
+        batch.setCounter(PLACEHOLDERS, 0);
     }
 
     /** Makes these rows show as given, and returns what that changes. */

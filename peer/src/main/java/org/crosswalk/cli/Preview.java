@@ -2,7 +2,6 @@ package org.crosswalk.cli;
 
 import java.io.PrintWriter;
 import java.util.Collection;
-import java.util.Map;
 import org.crosswalk.recovery.Change;
 
 /** Says what a change of definition would do. */
@@ -21,17 +20,7 @@ record Preview(Change change, boolean showsAll, PrintWriter out) {
         print(
                 "These lose every row that was entered at them, at all peers",
                 change.peers().removed());
-        Map<String, String> upsets = change.rebuilds();
-        print(
-                "These work out their rows again, and answer 503 meanwhile",
-                upsets.entrySet().stream()
-                        .map(peer -> peer.getKey() + " (for " + peer.getValue() + ")")
-                        .toList());
-        print(
-                "These keep their rows",
-                change.staying().stream()
-                        .filter(peer -> !upsets.containsKey(peer))
-                        .toList());
+        print("These check all their rows again, and answer nobody meanwhile", change.rechecks());
     }
 
     private void print(String things, Change.Difference difference, String changes) {

@@ -182,10 +182,6 @@ public final class Completion {
         notary.takeOver(parts);
     }
 
-    public void claimAhead(String neighbour, Stamp repair, Set<Integer> tables) {
-        notary.claimAhead(link(neighbour), repair, tables);
-    }
-
     public void leapPastClaims() {
         notary.leapPastClaims();
     }

@@ -83,6 +83,6 @@ final class Framer {
 
     /** A leaf is told of no seal while a part of it may have been lost. */
     private boolean mayHearSeals(Link link) {
-        return !(link.isLeaf && (isRecovering.getAsBoolean() || link.isOwed));
+        return !(link.isLeaf && isRecovering.getAsBoolean());
     }
 }

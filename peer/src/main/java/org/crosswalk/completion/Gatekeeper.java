@@ -165,6 +165,11 @@ public final class Gatekeeper {
     /** Judges all that waits again, since a change of definition may have removed what it waited for. */
     public void reconsider() {
         waiting.all().forEach(this::pend);
+        // These were listed for want of a seal that can no longer come.
+        pending.values().stream()
+                .flatMap(ofOrigin -> ofOrigin.keySet().stream())
+                .filter(transaction -> hasBeenShown(transaction) && !judged.has(transaction))
+                .forEach(waiting::unlist);
     }
 
     /** A peer that is gathering lacks the scouts that tell which stuck rows may come here, so it judges nothing. */
@@ -195,10 +200,6 @@ public final class Gatekeeper {
             Stamp repair = Stamp.sealedRepair(parts.policy().self());
             pend(repair).parcels.add(parcels.add(repair, rows, List.of()));
         }
-    }
-
-    void recountWaiting() {
-        waiting.recount();
     }
 
     public boolean hasDue() {

@@ -1,77 +1,124 @@
 package org.crosswalk.completion;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.crosswalk.network.Network;
+import java.util.stream.Stream;
+import org.crosswalk.exchange.Advert;
+import org.crosswalk.exchange.Delivery;
+import org.crosswalk.exchange.RowId;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Batch;
+import org.crosswalk.store.Chunks;
 import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 
 /**
- * Carries over a change of definition which transactions are incomplete. Messages are dropped then, since they would be
- * misread. Claims take their place, and are closed once the link has been sent everything again.
+ * Carries messages and claims over a change of definition. They keep their places, so a transaction in flight stays whole and in
+ * order. Only what the new definition has no room for is taken out.
  */
 public final class Handover {
-    /** What a change of definition leaves in the store. */
-    public static final Set<Space> SPACES = Set.of(Space.HANDOVER, Space.FOLLOWED, Space.SEAL, Space.WAITING);
+    private final Batch batch;
+    private final Catalogue catalogue;
+    private final String self;
+    private final Set<Integer> neighbours = new HashSet<>();
+    private final Map<Integer, Customs> customs = new HashMap<>();
 
-    private Handover() {}
-
-    /** Saves the open claims and one for each message, in a store that is not opened. Returns the last message's number. */
-    public static long save(Batch batch, int self, List<Integer> neighbours, Network next) {
-        Consumer<Claim> save = claim -> batch.put(claim.writeId(Space.HANDOVER.key()), claim.write(new Encoder()));
-        new Board(batch).readAll(save, _ -> {});
-        long last = 0;
-        for (int neighbour : neighbours) {
-            Outbox outbox = new Outbox(batch, self, neighbour, 0);
-            outbox.unsettled.values().forEach(message -> save.accept(message.claim()));
-            last = Math.max(last, outbox.last());
-        }
-        long[] sequence = {last};
-        Launcher.forEachQueued(
-                batch,
-                letter -> save.accept(new Claim(
-                                self,
-                                letter.neighbour(),
-                                ++sequence[0],
-                                letter.message().wave().carrier(),
-                                Claim.partsOf(letter.message()))
-                        .coarse()));
-        Set<Integer> peers = new HashSet<>();
-        next.peers().keySet().forEach(peer -> peers.add(Ids.of(peer)));
-        for (Space space : List.of(Space.SEAL, Space.WAITING)) {
-            batch.forEach(space.key(), (key, _) -> {
-                if (!peers.contains(Decoder.ofKey(key).fixed32())) {
-                    batch.delete(key);
-                }
-            });
-        }
-        return sequence[0];
+    public Handover(Batch batch, Catalogue catalogue, String self) {
+        this.batch = batch;
+        this.catalogue = catalogue;
+        this.self = self;
+        catalogue.network().neighbours(self).forEach(name -> neighbours.add(Ids.of(name)));
     }
 
-    /** Hands out the saved claims that the new definition lets somebody close. */
-    static void restore(Batch batch, Catalogue catalogue, Consumer<Claim> publish) {
+    /** Drops what is queued for former neighbours, and what the others would refuse, in a store that is not opened. */
+    public void amendMessages() {
+        Map<Integer, Outbox> former = new HashMap<>();
+        Chunks.forEach(batch, Space.OUTBOX.key(), (key, bytes) -> {
+            Decoder in = Decoder.ofKey(key);
+            int neighbour = in.fixed32();
+            long sequence = in.fixed64();
+            if (!neighbours.contains(neighbour)) {
+                former.computeIfAbsent(neighbour, _ -> new Outbox(batch, Ids.of(self), neighbour, 0))
+                        .acknowledge(sequence, false);
+            } else {
+                batch.put(
+                        Space.OUTBOX.key().fixed32(neighbour).fixed64(sequence),
+                        amend(neighbour, Message.read(bytes)).toBytes());
+            }
+        });
+        Launcher.amendQueued(
+                batch,
+                letter -> neighbours.contains(letter.neighbour())
+                        ? amend(letter.neighbour(), letter.message())
+                        : new Message(letter.message().wave(), List.of()));
+    }
+
+    /** For the claims that nobody could close or judge any more. */
+    static List<Closing> closings(Board board, Catalogue catalogue, int self) {
+        Set<Integer> connected = catalogue.connectedWith(catalogue.peer(self));
         Set<List<Integer>> links = new HashSet<>();
         catalogue.network().mappings().stream()
                 .map(mapping -> List.of(Ids.of(mapping.source()), Ids.of(mapping.target())))
                 .forEach(link -> links.addAll(List.of(link, link.reversed())));
-        Set<Integer> known = new HashSet<>();
-        catalogue.network().peers().keySet().forEach(peer -> known.add(Ids.of(peer)));
-        catalogue.relations().forEach(table -> known.add(table.id()));
-        batch.forEach(Space.HANDOVER.key(), (key, value) -> {
-            Claim claim = Claim.read(new Decoder(value));
-            if (claim.carrier().clock() != 0
-                    && links.contains(List.of(claim.sender(), claim.addressee()))
-                    && known.contains(claim.carrier().origin())
-                    && claim.parts().stream().allMatch(part -> known.contains(part.table()))) {
-                publish.accept(claim);
+        List<Closing> closings = new ArrayList<>();
+        board.readAll(
+                claim -> {
+                    int origin = claim.carrier().origin();
+                    if (!links.contains(List.of(claim.sender(), claim.addressee()))
+                            || !connected.containsAll(List.of(origin, claim.sender()))
+                            || !Customs.isKnown(claim, catalogue)) {
+                        closings.add(new Closing(origin, claim.sender(), claim.addressee(), claim.sequence()));
+                    }
+                },
+                _ -> {});
+        return closings;
+    }
+
+    /** The neighbour may have been a leaf, for which no claims are published. */
+    static void claims(Batch batch, int self, Link link, Consumer<Claim> publish) {
+        batch.forEach(Space.OUTBOX.key().fixed32(link.id), (key, bytes) -> {
+            long sequence = new Decoder(key, key.length - Long.BYTES).fixed64();
+            Message message = Message.read(bytes);
+            if (!link.isLeaf
+                    && !link.outbox.unsettled.containsKey(sequence)
+                    && !message.isBlank()
+                    && !message.wave().carrier().isRepair()) {
+                publish.accept(new Claim(self, link.id, sequence, message.wave().carrier(), Claim.partsOf(message)));
             }
-            batch.delete(key);
         });
+    }
+
+    private Message amend(int neighbour, Message message) {
+        Customs theirs = customs.computeIfAbsent(neighbour, _ -> new Customs(catalogue, catalogue.peer(neighbour)));
+        List<Delivery> kept = new ArrayList<>();
+        for (Delivery delivery : message.deliveries()) {
+            RowId row = delivery.row();
+            if (theirs.allows(Ids.of(self), row)) {
+                List<Advert> adverts = delivery.adverts().stream()
+                        .flatMap(advert -> spellings(advert)
+                                .filter(spelling -> theirs.allows(Ids.of(self), row, spelling))
+                                .limit(1))
+                        .toList();
+                kept.add(new Delivery(row, adverts, delivery.news()));
+            }
+        }
+        return new Message(message.wave(), kept, message.errand());
+    }
+
+    /** A mapping that is gone may only have been renamed. */
+    private Stream<Advert> spellings(Advert advert) {
+        return advert.route().isEmpty() || catalogue.hasMapping(advert.route().getLast())
+                ? Stream.of(advert)
+                : Stream.concat(
+                        Stream.of(advert),
+                        catalogue.network().mappings().stream()
+                                .filter(mapping -> mapping.source().equals(self))
+                                .map(mapping -> advert.cameBy(Ids.of(mapping))));
     }
 }

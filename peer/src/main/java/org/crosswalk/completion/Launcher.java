@@ -7,9 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Batch;
+import org.crosswalk.store.Chunks;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
@@ -72,10 +73,7 @@ final class Launcher {
         if (queued() == 0 && (letters.isEmpty() || (isConnected && hasRoom()))) {
             launch(transaction.clock(), letters, post);
         } else if (!letters.isEmpty()) {
-            Encoder out = new Encoder();
-            batch.put(
-                    Space.LAUNCH.key().fixed64(transaction.clock()),
-                    out.list(letters, letter -> out.fixed32(letter.neighbour()).bytes(letter.bytes())));
+            queue(batch, transaction.clock(), letters);
             batch.count(QUEUED, 1);
         }
     }
@@ -90,8 +88,18 @@ final class Launcher {
         }
     }
 
-    static void forEachQueued(Batch batch, Consumer<Letter> action) {
-        batch.forEach(Space.LAUNCH.key(), (_, value) -> letters(value).forEach(action));
+    /** Replaces each queued message, and drops it if the replacement is blank. */
+    static void amendQueued(Batch batch, Function<Letter, Message> amend) {
+        Chunks.forEach(batch, Space.LAUNCH.key(), (key, value) -> {
+            List<Letter> amended = new ArrayList<>();
+            for (Letter letter : letters(value)) {
+                Message message = amend.apply(letter);
+                if (!message.isBlank()) {
+                    amended.add(new Letter(letter.neighbour(), message, message.toBytes()));
+                }
+            }
+            queue(batch, Decoder.ofKey(key).fixed64(), amended);
+        });
     }
 
     boolean hasRoom() {
@@ -143,6 +151,13 @@ final class Launcher {
         flights.put(clock, new Flight(letters.stream().map(post::send).toList(), size, nowMs));
         deliveries += size;
         batch.setCounter(LAUNCHED, clock);
+    }
+
+    private static void queue(Batch batch, long clock, List<Letter> letters) {
+        Encoder out = new Encoder();
+        batch.put(
+                Space.LAUNCH.key().fixed64(clock),
+                out.list(letters, letter -> out.fixed32(letter.neighbour()).bytes(letter.bytes())));
     }
 
     private static List<Letter> letters(byte[] queued) {

@@ -1,16 +1,11 @@
 package org.crosswalk.completion;
 
-import com.google.common.base.Suppliers;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Multimap;
-import com.google.common.graph.Traverser;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.IntPredicate;
 import org.crosswalk.exchange.Advert;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.network.Mapping;
@@ -26,17 +21,15 @@ import org.crosswalk.value.Value;
 final class Licences {
     /** What a route that ends at this peer allows. A placeholder parent has a placeholder in its key, except in the tables of {@code anyKey}:
      * grandparents, and those that are referred to by more than their key. */
-    private record Licence(int origin, int sender, Mapping last, Set<String> parents, Set<String> anyKey) {}
+    private record Licence(IntPredicate origins, int sender, Mapping last, Set<String> parents, Set<String> anyKey) {}
 
-    private static final Licence NONE =
-            new Licence(0, 0, new Mapping("", "", "", List.of(), List.of(), List.of(), List.of()), Set.of(), Set.of());
+    private static final Licence NONE = new Licence(
+            _ -> false, 0, new Mapping("", "", "", List.of(), List.of(), List.of(), List.of()), Set.of(), Set.of());
     private static final int MAX_REMEMBERED = 4_096;
 
     private final Catalogue catalogue;
     private final Peer self;
     private final Map<List<Integer>, Licence> routes = new HashMap<>();
-
-    private final Supplier<Multimap<Integer, Integer>> feeds = Suppliers.memoize(this::feeds);
 
     Licences(Catalogue catalogue, String self) {
         this.catalogue = catalogue;
@@ -63,13 +56,12 @@ final class Licences {
                 || (licence.parents().contains(table.name()) && key.stream().anyMatch(value -> !value.isReal()));
     }
 
-    /** A value that has taken a placeholder's place goes on by the placeholder's route, in the name of whoever gave it. */
-    private boolean mayComeFrom(Licence licence, Entry entry) {
-        int origin = entry.source().origin();
-        return origin == licence.origin()
-                || (entry.conversions() > 0
-                        && Iterables.contains(
-                                Traverser.<Integer>forGraph(feeds.get()::get).breadthFirst(origin), licence.sender()));
+    /**
+     * A value that has taken a placeholder's place goes on by the placeholder's route, in the name of whoever gave it. Exchange drops
+     * what comes from an origin that does not feed the sender at all.
+     */
+    private static boolean mayComeFrom(Licence licence, Entry entry) {
+        return entry.conversions() > 0 || licence.origins().test(entry.source().origin());
     }
 
     private static boolean gives(Mapping.Atom atom, List<Value> key, Entry entry) {
@@ -97,7 +89,13 @@ final class Licences {
     }
 
     private Licence of(List<Integer> route) {
-        List<Mapping> mappings = route.stream().map(catalogue::mapping).toList();
+        // What came by a mapping that is gone travels on until it is withdrawn, so only the rest of its route can be
+        // checked.
+        List<Mapping> mappings = route.reversed().stream()
+                .takeWhile(catalogue::hasMapping)
+                .map(catalogue::mapping)
+                .toList()
+                .reversed();
         for (int i = 0; i < mappings.size(); i++) {
             String next = i + 1 < mappings.size() ? mappings.get(i + 1).source() : self.name();
             if (!mappings.get(i).target().equals(next)) {
@@ -122,16 +120,13 @@ final class Licences {
             }
         }
         parents.forEach(parent -> addParents(parent, anyKey));
-        return new Licence(Ids.of(mappings.getFirst().source()), Ids.of(last.source()), last, parents, anyKey);
-    }
-
-    private Multimap<Integer, Integer> feeds() {
-        Multimap<Integer, Integer> targets = HashMultimap.create();
-        catalogue
-                .network()
-                .mappings()
-                .forEach(mapping -> targets.put(Ids.of(mapping.source()), Ids.of(mapping.target())));
-        return targets;
+        int first = Ids.of(mappings.getFirst().source());
+        return new Licence(
+                origin -> origin == first || mappings.size() < route.size(),
+                Ids.of(last.source()),
+                last,
+                parents,
+                anyKey);
     }
 
     private void addParents(String table, Set<String> parents) {

@@ -38,7 +38,7 @@ final class Link {
     private final Set<Integer> followed = new HashSet<>();
 
     boolean isRecovering;
-    boolean isOwed;
+
     boolean isMuted;
     boolean isConnected;
     /** When it was last connected or cut off. */

@@ -56,29 +56,11 @@ final class Notary {
         return claimed;
     }
 
-    /** Publishes the claims of a {@link Handover}. */
+    /** Brings the board into line with a new definition. */
     void takeOver(Exchange.Parts parts) {
-        gatekeeper.recountWaiting();
-        Handover.restore(parts.batch(), parts.catalogue(), claim -> {
-            Link link = claim.sender() == self ? links.get(claim.addressee()) : null;
-            if (link == null || !link.isLeaf) {
-                publish(claim);
-            }
-        });
-    }
-
-    /** Claims that these tables of a neighbour have yet to be sent a repair. */
-    void claimAhead(Link link, Stamp repair, Set<Integer> tables) {
-        if (!link.isLeaf) {
-            publishForRepair(new Claim(
-                    self,
-                    link.id,
-                    link.outbox.last(),
-                    repair,
-                    tables.stream()
-                            .map(table -> new Claim.Part(Claim.UNKNOWN_EDIT, table))
-                            .toList()));
-        }
+        Handover.closings(board, parts.catalogue(), self).forEach(this::publish);
+        links.values().forEach(link -> Handover.claims(parts.batch(), self, link, this::publish));
+        gatekeeper.reconsider();
     }
 
     /** Numbers further messages beyond all that this peer had claimed before it started over. */

@@ -1,7 +1,5 @@
 package org.crosswalk.completion;
 
-import org.crosswalk.network.Network;
-
 /** A link, as recovery may use it. */
 public final class Port {
     /** More messages than a lost disk can have numbered without anybody's hearing of them. */
@@ -11,15 +9,6 @@ public final class Port {
 
     Port(Link link) {
         this.link = link;
-    }
-
-    /** See {@link Link#isLeaf(Network, String)}. */
-    public static boolean isLeaf(Network network, String peer) {
-        return Link.isLeaf(network, peer);
-    }
-
-    public boolean isLeaf() {
-        return link.isLeaf;
     }
 
     /** Whether anything of this origin has used the link. */
@@ -61,11 +50,6 @@ public final class Port {
     /** What is sent to a recovering neighbour is claimed at once, and claims on what it has sent stay open. */
     public void setRecovering(boolean isRecovering) {
         link.isRecovering = isRecovering;
-    }
-
-    /** A leaf that is owed a repair hears of no seal. */
-    public void setOwed(boolean isOwed) {
-        link.isOwed = isOwed;
     }
 
     /** What exchange derives for a muted link is dropped, and must be derived again later. */

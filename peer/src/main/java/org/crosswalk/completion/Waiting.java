@@ -78,11 +78,6 @@ public final class Waiting {
         return all;
     }
 
-    /** A {@link Handover} keeps the transactions and not their count. */
-    void recount() {
-        batch.setCounter(COUNT, all().size());
-    }
-
     /** Undoes {@link #list}. */
     void unlist(Stamp transaction) {
         holds.removeWaiting(transaction);

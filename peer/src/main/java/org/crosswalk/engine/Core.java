@@ -56,7 +56,7 @@ final class Core {
         String self = start.name();
         batch = new Batch(store);
         Plan plan = Plan.of(catalogue, self);
-        Exchange.Parts parts = parts(catalogue, self, batch, new Seals());
+        Exchange.Parts parts = parts(catalogue, self, batch, new Seals(catalogue.connectedWith(self)::contains));
         rows = parts.rows();
         exchange = new Exchange(self, parts, plan, new Names(networkKey), start.nonce());
         holds = new Holds(catalogue, batch);
@@ -70,7 +70,8 @@ final class Core {
         log = new Log(parts, start.nonce());
         blank = Unstamped.blank(parts.policy().self(), start.nonce());
         steps = new Steps(batch, catalogue, self, start.nonce());
-        recovery = new Recovery(start, new Recovery.Parts(parts, exchange, completion, gatekeeper, log));
+        recovery = new Recovery(start, new Recovery.Parts(parts, exchange, completion, gatekeeper, log, admission));
+        new Readmission(this, parts, self).run(start.nonce());
         // From here on the store is not blank, so the next start does not take it for a lost disk.
         batch.commit();
     }

@@ -286,7 +286,7 @@ public final class Engine {
     private Core open(boolean isOldCopy) {
         long nonce = new SplittableRandom(identity.nonce() + session).nextLong();
         Recovery.Start start = new Recovery.Start(self, identity.peerKey(), identity.hasRunBefore(), nonce, session);
-        Reset.prepare(store, catalogue.network(), start, isOldCopy);
+        Reset.prepare(store, catalogue, start, isOldCopy);
         return new Core(catalogue, identity.networkKey(), start, store, limits);
     }
 }

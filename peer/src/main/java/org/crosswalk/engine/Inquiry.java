@@ -6,7 +6,6 @@ import java.util.stream.Stream;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Network;
-import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Receipt;
@@ -85,7 +84,7 @@ public final class Inquiry {
     /** The rows from which a mapping made the value with this witness, if one of the given rows carried it. */
     public List<Explanation> premises(String mapping, Set<Long> witness, List<RowId> rows) {
         return rows.stream()
-                .map(row -> core.exchange.tracer().premises(Ids.of(mapping), transaction, witness, row))
+                .map(row -> core.exchange.tracer().premises(mapping, transaction, witness, row))
                 .filter(found -> !found.isEmpty())
                 .limit(1)
                 .flatMap(List::stream)

@@ -7,6 +7,7 @@ import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.store.Batch;
+import org.crosswalk.store.Chunks;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
@@ -27,8 +28,15 @@ final class Steps {
         this.catalogue = catalogue;
         this.self = self;
         if (series() == 0) {
-            batch.setCounter(SERIES, nonce >>> 1 | 1);
+            startOver(nonce);
         }
+    }
+
+    /** Begins a new series. */
+    void startOver(long nonce) {
+        Chunks.clear(batch, Space.STEP.key());
+        batch.setCounter(SERIES, nonce >>> 1 | 1);
+        batch.setCounter(FORGOTTEN, last());
     }
 
     long series() {

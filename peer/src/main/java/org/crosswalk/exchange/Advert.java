@@ -1,8 +1,11 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 
 /** An entry with one whole derivation. It lives from {@code born} until {@link News} closes a token of its witness. */
@@ -67,6 +70,27 @@ public final class Advert {
     Advert by(Way how) {
         way = how;
         return this;
+    }
+
+    /** As if it had come by another last mapping. */
+    public Advert cameBy(int mapping) {
+        List<Integer> other = new ArrayList<>(route);
+        other.set(other.size() - 1, mapping);
+        return new Advert(entry, born, witness, other, gate).by(way);
+    }
+
+    /** Whether a neighbour has sent it by a mapping that is gone. */
+    boolean cameByFormer(Catalogue catalogue) {
+        return way == Way.RECEIVED && !catalogue.hasMapping(route.getLast());
+    }
+
+    boolean isExistence() {
+        return entry.column() == Relation.EXISTS && entry.kind() == Entry.Kind.VALUE;
+    }
+
+    /** Whether it is one of the NULLs that come with a row's existence. */
+    boolean isAddedNull() {
+        return entry.kind() == Entry.Kind.DEFAULT && entry.value() instanceof Value.Null;
     }
 
     boolean restsOn(long token) {

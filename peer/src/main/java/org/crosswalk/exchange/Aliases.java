@@ -1,7 +1,9 @@
 package org.crosswalk.exchange;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
@@ -13,11 +15,16 @@ final class Aliases {
     private final Catalogue catalogue;
     private final Rows rows;
     private final Policy policy;
+    /** A neighbour that knows a placeholder may have lost its mappings since. */
+    private final Set<String> fed = new HashSet<>();
 
     Aliases(Catalogue catalogue, Rows rows, Policy policy) {
         this.catalogue = catalogue;
         this.rows = rows;
         this.policy = policy;
+        catalogue.network().mappings().stream()
+                .filter(mapping -> Ids.of(mapping.source()) == policy.self())
+                .forEach(mapping -> fed.add(mapping.target()));
     }
 
     /** The entry of an alias that binds it to this value, on the evidence of another entry. */
@@ -72,6 +79,7 @@ final class Aliases {
     void tell(Row alias, String neighbour, boolean afresh, Derivation round, Mail mail) {
         for (Pass pass : alias.passes) {
             if (pass.has(Pass.CARRIES)
+                    && fed.contains(neighbour)
                     && pass.entry().kind() == Entry.Kind.VALUE
                     && !policy.distrusts(neighbour, pass.entry().source())) {
                 round.forward(alias, pass, afresh, () -> mail.to(neighbour, alias.id));

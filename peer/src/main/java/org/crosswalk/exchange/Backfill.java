@@ -1,110 +1,112 @@
 package org.crosswalk.exchange;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.crosswalk.plan.Join;
 import org.crosswalk.plan.Relation;
-import org.crosswalk.plan.Rule;
+import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** Does for the rows that are there what new rules would have done for them, so that a {@link Resender} can send it. */
+/** One walk that does in the rows that are there what a new definition would have done in them, apart from firing its rules. */
 public final class Backfill {
-    /** {@code last} is the row to go on after, or null if there are no more. {@code nudges} are for {@link Exchange#receive}. */
-    public record Chunk(List<Delivery> nudges, @Nullable RowId last) {}
-
     private final Exchange.Parts parts;
-    private final List<Rule> rules;
-    private final Indexes indexes;
-    private final Conclusions conclusions;
-    private final Exports exports;
-    private final Scouts scouts;
-    private final Picker picker;
+    private final Refit refit;
+    private @Nullable RowId last;
 
-    Backfill(
-            Exchange.Parts parts,
-            List<Rule> rules,
-            Indexes indexes,
-            Conclusions conclusions,
-            Exports exports,
-            Scouts scouts,
-            Picker picker) {
-        this.parts = parts;
-        this.rules = rules;
-        this.indexes = indexes;
-        this.conclusions = conclusions;
-        this.exports = exports;
-        this.scouts = scouts;
-        this.picker = picker;
+    Backfill(Refit refit) {
+        parts = refit.parts;
+        this.refit = refit;
     }
 
-    /** Finds the next rows that must pick again, since the rules may now tell rival values apart. New rules also need them listed. */
-    public Chunk survey(@Nullable RowId last, boolean hasNewRules, Stamp repair) {
+    /**
+     * Has the next rows with rival values picked again, since trust and the rules decide between those. Null at the end.
+     *
+     * @param hasNewPlan whether to bring up to date all that the rules read, too
+     */
+    public Exchange.@Nullable Result next(boolean hasNewPlan, Stamp repair) {
         List<RowId> ids = RowWalk.after(last, parts.rows(), parts.batch());
-        List<Delivery> nudges = new ArrayList<>();
+        Mail mail = new Mail();
         for (RowId id : ids) {
-            if (id.kind() == RowId.Kind.TABLE) {
-                parts.rows().thaw(id);
-                Row row = parts.rows().get(id);
-                if (hasNewRules && !row.passes.isEmpty()) {
-                    list(row);
-                }
-                if (isContested(row)) {
-                    nudges.add(nudge(id, repair));
-                }
+            last = id;
+            if (id.kind() == RowId.Kind.EXPORT) {
+                continue;
+            }
+            parts.rows().thaw(id);
+            Row row = parts.rows().get(id);
+            if (hasNewPlan && id.kind() != RowId.Kind.ALIAS) {
+                note(row);
+            }
+            if (hasNewPlan && id.kind() == RowId.Kind.TABLE) {
+                list(row);
+                addNulls(row, repair, mail);
+            }
+            if (id.kind() != RowId.Kind.STAGED && isContested(row)) {
+                nudge(id, repair, mail);
             }
         }
-        return new Chunk(nudges, ids.isEmpty() ? null : ids.getLast());
+        return ids.isEmpty() ? null : refit.run(repair, mail);
     }
 
-    /** Fills the exports to some neighbours from the next rows, once all are listed. Returns the last, or null at the end. */
-    public @Nullable RowId export(@Nullable RowId last, Set<String> neighbours, Stamp repair) {
-        Gate gate = Gate.of(repair, List.of());
-        Derivation round = new Derivation(parts.seals(), gate, Time.FIRST);
-        List<Rule> grouped = rules.stream()
-                .filter(rule -> rule.group() != null
-                        && rule.target() != null
-                        && neighbours.contains(rule.target().peer()))
-                .toList();
-        List<RowId> ids = grouped.isEmpty() ? List.of() : RowWalk.after(last, parts.rows(), parts.batch());
-        for (Rule rule : grouped) {
-            Matcher matcher = new Matcher(rule, parts.rows(), indexes);
-            Join join = Join.from(rule, 0);
-            int table = rule.body().atoms().getFirst().relation().id();
-            for (RowId id : ids) {
-                if (id.kind() == RowId.Kind.TABLE && id.owner() == table) {
-                    Firing.Post post = (_, slots) -> exports.offer(rule, slots);
-                    Firing firing = new Firing(rule, matcher, conclusions, round, Firing.AFRESH, post);
-                    matcher.from(parts.rows().get(id), 0, join, round, firing);
-                    exports.settle(gate, round, new Mail());
-                }
-            }
-        }
-        return ids.isEmpty() ? null : ids.getLast();
+    /** Has these rows picked and admitted again. */
+    public Exchange.Result nudge(Collection<RowId> ids, Stamp repair) {
+        Mail mail = new Mail();
+        ids.forEach(id -> nudge(id, repair, mail));
+        return refit.run(repair, mail);
+    }
+
+    /** News of a token that nothing rests on changes nothing but that the row is looked at. */
+    private void nudge(RowId id, Stamp repair, Mail mail) {
+        mail.to(refit.self, id).news().add(new News(refit.picker.draw(), Time.FIRST, Gate.of(repair, List.of())));
     }
 
     private void list(Row row) {
         Relation table = parts.catalogue().relation(row.id.owner());
-        row.passes.forEach(pass -> pass.isNew = true);
-        indexes.add(table, row);
-        row.endRound();
-        scouts.follow(table, row, 0, new Mail());
+        if (!row.passes.isEmpty()) {
+            row.passes.forEach(pass -> pass.isNew = true);
+            refit.indexes.add(table, row);
+            row.endRound();
+        }
+        refit.scouts.follow(table, row, 0, new Mail());
     }
 
-    /** News of a token that nothing rests on changes nothing but that the row is looked at. */
-    private Delivery nudge(RowId id, Stamp repair) {
-        Delivery delivery = new Delivery(id);
-        delivery.news().add(new News(picker.draw(), Time.FIRST, Gate.of(repair, List.of())));
-        return delivery;
+    /** What tells, in an outage, whom a stuck row concerns. */
+    private void note(Row row) {
+        Delivery received = new Delivery(row.id);
+        Map<Stamp, List<Entry>> edits = new LinkedHashMap<>();
+        for (Advert advert : row.adverts) {
+            if (advert.way == Advert.Way.RECEIVED) {
+                received.adverts().add(advert);
+            } else if (advert.witness.length == 0 && !advert.isAddedNull()) {
+                edits.computeIfAbsent(advert.entry.source(), _ -> new ArrayList<>())
+                        .add(advert.entry);
+            }
+        }
+        refit.sightings.noteParents(received);
+        edits.values().forEach(entries -> refit.restatements.note(row.id, entries));
+    }
+
+    private void addNulls(Row row, Stamp repair, Mail mail) {
+        for (int column : refit.plan.nullable().getOrDefault(parts.catalogue().relation(row.id.owner()), Set.of())) {
+            for (Advert advert : row.everLiving()) {
+                Advert added = advert.defaulting(column, Value.NULL);
+                if (advert.isExistence() && row.adverts.stream().noneMatch(added::repeats)) {
+                    added.gate = Gate.of(repair, List.of()).and(advert.gate, parts.seals());
+                    mail.to(refit.self, row.id).adverts().add(added);
+                }
+            }
+        }
     }
 
     private static boolean isContested(Row row) {
         Map<Integer, Integer> origins = new HashMap<>();
-        return row.adverts.stream()
+        return row.everLiving().stream()
                 .map(Advert::entry)
-                .filter(entry -> entry.column() != Relation.EXISTS && !entry.isMarker())
+                .filter(entry ->
+                        !entry.source().equals(Stamp.FIRST) && !entry.kind().staysHere())
                 .anyMatch(entry -> origins.computeIfAbsent(
                                 entry.column(), _ -> entry.source().origin())
                         != entry.source().origin());

@@ -40,7 +40,9 @@ public final class Exchange {
     private final Introductions introductions;
     private final Unifier.Context unifying;
     private final Resender resender;
-    private final Backfill backfill;
+    private final Embargo embargo;
+    private final Inventories inventories;
+    private final Refit refit;
     private final Tracer tracer;
     private final long tokenSeries;
     private final Sightings sightings;
@@ -66,7 +68,24 @@ public final class Exchange {
         scouts = new Scouts(self, parts, plan.identifiers(), sightings);
         restatements = new Restatements(self, parts.catalogue(), parts.batch());
         resender = new Resender(parts, plan.rules(), indexes, conclusions, aliases, scouts);
-        backfill = new Backfill(parts, plan.rules(), indexes, conclusions, exports, scouts, picker);
+        embargo = new Embargo(self, parts);
+        inventories = new Inventories(parts, embargo);
+        refit = new Refit(
+                self,
+                plan,
+                parts,
+                picker,
+                indexes,
+                conclusions,
+                exports,
+                aliases,
+                unifying,
+                sightings,
+                scouts,
+                restatements,
+                embargo,
+                inventories,
+                this::run);
         tokenSeries = picker.draw();
     }
 
@@ -74,8 +93,8 @@ public final class Exchange {
         return tracer;
     }
 
-    public Backfill backfill() {
-        return backfill;
+    public Refit refit() {
+        return refit;
     }
 
     public Resender resender() {
@@ -153,6 +172,7 @@ public final class Exchange {
     /** The names of the mappings at which the chase was stopped. */
     public List<String> stopped() {
         return stops.mappings().stream()
+                .filter(parts.catalogue()::hasMapping)
                 .map(id -> parts.catalogue().mapping(id).name())
                 .sorted()
                 .toList();
@@ -197,7 +217,8 @@ public final class Exchange {
         }
         int known = row.adverts.size();
         for (Advert advert : delivery.adverts()) {
-            if (isNew(row, known, advert)) {
+            inventories.tick(row.id, advert);
+            if (isNew(row, known, advert) && !(advert.way == Advert.Way.RECEIVED && embargo.drops(row.id, advert))) {
                 row.adverts.add(advert);
                 addNulls(row, advert);
             }
@@ -241,7 +262,7 @@ public final class Exchange {
     }
 
     /** An echo is not kept unless it may change what passes, tells of a placeholder, or shows that the entry was logged here. */
-    private static boolean isNew(Row row, int known, Advert advert) {
+    private boolean isNew(Row row, int known, Advert advert) {
         boolean isTable = row.id.kind() == RowId.Kind.TABLE;
         boolean isEvidence = advert.way == (isTable ? Advert.Way.LOGGED : Advert.Way.RECEIVED);
         for (Pass pass : isEvidence ? List.<Pass>of() : row.passes) {
@@ -251,7 +272,7 @@ public final class Exchange {
             }
         }
         for (int i = 0; i < known; i++) {
-            if (row.adverts.get(i).repeats(advert)) {
+            if (row.adverts.get(i).repeats(advert) && !row.adverts.get(i).cameByFormer(parts.catalogue())) {
                 return false;
             }
         }
@@ -259,10 +280,7 @@ public final class Exchange {
     }
 
     private void addNulls(Row row, Advert advert) {
-        Entry exists = advert.entry;
-        if (row.id.kind() == RowId.Kind.TABLE
-                && exists.column() == Relation.EXISTS
-                && exists.kind() == Entry.Kind.VALUE) {
+        if (row.id.kind() == RowId.Kind.TABLE && advert.isExistence()) {
             for (int column : nullable.getOrDefault(relation(row), Set.of())) {
                 row.adverts.add(advert.defaulting(column, Value.NULL));
             }

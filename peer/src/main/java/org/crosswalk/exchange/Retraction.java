@@ -2,13 +2,11 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import org.crosswalk.plan.Ids;
+import org.crosswalk.network.Mapping;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +23,7 @@ public final class Retraction {
     private final Stamp repair;
     private final long[] series;
     private final boolean isOwn;
-    private final Set<Integer> mappings = new HashSet<>();
+    private final String neighbour;
     private @Nullable RowId last;
 
     Retraction(Exchange.Parts parts, Picker picker, Stamp repair, long[] series) {
@@ -34,11 +32,7 @@ public final class Retraction {
         this.repair = repair;
         this.series = series;
         isOwn = parts.policy().isOwn(repair);
-        String neighbour = parts.catalogue().peer(repair.origin());
-        parts.catalogue().network().mappings().stream()
-                .filter(mapping ->
-                        mapping.source().equals(neighbour) && !mapping.target().equals(neighbour))
-                .forEach(mapping -> mappings.add(Ids.of(mapping.name())));
+        neighbour = parts.catalogue().peer(repair.origin());
     }
 
     /** An alias travels by no mapping. So that its sender can be told later, its route gets one of that sender's. */
@@ -96,16 +90,7 @@ public final class Retraction {
     }
 
     private Delivery end(Row row, List<Advert> stale, Time at, Gate gate) {
-        // They may share every token that this peer can name with sound ones, so they get one of their own.
-        long mark = picker.draw();
-        Delivery delivery = new Delivery(row.id);
-        delivery.news().add(new News(mark, at, gate));
-        row.passes.stream()
-                .filter(pass -> stale.contains(pass.advert))
-                .forEach(pass -> delivery.news().add(new News(pass.token, at, gate)));
-        stale.forEach(advert -> advert.witness = Tokens.union(advert.witness, new long[] {mark}));
-        row.renumberNews();
-        return delivery;
+        return row.takeBack(stale, at, picker.draw(), gate, gate);
     }
 
     private boolean isStale(Advert advert) {
@@ -115,9 +100,13 @@ public final class Retraction {
     private boolean isFromOrigin(Advert advert) {
         return advert.way == Advert.Way.RECEIVED
                 && !advert.route.isEmpty()
-                && (isOwn
-                        ? advert.route.stream().anyMatch(mappings::contains)
-                        : mappings.contains(advert.route.getLast()));
+                && (isOwn ? advert.route.stream().anyMatch(this::isItsMapping) : isItsMapping(advert.route.getLast()));
+    }
+
+    /** Or was, under an earlier definition. */
+    private boolean isItsMapping(int id) {
+        Mapping mapping = parts.catalogue().mapping(id);
+        return mapping.source().equals(neighbour) && !mapping.target().equals(neighbour);
     }
 
     private boolean isFresh(long token) {

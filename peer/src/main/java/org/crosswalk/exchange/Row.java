@@ -116,6 +116,26 @@ public final class Row {
                 : advert.born;
     }
 
+    /** The adverts that no news, shown or not, has ended from their birth on. */
+    List<Advert> everLiving() {
+        return adverts.stream().filter(advert -> hasLasted(advert, advert.born)).toList();
+    }
+
+    /**
+     * The news that ends these adverts, and their passes, from a time on. They may share every token that this peer can name
+     * with sound ones, so they get an unused one as a mark.
+     */
+    Delivery takeBack(List<Advert> stale, Time at, long mark, Gate ofAdverts, Gate ofPasses) {
+        Delivery delivery = new Delivery(id);
+        delivery.news().add(new News(mark, at, ofAdverts));
+        passes.stream()
+                .filter(pass -> stale.contains(pass.advert))
+                .forEach(pass -> delivery.news().add(new News(pass.token, at, ofPasses)));
+        stale.forEach(advert -> advert.witness = Tokens.union(advert.witness, new long[] {mark}));
+        renumberNews();
+        return delivery;
+    }
+
     /** Whether no news, shown or not, has ended an advert by this time. */
     boolean hasLasted(Advert advert, Time until) {
         return news.stream().noneMatch(item -> !until.isBefore(item.at()) && advert.restsOn(item.token()));

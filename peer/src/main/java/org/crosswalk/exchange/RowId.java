@@ -4,6 +4,7 @@ import java.util.List;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
 
 /**
@@ -43,13 +44,22 @@ public record RowId(Kind kind, int owner, List<Value> key) {
         return new RowId(KINDS[in.octet()], in.fixed32(), in.values());
     }
 
+    /** What the keys of all of one owner's rows of a kind start with. */
+    public static Encoder prefix(Space space, Kind kind, int owner) {
+        return new RowId(kind, owner, List.of()).writeOwner(space.key());
+    }
+
     public Encoder write(Encoder out) {
         return writePrefix(out, key.size());
     }
 
     /** Taking this key as the first values of keys of the given length, writes what their encodings start with. */
     Encoder writePrefix(Encoder out, int keyLength) {
-        return out.octet(kind.ordinal()).fixed32(owner).number(keyLength).tuple(key);
+        return writeOwner(out).number(keyLength).tuple(key);
+    }
+
+    private Encoder writeOwner(Encoder out) {
+        return out.octet(kind.ordinal()).fixed32(owner);
     }
 
     @Override

@@ -53,9 +53,9 @@ public final class Tracer {
      * The rows from which a mapping made something with this witness, the given one first. There are none unless that row
      * carried it from this transaction.
      */
-    public List<RowId> premises(int mapping, Stamp transaction, Set<Long> witness, RowId id) {
+    public List<RowId> premises(String mapping, Stamp transaction, Set<Long> witness, RowId id) {
         for (Chase.Trigger trigger : triggers(id)) {
-            if (trigger.rule().mapping() == mapping
+            if (parts.catalogue().mapping(trigger.rule().mapping()).name().equals(mapping)
                     && since(transaction, id)
                             .passedInto(witness)
                             .anyMatch(entry -> entry.source().equals(transaction))) {

@@ -1,44 +1,83 @@
 package org.crosswalk.plan;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.common.graph.Traverser;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
-import org.jspecify.annotations.Nullable;
 
-/** Finds peers, tables and mappings by their {@link Ids}. */
+/** Finds peers, tables and mappings by their {@link Ids}. Rows outlive a definition, so they may name peers and mappings that are gone. */
 public final class Catalogue {
+    private static final String UNKNOWN = "(gone)";
+    private static final Mapping UNKNOWN_MAPPING = former(UNKNOWN, UNKNOWN, UNKNOWN);
+
     private final Network network;
     private final Map<Integer, String> peers = new HashMap<>();
     private final Map<Integer, Relation> relations = new LinkedHashMap<>();
     private final Map<Integer, Mapping> mappings = new HashMap<>();
+    private final Map<Integer, String> formerPeers = new HashMap<>();
+    private final Map<Integer, Mapping> formerMappings = new HashMap<>();
 
     public Catalogue(Network network) {
         this.network = network;
         network.peers().forEach((name, peer) -> {
-            register(peers, name, name);
-            peer.tables().forEach((table, shape) -> register(relations, name + "." + table, new Relation(name, shape)));
+            register(peers, Ids.of(name), name, name);
+            peer.tables()
+                    .forEach((table, shape) -> register(
+                            relations, Ids.of(name + "." + table), name + "." + table, new Relation(name, shape)));
         });
-        network.mappings().forEach(mapping -> register(mappings, mapping.name(), mapping));
+        network.mappings().forEach(mapping -> register(mappings, Ids.of(mapping), mapping.name(), mapping));
     }
 
     public Network network() {
         return network;
     }
 
-    public String peer(int id) {
-        return known(peers.get(id), "peer", id);
+    /** Notes the names of a mapping that an earlier definition had. */
+    public void remember(String mapping, String source, String target) {
+        Mapping former = former(mapping, source, target);
+        formerMappings.put(Ids.of(former), former);
+        List.of(source, target).forEach(peer -> formerPeers.put(Ids.of(peer), peer));
     }
 
+    public boolean hasPeer(int id) {
+        return peers.containsKey(id);
+    }
+
+    public boolean hasMapping(int id) {
+        return mappings.containsKey(id);
+    }
+
+    public boolean hasRelation(int id) {
+        return relations.containsKey(id);
+    }
+
+    public String peer(int id) {
+        String name = peers.get(id);
+        return name != null ? name : formerPeers.getOrDefault(id, UNKNOWN);
+    }
+
+    /** One that is gone has nothing but names. */
     public Mapping mapping(int id) {
-        return known(mappings.get(id), "mapping", id);
+        Mapping mapping = mappings.get(id);
+        return mapping != null ? mapping : formerMappings.getOrDefault(id, UNKNOWN_MAPPING);
     }
 
     public Relation relation(int id) {
-        return known(relations.get(id), "table", id);
+        Relation relation = relations.get(id);
+        if (relation == null) {
+            throw new IllegalArgumentException("the network has no table with the id " + id);
+        }
+        return relation;
     }
 
     public Relation relation(String peer, String table) {
@@ -55,16 +94,30 @@ public final class Catalogue {
                 .toList();
     }
 
-    private static <T> void register(Map<Integer, T> byId, String name, T thing) {
-        if (byId.put(Ids.of(name), thing) != null) {
+    /** The ids of the peers that a chain of links joins with this one, which is among them. */
+    public Set<Integer> connectedWith(String peer) {
+        SetMultimap<Integer, Integer> links = HashMultimap.create();
+        for (Mapping mapping : network.mappings()) {
+            links.put(Ids.of(mapping.source()), Ids.of(mapping.target()));
+            links.put(Ids.of(mapping.target()), Ids.of(mapping.source()));
+        }
+        return ImmutableSet.copyOf(Traverser.<Integer>forGraph(links::get).breadthFirst(Ids.of(peer)));
+    }
+
+    /** A peer's tables, each after those that it refers to. */
+    public List<Relation> parentsFirst(String peer) {
+        return ImmutableList.copyOf(Traverser.<Relation>forGraph(
+                        table -> Lists.transform(table.table().foreignKeys(), key -> relation(peer, key.parent())))
+                .depthFirstPostOrder(relationsOf(peer)));
+    }
+
+    private static <T> void register(Map<Integer, T> byId, int id, String name, T thing) {
+        if (byId.put(id, thing) != null) {
             throw new IllegalArgumentException("the name " + name + " has the same hash as another: please change it");
         }
     }
 
-    private static <T> T known(@Nullable T thing, String what, int id) {
-        if (thing == null) {
-            throw new IllegalArgumentException("the network has no " + what + " with the id " + id);
-        }
-        return thing;
+    private static Mapping former(String name, String source, String target) {
+        return new Mapping(name, source, target, List.of(), List.of(), List.of(), List.of());
     }
 }

@@ -51,7 +51,7 @@ public record Plan(
                 if (flows.fires(body, head)) {
                     rules.add(Rules.compile(
                             Ids.of(mapping.name() + "#" + i),
-                            Ids.of(mapping.name()),
+                            Ids.of(mapping),
                             body,
                             head,
                             Toll.of(body, head, flows, own.size()),

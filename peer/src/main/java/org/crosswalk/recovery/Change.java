@@ -8,20 +8,18 @@ import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
-import org.crosswalk.plan.Catalogue;
 
 /** What a new definition would change. Tables are named as {@code peer.table}. */
 public record Change(Network before, Network after) {
@@ -72,29 +70,9 @@ public record Change(Network before, Network after) {
                 .toList();
     }
 
-    /**
-     * The peers that will work out their rows again, each with one reason. Plans are compared only for peers next to the change.
-     * A new cycle that invents values can alter one further away too.
-     */
-    public SortedMap<String, String> rebuilds() {
-        Set<String> tables = tables().changed();
-        Set<String> mappings = Set.copyOf(mappings().all().toList());
-        Set<String> near = new HashSet<>();
-        allMappings()
-                .filter(mapping -> mappings.contains(mapping.name())
-                        || names(mapping.target(), mapping.head()).stream().anyMatch(tables::contains))
-                .forEach(mapping -> near.addAll(List.of(mapping.source(), mapping.target())));
-        Catalogue old = new Catalogue(before);
-        Catalogue next = new Catalogue(after);
-        SortedMap<String, String> rebuilds = new TreeMap<>();
-        for (String peer : staying()) {
-            List<String> lost = Footing.withoutPlan(old, peer).lostIn(Footing.withoutPlan(next, peer));
-            if (lost.isEmpty() && near.contains(peer)) {
-                lost = Footing.of(old, peer).lostIn(Footing.of(next, peer));
-            }
-            lost.stream().findFirst().ifPresent(reason -> rebuilds.put(peer, reason));
-        }
-        return rebuilds;
+    /** The peers that check all their rows again before they answer, since one of their tables changes. */
+    public SortedSet<String> rechecks() {
+        return tables().changed().stream().map(Change::peerOf).collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** The tables whose rows may change: those that the change names, and all that mappings lead to from there. */
@@ -112,8 +90,12 @@ public record Change(Network before, Network after) {
         }
         SortedSet<String> reached = new TreeSet<>();
         Traverser.<String>forGraph(feeds::get).breadthFirst(first).forEach(reached::add);
-        reached.removeIf(table -> !after.peers().containsKey(table.substring(0, table.indexOf('.'))));
+        reached.removeIf(table -> !after.peers().containsKey(peerOf(table)));
         return reached;
+    }
+
+    private static String peerOf(String table) {
+        return table.substring(0, table.indexOf('.'));
     }
 
     private Stream<Mapping> allMappings() {

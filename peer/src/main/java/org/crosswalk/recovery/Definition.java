@@ -1,5 +1,6 @@
 package org.crosswalk.recovery;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.network.Trust;
+import org.crosswalk.plan.Catalogue;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -50,12 +52,7 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
     static Definition of(Network network, String self) {
         List<Object> all = new ArrayList<>();
         for (Peer peer : network.peers().values()) {
-            all.add(List.of(
-                    peer.name(),
-                    peer.link() == null,
-                    rules(peer.trust().general()),
-                    new TreeSet<>(peer.trust().strictOrder())));
-            new TreeMap<>(peer.trust().tables()).forEach((table, rules) -> all.add(List.of(table, rules(rules))));
+            all.add(List.of(peer.name(), peer.link() == null, meaning(peer.trust())));
             for (Table table : new TreeMap<>(peer.tables()).values()) {
                 all.add(meaning(table));
             }
@@ -86,6 +83,13 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
                 atoms(mapping.head()));
     }
 
+    static List<Object> meaning(Trust trust) {
+        return List.of(
+                rules(trust.general()),
+                new TreeMap<>(Maps.transformValues(trust.tables(), Definition::rules)),
+                new TreeSet<>(trust.strictOrder()));
+    }
+
     /** All of a table that bears on rows. */
     static List<Object> meaning(Table table) {
         List<Expression> checks =
@@ -114,12 +118,20 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
                 .list(shapes, shape -> out.text(shape.table()).text(shape.key()).list(shape.columns(), out::text));
         batch.put(Space.DEFINITION.key(), out);
         batch.setCounter(had(fingerprint), 1);
-        neighbours.forEach(name -> batch.setCounter(knew(name), 1));
     }
 
-    /** Whether a former neighbour is one again. It may still have rows that rest on tokens which this peer has dropped since. */
-    boolean bringsBackNeighbour(Definition old, Batch batch) {
-        return neighbours.stream().anyMatch(name -> !old.neighbours.contains(name) && batch.counter(knew(name)) != 0);
+    /** Keeps the names in a definition for good, since rows name its mappings and peers by their ids. */
+    static void remember(Batch batch, Network network) {
+        network.mappings()
+                .forEach(mapping -> batch.put(
+                        names().text(mapping.name()).text(mapping.source()).text(mapping.target()), Batch.NOTHING));
+    }
+
+    static void recall(Batch batch, Catalogue catalogue) {
+        batch.forEach(names(), (key, _) -> {
+            Decoder in = new Decoder(key, names().size());
+            catalogue.remember(in.text(), in.text(), in.text());
+        });
     }
 
     /** Throws an {@link IllegalArgumentException} if a log that was written under this definition would be misread by the peer's new one. */
@@ -164,8 +176,8 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
         return atoms.stream().map(atom -> atom.table().name() + atom.terms()).toList();
     }
 
-    private static String knew(String neighbour) {
-        return Reset.KEPT + "neighbour " + neighbour;
+    private static Encoder names() {
+        return Space.DEFINITION.key().text("names");
     }
 
     private static String had(long fingerprint) {

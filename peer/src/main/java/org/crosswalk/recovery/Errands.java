@@ -2,12 +2,14 @@ package org.crosswalk.recovery;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.completion.Escort;
 import org.crosswalk.completion.Excuses;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Inventories;
 import org.crosswalk.exchange.Retraction;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Decoder;
@@ -18,6 +20,8 @@ final class Errands {
     private static final int RETURN = 1;
     private static final int RETRACT = 2;
     private static final int EXCUSE = 3;
+    private static final int OPEN_INVENTORY = 4;
+    private static final int END_INVENTORY = 5;
 
     private final Exchange exchange;
     private final Vault vault;
@@ -50,6 +54,16 @@ final class Errands {
         return out.list(shown, transaction -> transaction.write(out));
     }
 
+    /** See {@link Inventories}. */
+    static Encoder openInventory(Collection<Integer> tables) {
+        Encoder out = new Encoder().octet(OPEN_INVENTORY);
+        return out.list(tables, out::fixed32);
+    }
+
+    static Encoder endInventory(Stamp last) {
+        return last.write(new Encoder().octet(END_INVENTORY));
+    }
+
     Escort.Errand read(Neighbour sender, Stamp carrier, Decoder in) {
         int kind = in.octet();
         checkArgument(carrier.isRepair() && carrier.origin() == sender.id);
@@ -57,14 +71,26 @@ final class Errands {
             case RETURN -> adopting(carrier, in.list(() -> vault.open(in.bytes())));
             case RETRACT -> retracting(carrier, in.longs());
             case EXCUSE -> excusing(sender, in.fixed32(), in.list(() -> Stamp.read(in)));
+            case OPEN_INVENTORY -> {
+                List<Integer> tables = in.list(in::fixed32);
+                yield atOnce(() -> exchange.refit().inventories().open(sender.id, tables));
+            }
+            case END_INVENTORY -> {
+                Stamp last = Stamp.read(in);
+                yield atOnce(() -> exchange.refit().inventories().end(sender.id, last));
+            }
             default -> throw new IllegalArgumentException("there is no errand of kind " + kind);
         };
     }
 
     private Escort.Errand excusing(Neighbour sender, int owner, List<Stamp> shown) {
         checkArgument(owner == sender.id || owner == self);
+        return atOnce(() -> excuses.keep(owner, shown));
+    }
+
+    private static Escort.Errand atOnce(Runnable errand) {
         return _ -> {
-            excuses.keep(owner, shown);
+            errand.run();
             return true;
         };
     }

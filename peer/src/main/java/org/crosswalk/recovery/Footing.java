@@ -2,25 +2,22 @@ package org.crosswalk.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
-import com.google.common.collect.TreeMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
-import org.crosswalk.completion.Port;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
 import org.crosswalk.network.Trust;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.plan.Inlets;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
@@ -31,118 +28,125 @@ import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 
 /**
- * The facts of a definition on which one peer's stored rows rest. If a new definition has them all, the peer keeps its rows
- * and its tokens, and only catches up with rules that are new. Otherwise it works its rows out again.
+ * The facts of a definition on which one peer's stored rows rest, each with a hash of what it says. They are about its compiled
+ * plan, since a mapping far away can alter how a rule here names its placeholders.
  */
-final class Footing {
-    /** What each fact is about, by its hash. */
-    private final Map<Long, String> facts = new LinkedHashMap<>();
+record Footing(Map<Fact, Long> hashes) {
+    /** Stored by name. */
+    enum Kind {
+        /** The rules that write a table, here or at a neighbour, and whom that table distrusts. */
+        FEED,
+        /** How a rule's exports are keyed, and what they give. */
+        EXPORT,
+        /** What else the rules need noted about a table's rows. */
+        READING,
+        CONSTRAINTS,
+        DEFAULTS,
+        WIDTH,
+        TRUST
+    }
 
-    /** The neighbour that each rule sends to, by the hash of its fact. */
-    private final Map<Long, String> targets = new HashMap<>();
+    /** {@code subject} is the id of a table or rule. */
+    record Fact(Kind kind, int peer, int subject) {}
 
     static Footing of(Catalogue catalogue, String self) {
-        Footing footing = new Footing(catalogue, self);
-        footing.addPlan(catalogue, self);
-        return footing;
+        Multimap<Fact, String> said = LinkedHashMultimap.create();
+        int id = Ids.of(self);
+        Plan plan = Plan.of(catalogue, self);
+        for (Rule rule : plan.rules()) {
+            Relation target = rule.target();
+            String peer = target == null ? self : target.peer();
+            Trust trust = catalogue.network().peer(peer).trust();
+            Fact feed = new Fact(Kind.FEED, Ids.of(peer), target == null ? Inlets.ALIASES : target.id());
+            said.put(feed, rule.toString());
+            if (target != null) {
+                said.put(
+                        feed,
+                        catalogue.network().peers().keySet().stream()
+                                .filter(origin -> trust.distrusts(target.table().name(), origin))
+                                .toList()
+                                .toString());
+                said.put(
+                        new Fact(Kind.FEED, Ids.of(peer), Inlets.ALIASES),
+                        new TreeSet<>(trust.general().distrust()).toString());
+            }
+            if (rule.group() != null) {
+                said.put(
+                        new Fact(Kind.EXPORT, id, rule.id()),
+                        Arrays.asList(rule.mapping(), target, rule.key(), rule.group())
+                                .toString());
+            }
+        }
+        plan.identifiers()
+                .forEach(identifier -> said.put(new Fact(Kind.FEED, id, Inlets.ALIASES), identifier.toString()));
+        Map<Relation, Spill> spills = Spill.of(catalogue, self);
+        Map<Integer, List<Integer>> parents = Spill.parentPositions(catalogue, self);
+        for (Relation relation : catalogue.relationsOf(self)) {
+            Table table = relation.table();
+            said.put(
+                    new Fact(Kind.READING, id, relation.id()), spills.get(relation) + " " + parents.get(relation.id()));
+            said.put(
+                    new Fact(Kind.CONSTRAINTS, id, relation.id()),
+                    Definition.meaning(table).toString());
+            for (Table.ForeignKey key : table.foreignKeys()) {
+                Relation parent = catalogue.relation(self, key.parent());
+                if (!key.parentColumns().equals(parent.table().key())) {
+                    // The parent's rows are listed under what is referred to.
+                    said.put(
+                            new Fact(Kind.CONSTRAINTS, id, parent.id()),
+                            key.parentColumns().toString());
+                }
+            }
+            said.put(
+                    new Fact(Kind.DEFAULTS, id, relation.id()),
+                    table.columns().stream()
+                            .map(Table.Column::defaultValue)
+                            .toList()
+                            .toString());
+            said.put(
+                    new Fact(Kind.WIDTH, id, relation.id()),
+                    String.valueOf(table.columns().size()));
+        }
+        said.put(
+                new Fact(Kind.TRUST, id, 0),
+                Definition.meaning(catalogue.network().peer(self).trust()).toString());
+        return new Footing(new LinkedHashMap<>(Maps.transformValues(
+                said.asMap(),
+                texts -> Hashing.farmHashFingerprint64()
+                        .hashUnencodedChars(new TreeSet<>(texts).toString())
+                        .asLong())));
     }
 
-    /** Leaves out the facts of the peer's plan, which takes an analysis of the whole network. */
-    static Footing withoutPlan(Catalogue catalogue, String self) {
-        return new Footing(catalogue, self);
-    }
-
-    private Footing(Catalogue catalogue, String self) {
-        Network network = catalogue.network();
-        Set<String> neighbours = network.neighbours(self);
-        // Rows and messages name these by their ids.
-        network.peers().keySet().forEach(peer -> add("peer " + peer, ""));
-        network.mappings()
-                .forEach(mapping -> add("mapping " + mapping.name(), List.of(mapping.source(), mapping.target())));
-        network.peer(self).tables().forEach((name, table) -> add("table " + name, Definition.meaning(table)));
-        Multimap<String, String> trust = trust(network, self, neighbours);
-        network.peers().keySet().forEach(origin -> add("trust in " + origin, trust.get(origin)));
-        neighbours.forEach(neighbour -> add("the role of " + neighbour, Port.isLeaf(network, neighbour)));
-    }
-
-    /** What the facts are about that a later footing lacks. */
-    List<String> lostIn(Footing later) {
-        return facts.keySet().stream()
-                .filter(fact -> !later.facts.containsKey(fact))
-                .map(facts::get)
-                .distinct()
-                .toList();
-    }
-
-    static Set<Long> stored(Batch batch) {
-        return Set.copyOf(Longs.asList(new Decoder(requireNonNull(batch.get(key()))).longs()));
+    static Footing stored(Batch batch) {
+        Decoder in = new Decoder(requireNonNull(batch.get(key())));
+        Map<Fact, Long> hashes = new LinkedHashMap<>();
+        for (int left = in.count(); left > 0; left--) {
+            hashes.put(new Fact(Kind.valueOf(in.text()), in.fixed32(), in.fixed32()), in.fixed64());
+        }
+        return new Footing(hashes);
     }
 
     void store(Batch batch) {
-        batch.put(key(), new Encoder().longs(Longs.toArray(facts.keySet())));
+        Encoder out = new Encoder().number(hashes.size());
+        hashes.forEach((fact, hash) -> out.text(fact.kind().name())
+                .fixed32(fact.peer())
+                .fixed32(fact.subject())
+                .fixed64(hash));
+        batch.put(key(), out);
     }
 
-    boolean hasAll(Set<Long> before) {
-        return facts.keySet().containsAll(before);
+    /** The facts that are changed, gone or new. */
+    List<Fact> differences(Footing later) {
+        return Sets.union(hashes.keySet(), later.hashes.keySet()).stream()
+                .filter(fact -> !Objects.equals(hashes.get(fact), later.hashes.get(fact)))
+                .toList();
     }
 
-    /** The neighbours that are fed by a rule which is not among these facts. */
-    SortedSet<String> fedAnew(Collection<Long> before) {
-        return targets.keySet().stream()
-                .filter(rule -> !before.contains(rule))
-                .map(targets::get)
-                .collect(Collectors.toCollection(TreeSet::new));
-    }
-
-    private void addPlan(Catalogue catalogue, String self) {
-        Plan plan = Plan.of(catalogue, self);
-        Multimap<String, String> uses = TreeMultimap.create();
-        for (Rule rule : plan.rules()) {
-            Relation target = rule.target();
-            if (target == null || target.peer().equals(self)) {
-                rule.body().atoms().forEach(atom -> uses.put(atom.relation().toString(), rule.toString()));
-            } else {
-                targets.put(add("mapping " + catalogue.mapping(rule.mapping()).name(), rule), target.peer());
-            }
-        }
-        plan.identifiers().forEach(identifier -> uses.put(identifier.relation().toString(), identifier.toString()));
-        plan.nullable().forEach((table, columns) -> uses.put(table.toString(), "nulls " + new TreeSet<>(columns)));
-        Spill.of(catalogue, self).forEach((table, spill) -> uses.put(table.toString(), spill.toString()));
-        Spill.parentPositions(catalogue, self)
-                .forEach((table, positions) -> positions.forEach(
-                        position -> uses.put(catalogue.relation(table).toString(), "parent " + position)));
-        catalogue.relationsOf(self).forEach(table -> add("how mappings use " + table, uses.get(table.toString())));
-    }
-
-    /** By origin. Others' trust matters too: a peer sends no neighbour what that distrusts, and passes on losers that may win elsewhere. */
-    private static Multimap<String, String> trust(Network network, String self, Set<String> neighbours) {
-        Multimap<String, String> said = TreeMultimap.create();
-        network.peer(self).trust().strictOrder().forEach(origin -> said.put(origin, "strict"));
-        for (Peer peer : network.peers().values()) {
-            boolean isSelf = peer.name().equals(self);
-            boolean isNear = isSelf || neighbours.contains(peer.name());
-            Map<String, Trust.Rules> scopes = new TreeMap<>(peer.trust().tables());
-            scopes.put("", peer.trust().general());
-            scopes.forEach((table, rules) -> {
-                rules.rank().forEach((origin, rank) -> said.put(origin, isSelf ? table + " rank " + rank : "ranked"));
-                rules.distrust().forEach(origin -> said.put(origin, isNear ? peer.name() + "." + table : "distrusted"));
-                if (isSelf) {
-                    rules.acceptDeletes().forEach(origin -> said.put(origin, table + " deletes"));
-                }
-            });
-        }
-        return said;
+    boolean has(Fact fact) {
+        return hashes.containsKey(fact);
     }
 
     private static Encoder key() {
         return Space.DEFINITION.key().text("footing");
-    }
-
-    private long add(String subject, Object content) {
-        long hash = Hashing.farmHashFingerprint64()
-                .hashUnencodedChars(subject + "\n" + content)
-                .asLong();
-        facts.put(hash, subject);
-        return hash;
     }
 }

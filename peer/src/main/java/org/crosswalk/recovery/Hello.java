@@ -17,12 +17,12 @@ record Hello(long session, long definition, long run, Version seen, long taken, 
      * How far the recoveries of both ends have come.
      *
      * @param life names the sender's latest recovery
-     * @param revision names its latest change of definition, or is 0
+     * @param request names its latest request for an inventory of all its tables, or is 0
      * @param calm up to how many hops from the sender no gathering peer has anything more to send
      * @param suppliedLife the receiver's recovery for which the sender has queued everything, or 0
      * @param suppliedUpTo the last message of that
      */
-    record Progress(long life, long revision, Stage stage, int calm, long suppliedLife, long suppliedUpTo) {}
+    record Progress(long life, long request, Stage stage, int calm, long suppliedLife, long suppliedUpTo) {}
 
     static final int KIND = 1;
     private static final int FORMAT = 1;
@@ -50,7 +50,7 @@ record Hello(long session, long definition, long run, Version seen, long taken, 
                         .fixed64(run))
                 .number(taken)
                 .fixed64(progress.life())
-                .fixed64(progress.revision())
+                .fixed64(progress.request())
                 .octet(progress.stage().code())
                 .number(progress.calm())
                 .fixed64(progress.suppliedLife())

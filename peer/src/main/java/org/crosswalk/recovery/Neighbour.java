@@ -16,12 +16,11 @@ final class Neighbour {
     enum Fact {
         SEEN_RUN(Reset.KEPT),
         SEEN_TURN(Reset.KEPT),
-        /** Its latest change of definition. */
-        REVISION(Reset.KEPT),
-        /** It is to be sent everything again, because either end has changed its definition. */
-        IS_OWED(""),
-        /** It may still have what this peer sent under an older definition. */
-        MUST_RETRACT(""),
+        /** Names the latest time that it has asked for an inventory of all its tables, and that this peer has. */
+        HAS_ASKED(Reset.KEPT),
+        ASKED(""),
+        /** The message that ends its latest inventory. */
+        INVENTORY_ENDS_AT(""),
         /** It has not been there since this peer's definition changed. */
         IS_BEHIND(""),
         IS_RECOVERING(""),
@@ -74,7 +73,6 @@ final class Neighbour {
             counters.put(fact, fact.counter(id));
         }
         port.setRecovering(is(Fact.IS_RECOVERING));
-        port.setOwed(is(Fact.IS_OWED));
     }
 
     long get(Fact fact) {
@@ -92,11 +90,6 @@ final class Neighbour {
     void setRecovering(boolean isRecovering) {
         set(Fact.IS_RECOVERING, isRecovering ? 1 : 0);
         port.setRecovering(isRecovering);
-    }
-
-    void setOwed(boolean isOwed) {
-        set(Fact.IS_OWED, isOwed ? 1 : 0);
-        port.setOwed(isOwed);
     }
 
     Version seen() {

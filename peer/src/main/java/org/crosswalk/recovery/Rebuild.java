@@ -41,21 +41,13 @@ final class Rebuild {
     private final Gathering gathering;
     private final Sweep census;
     private final Sweep sweep;
-    private final Salvaged salvaged;
-    private final Revision revision;
+
     private final Exchange exchange;
-    private final Growth growth;
+
     private @Nullable Retraction echoes;
     private boolean areExcusesRead;
 
-    Rebuild(
-            String name,
-            Recovery.Parts parts,
-            Collection<Neighbour> neighbours,
-            Replay replay,
-            Resending resending,
-            Revision revision) {
-        this.revision = revision;
+    Rebuild(String name, Recovery.Parts parts, Collection<Neighbour> neighbours, Replay replay, Resending resending) {
         this.neighbours = neighbours;
         this.replay = replay;
         this.resending = resending;
@@ -70,21 +62,18 @@ final class Rebuild {
                 neighbours, parts.shared().catalogue().network().peers().size());
         census = new Sweep(name, parts.shared());
         sweep = new Sweep(name, parts.shared());
-        growth = new Growth(parts, neighbours);
-        salvaged = new Salvaged(name, parts);
-        if (stage() != Stage.READY || neighbours.stream().anyMatch(neighbour -> neighbour.is(Fact.MUST_RETRACT))) {
+
+        if (stage() != Stage.READY) {
             resending.noteSeries(parts.exchange().tokenSeries());
         }
         enter(stage());
     }
 
-    static void begin(Batch batch, Stage first, long nonce) {
+    static void begin(Batch batch, long nonce) {
         batch.setCounter(LIFE, nonce | 1);
-        batch.setCounter(STAGE, first.code());
+        batch.setCounter(STAGE, Stage.GATHERING.code());
         Replay.begin(batch);
-        if (first == Stage.GATHERING) {
-            Curtain.lower(batch);
-        }
+        Curtain.lower(batch);
     }
 
     static Stage stage(Batch batch) {
@@ -123,9 +112,9 @@ final class Rebuild {
     /** Whether there is work that waits for no neighbour. */
     boolean isDue() {
         return switch (stage()) {
-            case READY -> salvaged.isLeft() || growth.isDue() || revision.isDue();
+            case READY -> false;
             case GATHERING -> !replay.isDone() || gathering.isDue();
-            case SIFTING, RESENDING, REVISING -> true;
+            case SIFTING, RESENDING -> true;
             case RETRACTING -> !sweep.isDone() || waitingFor().isEmpty();
         };
     }
@@ -140,26 +129,15 @@ final class Rebuild {
             case SIFTING -> sift();
             case RESENDING -> resend();
             case RETRACTING -> finish();
-            case REVISING -> revise(wallMs);
-            case READY -> {
-                if (salvaged.isLeft()) {
-                    salvaged.dropNext();
-                } else if (!growth.isDue()) {
-                    revision.next(wallMs);
-                }
-            }
+            case READY -> {}
         }
         return true;
     }
 
     /** Opens the next rows of all that was gathered, once the transactions that are due have been judged. */
     Gates.@Nullable Opening sweep() {
-        if (growth.isDue()) {
-            return growth.next();
-        }
-        boolean isAllIn = stage() == Stage.REVISING
-                ? replay.isDone() && salvaged.isReplayed()
-                : stage() == Stage.RESENDING || stage() == Stage.RETRACTING;
+
+        boolean isAllIn = stage() == Stage.RESENDING || stage() == Stage.RETRACTING;
         boolean isDue = isAllIn && !sweep.isDone() && !gatekeeper.hasDue();
         if (!isDue) {
             return null;
@@ -228,25 +206,6 @@ final class Rebuild {
         if (sweep.isDone()) {
             completion.openRepair(repair());
             completion.sealRepair();
-            enter(Stage.READY);
-        }
-    }
-
-    /** What that derives for the neighbours is dropped. Each is sent everything once it has the new definition too. */
-    private void revise(long wallMs) {
-        if (batch.counter(REPAIR) == 0) {
-            // What was on its way is claimed, so all of the log is sealed.
-            completion.takeOver(shared);
-            batch.setCounter(REPAIR, log.drawRepair(wallMs).clock());
-            completion.openRepair(repair());
-            completion.sealRepair();
-        } else if (!replay.isDone()) {
-            replay.next(_ -> {});
-        } else if (!salvaged.isReplayed()) {
-            salvaged.replayNext();
-        } else if (sweep.isDone()) {
-            gatekeeper.reconsider();
-            revision.begin(life(), repair());
             enter(Stage.READY);
         }
     }

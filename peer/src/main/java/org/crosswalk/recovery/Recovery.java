@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.crosswalk.admission.Admission;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Escort;
 import org.crosswalk.completion.Excuses;
@@ -33,7 +34,12 @@ import org.jspecify.annotations.Nullable;
 public final class Recovery {
     /** The parts of a peer that recovery works with. */
     public record Parts(
-            Exchange.Parts shared, Exchange exchange, Completion completion, Gatekeeper gatekeeper, Log log) {}
+            Exchange.Parts shared,
+            Exchange exchange,
+            Completion completion,
+            Gatekeeper gatekeeper,
+            Log log,
+            Admission admission) {}
 
     /**
      * One opening of a peer's store.
@@ -100,8 +106,8 @@ public final class Recovery {
         excuses = new Excuses(batch);
         errands = new Errands(parts.exchange(), vault, replay, excuses, Ids.of(start.name()));
         supply = new Supply(batch, Ids.of(start.name()), depositor, resending, completion);
-        revision = new Revision(parts, neighbours.values(), resending);
-        rebuild = new Rebuild(start.name(), parts, neighbours.values(), replay, resending, revision);
+        revision = new Revision(start, parts, neighbours.values());
+        rebuild = new Rebuild(start.name(), parts, neighbours.values(), replay, resending);
     }
 
     public void connected(String neighbour, long connection) {
@@ -115,7 +121,6 @@ public final class Recovery {
             completion.disconnected(name);
         }
         neighbour.session = null;
-        revision.disconnected(neighbour);
     }
 
     /** Decodes and checks a frame, and throws if it is malformed. */
@@ -175,7 +180,9 @@ public final class Recovery {
 
     /** Whether there is work that waits for no input. */
     public boolean isDue() {
-        return rebuild.isDue() || neighbours.values().stream().anyMatch(supply::isDue);
+        return rebuild.isDue()
+                || isRevisionDue()
+                || neighbours.values().stream().anyMatch(supply::isDue);
     }
 
     public boolean isIdle() {
@@ -187,6 +194,10 @@ public final class Recovery {
 
     public void work(long wallMs) {
         if (rebuild.work(wallMs)) {
+            changed();
+        }
+        if (isRevisionDue()) {
+            revision.next(wallMs);
             changed();
         }
         if (!isRecovering()) {
@@ -203,12 +214,12 @@ public final class Recovery {
         }
     }
 
-    /** The next of the rows that a recovery has brought back, or null. */
+    /** The next of the rows that a recovery has brought back or a change of definition has altered, or null. */
     public Gates.@Nullable Opening sweep() {
         if (!isRebuilding() && !gatekeeper.hasDue() && curtain.raise(completion)) {
             changed();
         }
-        return rebuild.sweep();
+        return isRebuilding() ? rebuild.sweep() : revision.open();
     }
 
     /** Sends what is due, and returns whether the turn's writes must be durable before that leaves. */
@@ -278,10 +289,7 @@ public final class Recovery {
     /** Peers with different definitions would misread each other, so to each the other is absent. */
     private void follow(Neighbour neighbour, Session session) {
         Hello hello = session.heard;
-        if (hello == null
-                || hello.definition() != definition
-                || hello.progress().stage() == Stage.REVISING
-                || rebuild.stage() == Stage.REVISING) {
+        if (hello == null || hello.definition() != definition) {
             return;
         }
         if (!session.isOpen) {
@@ -290,13 +298,14 @@ public final class Recovery {
             completion.connected(neighbour.name);
         }
         Hello.Progress progress = hello.progress();
-        revision.heard(neighbour, progress.revision(), rebuild.stage());
+        revision.heard(neighbour, progress.request());
         if (progress.stage() != Stage.READY) {
             neighbour.setRecovering(true);
         }
         if (progress.stage() == Stage.GATHERING && progress.life() != neighbour.get(Fact.LIFE)) {
             supply.begin(neighbour, progress.life());
             rebuild.addFellow(neighbour);
+            revision.startedOver(neighbour);
             changed();
         }
         neighbour.set(Fact.SUPPLY_ENDS_AT, progress.suppliedLife() == rebuild.life() ? progress.suppliedUpTo() : 0);
@@ -322,7 +331,7 @@ public final class Recovery {
     private void greet(Neighbour neighbour, Session session, Consumer<byte[]> send) {
         Hello.Progress progress = new Hello.Progress(
                 rebuild.life(),
-                revision.latest(),
+                neighbour.get(Fact.ASKED),
                 rebuild.stage(),
                 rebuild.calm(),
                 neighbour.get(Fact.LIFE),
@@ -341,7 +350,7 @@ public final class Recovery {
     }
 
     private void wrap(Neighbour neighbour, Session session, Consumer<byte[]> send) {
-        boolean isRecovering = isRebuilding() || neighbour.is(Fact.IS_OWED);
+        boolean isRecovering = isRebuilding();
         boolean withholds = neighbour.port.isKeptInTheDark();
         boolean hasNews = !session.deposits.isEmpty()
                 || session.kept != session.keptTold
@@ -379,6 +388,10 @@ public final class Recovery {
                 .filter(test)
                 .map(neighbour -> neighbour.name)
                 .toList();
+    }
+
+    private boolean isRevisionDue() {
+        return !isRebuilding() && revision.isDue();
     }
 
     private void changed() {

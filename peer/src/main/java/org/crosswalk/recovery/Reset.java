@@ -1,20 +1,15 @@
 package org.crosswalk.recovery;
 
-import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
-import org.crosswalk.completion.Handover;
 import org.crosswalk.exchange.Rows;
-import org.crosswalk.exchange.Salvage;
 import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.recovery.Neighbour.Fact;
 import org.crosswalk.store.Batch;
+import org.crosswalk.store.Chunks;
 import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.crosswalk.store.Store;
 
@@ -26,15 +21,13 @@ public final class Reset {
     /** The names of the counters that survive start with this. */
     public static final String KEPT = Log.KEPT;
 
-    /** The stage that follows the reset which is under way. */
-    private static final String NEXT_STAGE = KEPT + "resetting";
+    private static final String IS_UNDER_WAY = KEPT + "resetting";
 
     /** A reset clears it. */
     private static final String RESTORED = "restored";
 
     private static final Set<Space> KEPT_SPACES =
             Set.of(Space.LOG, Space.REQUEST, Space.DEPOSIT, Space.DEFINITION, Space.SIGHTING);
-    private static final int KEYS_PER_WRITE = 20_000;
 
     private Reset() {}
 
@@ -59,7 +52,8 @@ public final class Reset {
      * @param isOldCopy whether a neighbour has shown that it is one
      * @throws IllegalArgumentException if the network has changed in a way that the log cannot follow
      */
-    public static void prepare(Store store, Network network, Recovery.Start start, boolean isOldCopy) {
+    public static void prepare(Store store, Catalogue catalogue, Recovery.Start start, boolean isOldCopy) {
+        Network network = catalogue.network();
         Batch batch = new Batch(store);
         Definition definition = Definition.of(network, start.name());
         Definition old = Definition.stored(batch);
@@ -67,22 +61,20 @@ public final class Reset {
         if (old != null && isRevised) {
             old.requireReadableBy(network.peer(start.name()));
         }
-        Footing footing = old == null || isRevised ? Footing.of(new Catalogue(network), start.name()) : null;
-        if (isOldCopy || (start.hasRunBefore() && Lineage.isBlank(batch)) || (isRevised && isRestored(batch))) {
-            batch.setCounter(NEXT_STAGE, Stage.GATHERING.code());
-        } else if (old != null && footing != null && batch.counter(NEXT_STAGE) == 0) {
-            Set<Long> before = Footing.stored(batch);
-            if (Rebuild.stage(batch) == Stage.READY
-                    && footing.hasAll(before)
-                    && !definition.bringsBackNeighbour(old, batch)) {
-                Growth.begin(batch, footing.fedAnew(before));
-                definition.neighbours().forEach(name -> batch.setCounter(Fact.IS_BEHIND.counter(Ids.of(name)), 1));
-            } else {
-                beginRevision(store, batch, old, Ids.of(start.name()), network);
-            }
+        Footing footing = old == null || isRevised ? Footing.of(catalogue, start.name()) : null;
+        Definition.recall(batch, catalogue);
+        // A recovery that a change has interrupted starts again.
+        if (isOldCopy
+                || (start.hasRunBefore() && Lineage.isBlank(batch))
+                || (isRevised && (isRestored(batch) || Rebuild.stage(batch) != Stage.READY))) {
+            batch.setCounter(IS_UNDER_WAY, 1);
+        } else if (old != null && footing != null && batch.counter(IS_UNDER_WAY) == 0) {
+            new Chores(batch).plan(Footing.stored(batch), footing, catalogue, start.name());
+            definition.neighbours().forEach(name -> batch.setCounter(Fact.IS_BEHIND.counter(Ids.of(name)), 1));
         }
         if (footing != null) {
             footing.store(batch);
+            Definition.remember(batch, network);
         }
         if (old != null && !definition.neighbours().containsAll(old.neighbours())) {
             Depositor.distrustAll(batch);
@@ -91,51 +83,25 @@ public final class Reset {
             definition.store(batch);
         }
         batch.commit();
-        if (batch.counter(NEXT_STAGE) != 0) {
+        if (batch.counter(IS_UNDER_WAY) != 0) {
             run(store, start.nonce());
         }
     }
 
-    private static void beginRevision(Store store, Batch batch, Definition old, int self, Network next) {
-        Stage stage = Rebuild.stage(batch);
-        if (stage == Stage.READY) {
-            clear(Space.SALVAGE, batch);
-            Salvage.save(store, self);
-        }
-        Revision.noteSent(batch, Handover.save(batch, self, Lists.transform(old.neighbours(), Ids::of), next));
-        // A recovery that the change has interrupted starts again.
-        batch.setCounter(
-                NEXT_STAGE,
-                (stage == Stage.READY || stage == Stage.REVISING ? Stage.REVISING : Stage.GATHERING).code());
-    }
-
     private static void run(Store store, long nonce) {
         Batch batch = new Batch(store);
-        Stage next = Stage.of(batch.counter(NEXT_STAGE));
         for (Space space : Space.values()) {
-            boolean isHandedOver =
-                    next == Stage.REVISING && (space == Space.SALVAGE || Handover.SPACES.contains(space));
-            if (!KEPT_SPACES.contains(space) && !isHandedOver) {
-                clear(space, batch);
+            if (!KEPT_SPACES.contains(space)) {
+                Chunks.forEach(batch, space.key(), (key, _) -> {
+                    if (space != Space.COUNTER || !Decoder.ofKey(key).text().startsWith(KEPT)) {
+                        batch.delete(key);
+                    }
+                });
             }
         }
-        Rebuild.begin(batch, next, nonce);
+        Rebuild.begin(batch, nonce);
         Rows.startOver(batch, nonce);
-        batch.setCounter(NEXT_STAGE, 0);
+        batch.setCounter(IS_UNDER_WAY, 0);
         batch.commit();
-    }
-
-    private static void clear(Space space, Batch batch) {
-        List<byte[]> keys = new ArrayList<>();
-        do {
-            Encoder first = keys.isEmpty() ? space.key() : new Encoder().raw(keys.getLast());
-            keys.clear();
-            batch.scan(space.key(), first, (key, _) -> keys.add(key) && keys.size() < KEYS_PER_WRITE);
-            keys.stream()
-                    .filter(key ->
-                            space != Space.COUNTER || !Decoder.ofKey(key).text().startsWith(KEPT))
-                    .forEach(batch::delete);
-            batch.commit();
-        } while (keys.size() == KEYS_PER_WRITE);
     }
 }

@@ -10,9 +10,7 @@ enum Stage {
     /** It sends its neighbours all that follows from them. */
     RESENDING,
     /** Its neighbours take back what it had sent before it started over. */
-    RETRACTING,
-    /** Its definition has changed. It works out its rows again by itself, and opens no link meanwhile. */
-    REVISING;
+    RETRACTING;
 
     @SuppressWarnings("EnumOrdinal")
     int code() {

@@ -76,10 +76,20 @@ public enum Space {
     SERIES('S'),
     /** The definition that the store was built with. */
     DEFINITION('D'),
-    /** sender, addressee, sequence number: a claim that was open when the definition changed. */
-    HANDOVER('H'),
-    /** row id: what it had received when the definition changed. */
-    SALVAGE('V');
+    /** peer, table: its rules have changed, so it is to be given everything again. */
+    OWED('O'),
+    /** supplier, table: an inventory that is not yet closed. */
+    INVENTORY('I'),
+    /** inventory, row id, advert: it has been given again. */
+    TICK('H'),
+    /** sender, table, origin: such adverts have been dropped, since the definition did not let them in. */
+    DROPPED('X'),
+    /** order, transaction, row id: the row is to be fired again, or has something to be withdrawn. */
+    AGENDA('A'),
+    /** row id: a row that is out of sight until it is admitted again. */
+    SHELF('V'),
+    /** step, row id: what it showed before that. */
+    SHOWN_BEFORE('W');
 
     private final char code;
 

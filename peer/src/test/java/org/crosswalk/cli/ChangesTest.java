@@ -48,8 +48,8 @@ class ChangesTest {
                 "CREATE TABLE note (id INT PRIMARY KEY); CREATE TABLE exam");
         assertThat(run(0, "apply", net, "--preview"))
                 .contains("Adds peers: west", "Adds tables: north.note", "Adds mappings: south_students_west")
-                .contains("Rows may change in: west.student\n", "These keep their rows: south\n")
-                .contains("north (for the role of south)");
+                .contains("Rows may change in: west.student\n")
+                .doesNotContain("check all their rows");
         assertThat(run(1, "sql", net, "north", "SELECT * FROM note")).contains("note");
 
         String pid = site.pid("north");

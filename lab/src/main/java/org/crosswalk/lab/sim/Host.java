@@ -130,7 +130,7 @@ public final class Host {
     public void redefine(Network other) {
         stop(true);
         network = other;
-        reader = new Reader(other.peer(name), observer);
+        reader.redefined(other.peer(name));
     }
 
     /** As {@code SIGSTOP}: inputs wait, and its clocks run on. */

@@ -7,7 +7,7 @@ import org.crosswalk.protocol.Step;
 
 /** Follows one peer's steps across restarts, and fails if one is skipped, repeated, or shown and then lost. */
 final class Reader {
-    private final Peer peer;
+    private Peer peer;
     private final Observer observer;
     private Tables tables;
     private long series;
@@ -24,6 +24,13 @@ final class Reader {
 
     Tables tables() {
         return tables;
+    }
+
+    /** It follows the steps across that too, unless the tables are others. */
+    void redefined(Peer other) {
+        sameDisk &= other.tables().keySet().equals(peer.tables().keySet());
+        peer = other;
+        tables = tables.copyFor(other);
     }
 
     void diskReplaced() {

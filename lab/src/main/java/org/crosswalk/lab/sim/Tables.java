@@ -40,7 +40,11 @@ public final class Tables {
     }
 
     public Tables copy() {
-        Tables copy = new Tables(peer);
+        return copyFor(peer);
+    }
+
+    Tables copyFor(Peer definition) {
+        Tables copy = new Tables(definition);
         rows.forEach((table, byKey) -> copy.rows.put(table, new LinkedHashMap<>(byKey)));
         return copy;
     }

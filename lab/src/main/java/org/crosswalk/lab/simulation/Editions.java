@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.simulation.script.Mark;
+import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
@@ -21,7 +23,8 @@ import org.crosswalk.value.Value;
 /** Definitions that differ and mean the same, so that every checker holds across a change. */
 final class Editions {
     private static final long BETWEEN_RESTARTS_MS = 1_500;
-    private static final long PATIENCE_MS = 120_000;
+
+    private static final Expression TRUE = new Expression.Literal(new Value.Bool(true));
     private static final Trust NO_TRUST = new Trust(Trust.Rules.NONE, Map.of(), Set.of());
 
     private final Network first;
@@ -42,10 +45,10 @@ final class Editions {
     }
 
     /** Restarts those that are behind, one after the other. */
-    void complete(Predicate<Host> isReady) {
+    void complete() {
         for (Host host : cluster.hosts()) {
             if (isBehind(host)) {
-                cluster.runUntil(() -> isReady.test(host), PATIENCE_MS);
+
                 advance(host);
                 host.start();
                 cluster.runFor(cluster.nowMs() % BETWEEN_RESTARTS_MS);
@@ -53,21 +56,54 @@ final class Editions {
         }
     }
 
-    /** Each gives another peer a rule that always holds, so that it works out its rows again. Every third retires a peer, so that all do. */
+    /**
+     * Each gives another peer a constraint that always holds and a rank for a bystander, and every third retires the bystander. Some
+     * mappings get a condition that always holds, and some of those for marks another name.
+     */
     private Network edition(int number) {
         TreeMap<String, Peer> peers = new TreeMap<>(first.peers());
         Peer peer = List.copyOf(peers.values()).get(number % peers.size());
+        String bystander = "edition_" + (number + 1) / 3;
         SequencedMap<String, Table> tables = new LinkedHashMap<>(peer.tables());
         tables.replaceAll((_, table) -> withCheck(table));
-        peers.put(peer.name(), new Peer(peer.name(), peer.api(), peer.link(), tables, peer.trust()));
-        String bystander = "edition_" + (number + 1) / 3;
+        peers.put(
+                peer.name(), new Peer(peer.name(), peer.api(), peer.link(), tables, withRank(peer.trust(), bystander)));
         peers.put(bystander, new Peer(bystander, peer.api(), null, new LinkedHashMap<>(), NO_TRUST));
-        return new Network(peers, first.mappings());
+        SplittableRandom random = new SplittableRandom(number);
+        return new Network(
+                peers,
+                first.mappings().stream()
+                        .map(mapping -> reworded(mapping, random.nextInt(3)))
+                        .toList());
+    }
+
+    /** Any other mapping names its placeholders after itself. */
+    private static Mapping reworded(Mapping mapping, int way) {
+        boolean isRenamed = way == 1
+                && Mark.SIDES.contains(mapping.head().getFirst().table().name());
+        List<Expression> conditions = new ArrayList<>(mapping.conditions());
+        conditions.addAll(way == 2 ? List.of(TRUE) : List.of());
+        return new Mapping(
+                mapping.name() + (isRenamed ? "_renamed" : ""),
+                mapping.source(),
+                mapping.target(),
+                mapping.variables(),
+                mapping.body(),
+                conditions,
+                mapping.head());
+    }
+
+    private static Trust withRank(Trust trust, String origin) {
+        Trust.Rules rules = trust.general();
+        Map<String, Integer> ranks = new TreeMap<>(rules.rank());
+        ranks.put(origin, 1);
+        return new Trust(
+                new Trust.Rules(ranks, rules.distrust(), rules.acceptDeletes()), trust.tables(), trust.strictOrder());
     }
 
     private static Table withCheck(Table table) {
         List<Table.Check> checks = new ArrayList<>(table.checks());
-        checks.add(new Table.Check(new Expression.Literal(new Value.Bool(true)), "TRUE"));
+        checks.add(new Table.Check(TRUE, "TRUE"));
         return new Table(
                 table.name(),
                 table.columns(),

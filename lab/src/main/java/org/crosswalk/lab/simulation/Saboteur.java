@@ -56,11 +56,7 @@ final class Saboteur {
                     host.start();
                 });
             }
-            case REDEFINE -> {
-                if (mayRedefine(host)) {
-                    during(fault, () -> editions.advance(host), host::start);
-                }
-            }
+            case REDEFINE -> during(fault, () -> editions.advance(host), host::start);
             case WIPE -> replaceDisk(fault, new MemoryStore());
             case RESTORE -> {
                 List<MemoryStore> kept = backups.getOrDefault(host.name(), List.of());
@@ -84,7 +80,7 @@ final class Saboteur {
 
     void waitUntilAllHaveEnded() {
         cluster.runFor(Math.max(0, lastEndMs + 1 - cluster.nowMs()));
-        editions.complete(this::mayRedefine);
+        editions.complete();
         // A peer that was down when its offline spell ended, or crashed just after, still thinks it is offline.
         cluster.hosts().stream()
                 .filter(host -> host.engine().status().offline())
@@ -96,11 +92,6 @@ final class Saboteur {
         cluster.hosts()
                 .forEach(host -> backups.computeIfAbsent(host.name(), _ -> new ArrayList<>())
                         .add(host.disk().copy()));
-    }
-
-    /** A rebuild keeps no steps, so no reader would see the earlier of two unanswered edits. */
-    private boolean mayRedefine(Host host) {
-        return unanswered(host) < 2;
     }
 
     private long unanswered(Host host) {

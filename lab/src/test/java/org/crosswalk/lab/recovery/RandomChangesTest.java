@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.crosswalk.definition.DefinitionException;
 import org.crosswalk.lab.reference.Meaning;
 import org.crosswalk.lab.reference.Reference;
 import org.crosswalk.lab.sim.Cluster;
@@ -17,6 +19,7 @@ import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.lab.simulation.script.Blueprint;
 import org.crosswalk.lab.simulation.script.Case;
 import org.crosswalk.lab.simulation.script.Dice;
 import org.crosswalk.lab.simulation.script.Feature;
@@ -29,29 +32,14 @@ import org.crosswalk.network.Trust;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Status;
+import org.crosswalk.recovery.Change;
 import org.junit.jupiter.api.Test;
 
 /** Random networks whose peers start over in the midst of edits and power cuts must end as the reference says. */
 class RandomChangesTest {
     private static final int SEEDS = Integer.getInteger("crosswalk.seeds", 20);
-    private static final Set<Feature> FEATURES = EnumSet.of(
-            Feature.CYCLES,
-            Feature.JOINS,
-            Feature.FILTERS,
-            Feature.CONSTANTS,
-            Feature.LOOK_UPS,
-            Feature.MANY_TO_ONE,
-            Feature.SEVERAL_HEADS,
-            Feature.DEFAULTS,
-            Feature.NULLS,
-            Feature.NOT_NULLS,
-            Feature.CHECKS,
-            Feature.UNIQUES,
-            Feature.FOREIGN_KEYS,
-            Feature.RANKS,
-            Feature.DISTRUST,
-            Feature.ACCEPT_DELETES,
-            Feature.LAPTOPS);
+    private static final int LESSENINGS = 12;
+    private static final Set<Feature> FEATURES = EnumSet.complementOf(EnumSet.of(Feature.HOT_ROWS, Feature.MARKS));
 
     @Test
     void peersChangeTheirDefinitionOneByOne() {
@@ -68,6 +56,13 @@ class RandomChangesTest {
     }
 
     @Test
+    void tablesAndColumnsAreAddedUnderLoad() {
+        for (long seed = 0; seed < SEEDS; seed++) {
+            new Play(seed).grow();
+        }
+    }
+
+    @Test
     void manyPeersAreOldCopiesAtOnce() {
         for (long seed = 0; seed < SEEDS; seed++) {
             new Play(seed).restoreMany();
@@ -77,6 +72,7 @@ class RandomChangesTest {
     static final class Play {
         private final long seed;
         private final SplittableRandom random;
+        private final Blueprint blueprint;
         private final Network whole;
         private final Cluster cluster;
         private final List<Host> hosts;
@@ -84,7 +80,8 @@ class RandomChangesTest {
         Play(long seed) {
             this.seed = seed;
             random = new SplittableRandom(seed);
-            whole = Case.drawn(seed, new Menu(FEATURES, Set.of())).blueprint().read();
+            blueprint = Case.drawn(seed, new Menu(FEATURES, Set.of())).blueprint();
+            whole = blueprint.read();
             cluster = new Cluster(whole, seed, Timing.drawn(random), new Observer() {});
             hosts = List.copyOf(cluster.hosts());
         }
@@ -121,6 +118,21 @@ class RandomChangesTest {
             }
         }
 
+        void grow() {
+            List<Blueprint> history = new ArrayList<>(List.of(blueprint));
+            while (history.size() < 4) {
+                Network later = history.getFirst().read();
+                history.addFirst(lessened(
+                        history.getFirst(),
+                        earlier -> new Change(earlier, later).dangers().isEmpty()));
+            }
+            for (Blueprint next : history) {
+                hosts.forEach(host -> redefine(host, next.read()));
+                edit(10);
+                settle(next.read());
+            }
+        }
+
         void restoreMany() {
             cluster.startAll();
             edit(6);
@@ -148,24 +160,59 @@ class RandomChangesTest {
         }
 
         private void redefine(Host host, Network network) {
-            host.redefine(network);
-            host.start();
+            if (network.peers().containsKey(host.name())) {
+                host.redefine(network);
+                host.start();
+            } else {
+                host.kill();
+            }
             edit(2);
         }
 
-        /** The network without some of its mappings and trust policies. */
+        /** The network without some of its mappings and trust policies, some parts of those and some constraints, and perhaps a peer. */
         private Network variant() {
+            Network less = lessened(
+                            blueprint,
+                            other -> new Change(other, whole).dangers().isEmpty()
+                                    && new Change(whole, other).dangers().isEmpty())
+                    .read();
             Trust none = new Trust(Trust.Rules.NONE, Map.of(), Set.of());
             TreeMap<String, Peer> peers = new TreeMap<>();
-            whole.peers()
+            less.peers()
                     .forEach((name, peer) -> peers.put(
                             name,
-                            random.nextBoolean()
+                            random.nextInt(3) > 0
                                     ? peer
                                     : new Peer(name, peer.api(), peer.link(), peer.tables(), none)));
+            if (random.nextInt(4) == 0) {
+                peers.remove(hosts.get(random.nextInt(hosts.size())).name());
+            }
             return new Network(
                     peers,
-                    whole.mappings().stream().filter(_ -> random.nextInt(4) > 0).toList());
+                    less.mappings().stream()
+                            .filter(mapping -> peers.containsKey(mapping.source())
+                                    && peers.containsKey(mapping.target())
+                                    && random.nextInt(6) > 0)
+                            .toList());
+        }
+
+        private Blueprint lessened(Blueprint first, Predicate<Network> isWanted) {
+            Blueprint less = first;
+            for (int i = 0; i < LESSENINGS; i++) {
+                List<Blueprint> choices = less.smaller().toList();
+                Blueprint next = choices.get(random.nextInt(choices.size()));
+                try {
+                    Change change = new Change(whole, next.read());
+                    less = change.peers().changed().isEmpty()
+                                    && change.peers().removed().isEmpty()
+                                    && isWanted.test(change.after())
+                            ? next
+                            : less;
+                } catch (DefinitionException _) {
+                    // The rest refers to that part.
+                }
+            }
+            return less;
         }
 
         private void edit(int times) {
@@ -190,11 +237,14 @@ class RandomChangesTest {
 
         private void settle(Network network) {
             cluster.runUntilQuiet();
-            List<Transaction> logs = hosts.stream()
+            List<Host> members = hosts.stream()
+                    .filter(host -> network.peers().containsKey(host.name()))
+                    .toList();
+            List<Transaction> logs = members.stream()
                     .flatMap(host -> host.engine().log(0, 1_000).stream())
                     .toList();
             Map<String, Meaning> meanings = new Reference(network, cluster.networkKey(), 3_000_000).of(logs);
-            for (Host host : hosts) {
+            for (Host host : members) {
                 Meaning meaning = Objects.requireNonNull(meanings.get(host.name()));
                 Status status = host.engine().status();
                 String where = "seed " + seed + " at " + host.name();

@@ -104,7 +104,7 @@ public record Blueprint(List<Member> members, Text mappings) {
         return members.stream().map(Member::name).toList();
     }
 
-    Stream<Blueprint> smaller() {
+    public Stream<Blueprint> smaller() {
         return Stream.concat(
                 mappings.smaller().map(less -> new Blueprint(members, less)),
                 Lists.smaller(members, Member::smaller).map(fewer -> new Blueprint(fewer, mappings)));

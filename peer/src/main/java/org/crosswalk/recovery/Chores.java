@@ -1,0 +1,90 @@
+package org.crosswalk.recovery;
+
+import org.crosswalk.admission.Admission;
+import org.crosswalk.completion.Handover;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Chunks;
+import org.crosswalk.store.Space;
+
+/** What changes of definition have left to do. A chore may be done twice, so one that is interrupted starts again. */
+public record Chores(Batch batch) {
+    public enum Chore {
+        /** Close the claims that are void, and ask neighbours for what is no longer under embargo. */
+        TAKE_OVER,
+        /** Pick again between rival values. */
+        BACKFILL,
+        /** And do in each row what new rules need. */
+        FOLLOW_PLAN,
+        /** Take back what is under embargo. */
+        WITHDRAW,
+        /** Admit all rows again, under new constraints. */
+        READMIT,
+        /** And begin a new series of steps, since the old ones lack a column. */
+        WIDEN
+    }
+
+    public boolean has(Chore chore) {
+        return batch.counter(name(chore)) != 0;
+    }
+
+    public void remove(Chore chore) {
+        batch.setCounter(name(chore), 0);
+    }
+
+    public boolean needsDefaults(Relation table) {
+        return batch.counter(defaults(table.id())) != 0;
+    }
+
+    public void gaveDefaults(Relation table) {
+        batch.setCounter(defaults(table.id()), 0);
+    }
+
+    /**
+     * Notes the chores of a change, and drops from a store that is not opened what would be misread. The chores make up for that
+     * under either definition, so a crash does no harm.
+     */
+    void plan(Footing before, Footing after, Catalogue catalogue, String self) {
+        add(Chore.TAKE_OVER);
+        add(Chore.BACKFILL);
+        add(Chore.WITHDRAW);
+        before.differences(after).forEach(fact -> note(fact, before.has(fact)));
+        batch.commit();
+        before.differences(after).stream()
+                .filter(fact -> fact.kind() == Footing.Kind.EXPORT)
+                .forEach(fact -> Chunks.clear(batch, RowId.prefix(Space.ROW, RowId.Kind.EXPORT, fact.subject())));
+        new Handover(batch, catalogue, self).amendMessages();
+    }
+
+    private void note(Footing.Fact fact, boolean isOld) {
+        switch (fact.kind()) {
+            case FEED -> {
+                Revision.owe(batch, fact.peer(), fact.subject());
+                add(Chore.FOLLOW_PLAN);
+            }
+            case EXPORT, READING -> add(Chore.FOLLOW_PLAN);
+            case CONSTRAINTS -> add(Chore.READMIT, isOld);
+            case DEFAULTS -> batch.count(defaults(fact.subject()), isOld ? 1 : 0);
+            case WIDTH -> add(Chore.WIDEN, isOld);
+            case TRUST -> batch.setCounter(Admission.HAS_NEW_TRUST, 1);
+        }
+    }
+
+    private void add(Chore chore) {
+        add(chore, true);
+    }
+
+    private void add(Chore chore, boolean isDue) {
+        batch.count(name(chore), isDue ? 1 : 0);
+    }
+
+    private static String name(Chore chore) {
+        return "chore " + chore;
+    }
+
+    private static String defaults(int table) {
+        return "chore: defaults of " + table;
+    }
+}
