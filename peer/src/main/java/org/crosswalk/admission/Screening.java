@@ -45,11 +45,7 @@ public final class Screening {
                 new ArrayList<>(new Inspector(scene, court.policy(), scene.refresh(openers.keySet())).faults());
         faults.removeIf(fault -> culprits(fault, openers).stream().noneMatch(isLate)
                 && fault.involved().stream().noneMatch(row -> isIncomplete(scene.actor(row).history)));
-        openers.forEach((row, stamps) -> {
-            if (isIncomplete(scene.actor(row).history)) {
-                faults.addAll(new Gaps(court, scene.actor(row), stamps).faults());
-            }
-        });
+        openers.forEach((row, stamps) -> faults.addAll(new Gaps(court, scene.actor(row), stamps).faults()));
         Map<Stamp, Objection> objections = new LinkedHashMap<>();
         for (Fault fault : faults) {
             Violation violation = fault.violation();

@@ -14,17 +14,11 @@ import org.crosswalk.plan.Relation;
 public final class Renewals {
     private Renewals() {}
 
-    /**
-     * Marks the news that has just come into a row, if something that it ends has been derived again or may yet be.
-     *
-     * @param known how many adverts the row had before
-     */
+    /** Marks the news that has just come into a row, if an advert from this position on replaces one that it ends. */
     static void mark(Row row, int known) {
         List<News> fresh = row.news.subList(row.oldNews, row.news.size());
-        fresh.replaceAll(item ->
-                item.renewing(fresh.stream().anyMatch(twin -> twin.renews() && twin.token() == item.token())
-                        || isReplaced(row, known, item)
-                        || cutsAcross(row, item)));
+        fresh.replaceAll(item -> item.renewing(isReplaced(row, known, item)
+                || fresh.stream().anyMatch(twin -> twin.renews() && twin.token() == item.token())));
     }
 
     /** A derivation is over for good if any of its passes is, even if the same token only renews another. */
@@ -42,14 +36,13 @@ public final class Renewals {
     }
 
     /**
-     * The entries that would stand if some hidden adverts of a row were shown and all renewals had come, the better first.
+     * The entries that would stand if some hidden adverts of a row were shown and all renewals had come.
      *
      * @param mayFill the gates of the adverts that count
      * @param isShown the transactions whose ends count
      */
     public static List<Entry> expected(Row row, Policy policy, Predicate<Gate> mayFill, Predicate<Stamp> isShown) {
-        Predicate<News> counts =
-                item -> item.gate().visible() && isShown.test(item.at().stamp());
+        Predicate<News> counts = item -> item.gate().visible() && isShown.test(item.at().stamp());
         Predicate<News> isFinal = counts.and(item -> !item.renews());
         List<Entry> expected = new ArrayList<>();
         for (Candidate candidate : Candidates.of(row, policy, mayFill, isFinal)) {
@@ -57,35 +50,40 @@ public final class Renewals {
             if (!candidate.entry.isMarker()
                     && lasts(candidate.standing)
                     && candidate.adverts.stream()
-                            .anyMatch(advert ->
-                                    outlives(row, advert, advert.bornIn().equals(lastBorn) ? isFinal : counts))) {
+                            .anyMatch(advert -> outlives(row, advert, advert.bornIn().equals(lastBorn) ? isFinal : counts))) {
                 expected.add(candidate.entry);
             }
+        }
+        if (expected.stream().anyMatch(entry -> entry.column() == Relation.EXISTS)) {
+            row.adverts.stream()
+                    .filter(advert -> isUndercut(row, advert, counts))
+                    .forEach(advert -> expected.add(advert.entry));
         }
         return expected;
     }
 
+    /**
+     * Whether only older transactions have ended a cell's entry. A correction rests on its row, which may rest on the value
+     * that it corrects, by way of a grade scale. An older correction of that value then renews it at another peer.
+     */
+    private static boolean isUndercut(Row row, Advert advert, Predicate<News> counts) {
+        Entry entry = advert.entry;
+        return entry.column() != Relation.EXISTS
+                && !entry.isMarker()
+                && advert.gate.visible()
+                && !outlives(row, advert, counts)
+                && row.adverts.stream()
+                        .filter(twin -> saysTheSame(twin, advert))
+                        .allMatch(twin -> outlives(row, twin, counts.and(item -> !item.at().stamp().isBefore(entry.source()))));
+    }
+
     private static boolean isReplaced(Row row, int known, News item) {
-        return ended(row, item)
+        return row.adverts.stream()
+                .filter(old -> old.restsOn(item.token()))
                 .anyMatch(old -> row.adverts.subList(known, row.adverts.size()).stream()
                         .anyMatch(advert -> saysTheSame(old, advert)
                                 && !advert.restsOn(item.token())
                                 && !item.at().max(old.born).stamp().isBefore(advert.bornIn())));
-    }
-
-    /** Whether it ends another origin's value in a row that stays. That may rest on it only by way of a row further on. */
-    private static boolean cutsAcross(Row row, News item) {
-        return ended(row, item)
-                        .anyMatch(old ->
-                                old.entry.source().origin() != item.at().stamp().origin())
-                && row.adverts.stream()
-                        .anyMatch(advert -> advert.entry.column() == Relation.EXISTS
-                                && !advert.entry.isMarker()
-                                && outlives(row, advert, _ -> true));
-    }
-
-    private static Stream<Advert> ended(Row row, News item) {
-        return row.adverts.stream().filter(advert -> advert.restsOn(item.token()));
     }
 
     private static boolean outlives(Row row, Advert advert, Predicate<News> counts) {
