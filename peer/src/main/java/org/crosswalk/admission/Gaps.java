@@ -29,8 +29,7 @@ final class Gaps {
     }
 
     List<Fault> faults() {
-        List<Entry> expected = Renewals.expected(
-                row, court.policy(), this::mayFill, court.isWaiting().negate());
+        List<Entry> expected = expected(_ -> true);
         boolean isToExist = expected.stream().anyMatch(Gaps::inserts)
                 || row.adverts().stream().noneMatch(advert -> inserts(advert.entry()));
         List<Fault> found = new ArrayList<>(0);
@@ -44,23 +43,27 @@ final class Gaps {
                 Unit remover = actor.history.spells().stream().anyMatch(isItsOwn)
                         ? actor.view.remover(isItsOwn)
                         : new Unit(entry.source(), false);
-                if (remover != null) {
+                if (remover != null
+                        && expected(gate -> !followsUp(gate, remover.stamp())).contains(entry)) {
                     found.add(fault(remover));
                 }
             } else if (openers.contains(entry.source()) && (actor.view.values() == null ? isToExist : lacks(entry))) {
                 found.add(fault(new Unit(entry.source(), false)));
             }
         }
+        if (actor.view.values() != null) {
+            Renewals.hiddenDeleter(row, openers).ifPresent(deleter -> found.add(fault(new Unit(deleter, false))));
+        }
         return found;
     }
 
+    private List<Entry> expected(Predicate<Gate> mayFill) {
+        return Renewals.expected(row, court.policy(), mayFill, court.isWaiting().negate());
+    }
+
     /** What a later transaction of the same origin brings back has rightly been gone in between. */
-    private boolean mayFill(Gate gate) {
-        Stamp carrier = gate.carrier();
-        return gate.visible()
-                || openers.contains(carrier)
-                || openers.stream()
-                        .noneMatch(opener -> opener.origin() == carrier.origin() && opener.isBefore(carrier));
+    private static boolean followsUp(Gate gate, Stamp remover) {
+        return !gate.visible() && gate.carrier().origin() == remover.origin() && remover.isBefore(gate.carrier());
     }
 
     /** Whether the row shows this entry or a better one. */

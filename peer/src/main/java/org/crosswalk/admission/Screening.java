@@ -32,7 +32,7 @@ public final class Screening {
     /**
      * Takes the rows that each transaction has just opened, and changes nothing.
      *
-     * @param isLate the transactions that show already. More of them may be on its way, whatever the rows say
+     * @param isLate the transactions that show already
      */
     public Map<Stamp, Objection> objections(
             Map<Stamp, Set<RowId>> opened, List<Stamp> released, Predicate<Stamp> isLate) {
@@ -43,7 +43,7 @@ public final class Screening {
         Scene scene = new Scene(court, unit -> hidden.computeIfAbsent(unit, _ -> isWaiting(unit) || holds.has(unit)));
         List<Fault> faults =
                 new ArrayList<>(new Inspector(scene, court.policy(), scene.refresh(openers.keySet())).faults());
-        faults.removeIf(fault -> culprits(fault, openers).stream().noneMatch(isLate)
+        faults.removeIf(fault -> !takesBack(fault, openers, isLate)
                 && fault.involved().stream().noneMatch(row -> isIncomplete(scene.actor(row).history)));
         openers.forEach((row, stamps) -> faults.addAll(new Gaps(court, scene.actor(row), stamps).faults()));
         Map<Stamp, Objection> objections = new LinkedHashMap<>();
@@ -62,6 +62,14 @@ public final class Screening {
                             .addAll(fault.involved()));
         }
         return objections;
+    }
+
+    /** Whether a trial would hold something that shows for want of a parent or a value, which may be on its way. */
+    private static boolean takesBack(Fault fault, Map<RowId, Set<Stamp>> openers, Predicate<Stamp> isLate) {
+        Set<Stamp> culprits = culprits(fault, openers);
+        return fault.violation().reason() != Violation.Reason.UNIQUE
+                && (!culprits.contains(fault.blamed().stamp())
+                        || culprits.stream().anyMatch(isLate));
     }
 
     private static void note(Stamp opener, Set<RowId> rows, Map<RowId, Set<Stamp>> openers) {

@@ -21,6 +21,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Renewals;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Sightings;
@@ -241,7 +242,7 @@ public final class Gatekeeper {
             }
         }
         if (link != null && gates.isInOutage()) {
-            arrivals.forEach(arrival -> hiddenSources(arrival.row())
+            arrivals.forEach(arrival -> hiddenAuthors(arrival.row())
                     .forEach(source -> rows.computeIfAbsent(source, _ -> new LinkedHashSet<>())
                             .add(arrival.row())));
         }
@@ -262,11 +263,9 @@ public final class Gatekeeper {
         });
     }
 
-    /** A message that comes late can bring what another transaction has entered, and no gate names one that is sealed. */
-    private Stream<Stamp> hiddenSources(RowId row) {
-        return parts.rows().get(row).adverts().stream()
-                .filter(advert -> !advert.gate().visible())
-                .map(advert -> advert.entry().source())
+    /** A message that comes late can bring what another transaction has done, and no gate names one that is sealed. */
+    private Stream<Stamp> hiddenAuthors(RowId row) {
+        return Renewals.authorsOfHidden(parts.rows().get(row))
                 .filter(source -> !source.isRepair() && parts.seals().has(source) && isHidden(source));
     }
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.crosswalk.exchange.Advert;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.Losses;
@@ -17,6 +18,7 @@ import org.crosswalk.exchange.Scope;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Rule;
 import org.crosswalk.plan.Way;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
@@ -128,7 +130,7 @@ final class Obstacles {
         for (Delivery delivery : message.deliveries()) {
             delivery.forEachGate(gate -> gate.edits().forEach(edit -> {
                 arrived.add(edit);
-                if (Gate.isShare(edit)) {
+                if (Gate.isShare(edit) && !isRenewed(delivery)) {
                     arrived.add(in(delivery.row().owner(), edit));
                 }
             }));
@@ -155,6 +157,13 @@ final class Obstacles {
                         .table()
                         .foreignKeys()
                         .isEmpty();
+    }
+
+    /** An exam that is sent again because its course was does not stand for the exam that has caused that. */
+    private static boolean isRenewed(Delivery delivery) {
+        return delivery.adverts().stream()
+                .map(Advert::entry)
+                .anyMatch(entry -> entry.column() == Relation.EXISTS && entry.sharing() == Rule.Sharing.NONE);
     }
 
     private static long harmOf(long edit) {

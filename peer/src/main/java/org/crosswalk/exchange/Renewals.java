@@ -2,6 +2,8 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosswalk.plan.Relation;
@@ -42,7 +44,8 @@ public final class Renewals {
      * @param isShown the transactions whose ends count
      */
     public static List<Entry> expected(Row row, Policy policy, Predicate<Gate> mayFill, Predicate<Stamp> isShown) {
-        Predicate<News> counts = item -> item.gate().visible() && isShown.test(item.at().stamp());
+        Predicate<News> counts =
+                item -> item.gate().visible() && isShown.test(item.at().stamp());
         Predicate<News> isFinal = counts.and(item -> !item.renews());
         List<Entry> expected = new ArrayList<>();
         for (Candidate candidate : Candidates.of(row, policy, mayFill, isFinal)) {
@@ -50,7 +53,8 @@ public final class Renewals {
             if (!candidate.entry.isMarker()
                     && lasts(candidate.standing)
                     && candidate.adverts.stream()
-                            .anyMatch(advert -> outlives(row, advert, advert.bornIn().equals(lastBorn) ? isFinal : counts))) {
+                            .anyMatch(advert ->
+                                    outlives(row, advert, advert.bornIn().equals(lastBorn) ? isFinal : counts))) {
                 expected.add(candidate.entry);
             }
         }
@@ -60,6 +64,30 @@ public final class Renewals {
                     .forEach(advert -> expected.add(advert.entry));
         }
         return expected;
+    }
+
+    /** One of these transactions that has deleted the row, by news that has come under another and is still hidden. */
+    public static Optional<Stamp> hiddenDeleter(Row row, Set<Stamp> among) {
+        Predicate<News> isTheirs = item -> among.contains(item.at().stamp());
+        List<Advert> inserts = row.adverts.stream()
+                .filter(advert -> advert.entry.column() == Relation.EXISTS && !advert.entry.isMarker())
+                .toList();
+        return row.news.stream()
+                .filter(item -> !item.gate().visible() && isTheirs.test(item))
+                .filter(_ -> inserts.stream()
+                        .noneMatch(advert -> outlives(
+                                row, advert, isTheirs.or(item -> item.gate().visible()))))
+                .map(item -> item.at().stamp())
+                .findFirst();
+    }
+
+    /** The transactions that have entered or ended something which is still hidden. */
+    public static Stream<Stamp> authorsOfHidden(Row row) {
+        return Stream.concat(
+                row.adverts.stream().filter(advert -> !advert.gate.visible()).map(advert -> advert.entry.source()),
+                row.news.stream()
+                        .filter(item -> !item.gate().visible())
+                        .map(item -> item.at().stamp()));
     }
 
     /**
@@ -74,7 +102,8 @@ public final class Renewals {
                 && !outlives(row, advert, counts)
                 && row.adverts.stream()
                         .filter(twin -> saysTheSame(twin, advert))
-                        .allMatch(twin -> outlives(row, twin, counts.and(item -> !item.at().stamp().isBefore(entry.source()))));
+                        .allMatch(twin -> outlives(
+                                row, twin, counts.and(item -> !item.at().stamp().isBefore(entry.source()))));
     }
 
     private static boolean isReplaced(Row row, int known, News item) {
