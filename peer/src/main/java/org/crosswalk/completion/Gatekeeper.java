@@ -72,6 +72,7 @@ public final class Gatekeeper {
     private final Seals judged = new Seals();
 
     private final Repairs repairs;
+    private final Crowds crowds;
 
     /** For each neighbour, the transactions that would not wait if it fell silent. */
     private final SetMultimap<Integer, Stamp> awaitingBacklog = LinkedHashMultimap.create();
@@ -90,6 +91,7 @@ public final class Gatekeeper {
         this.waiting = waiting;
         parcels = new Parcels(parts.batch());
         gates = new Gates(parts, waiting, this::isUnjudged, this::isRepairStuck);
+        crowds = new Crowds(parts.seals());
         repairs = new Repairs(parts, gates);
         // A network without an outage never needs them.
         Supplier<Ways> ways = Suppliers.memoize(() -> new Ways(parts.catalogue(), self));
@@ -129,8 +131,10 @@ public final class Gatekeeper {
     /** Judges the transactions that are due, the oldest first, until that makes a large step. */
     public List<Cleared> next() {
         List<Cleared> cleared = new ArrayList<>();
-        for (int rows = 0; !due.isEmpty() && (rows < ROWS_PER_STEP || !unparkedForGood.isEmpty()); ) {
+        boolean isCrowd = false;
+        for (int rows = 0; !due.isEmpty() && (rows < ROWS_PER_STEP || isCrowd || !unparkedForGood.isEmpty()); ) {
             Stamp transaction = due.removeFirst();
+            isCrowd |= crowds.judged(transaction);
             boolean hasWaited = waiting.has(transaction);
             boolean wasParked = parking.remove(transaction);
             boolean isLate = hasBeenShown(transaction);
@@ -210,6 +214,7 @@ public final class Gatekeeper {
     /** Whether a seal is awaited that is not yet overdue. */
     boolean isExpecting() {
         return !awaitingBacklog.isEmpty()
+                || crowds.keepsAnyBack()
                 || pending.values().stream()
                         .anyMatch(ofOrigin -> !ofOrigin.lastEntry().getValue().isListed);
     }
@@ -232,6 +237,11 @@ public final class Gatekeeper {
                                     .add(row);
                         }));
         for (Exchange.Arrival arrival : arrivals) {
+            if (arrival.gate().crowded()
+                    && isHidden(arrival.gate().carrier())
+                    && !waiting.has(arrival.gate().carrier())) {
+                crowds.note(arrival.gate());
+            }
             for (Stamp need : arrival.gate().needs()) {
                 if ((link == null || !need.equals(carrier)) && !gates.isShown(need, arrival.gate())) {
                     rows.computeIfAbsent(need, _ -> new LinkedHashSet<>()).add(arrival.row());
@@ -302,7 +312,11 @@ public final class Gatekeeper {
     /** To be called when an origin's seal has advanced. */
     void sealed(int origin) {
         NavigableMap<Stamp, Pending> ofOrigin = pending.get(origin);
-        if (!isPaused && ofOrigin != null && parts.seals().has(ofOrigin.firstKey())) {
+        if (!isPaused
+                && ofOrigin != null
+                && parts.seals().has(ofOrigin.firstKey())
+                && (nowMs - ofOrigin.firstEntry().getValue().lastNewsMs >= OVERDUE_MS
+                        || !crowds.keepsBack(ofOrigin.firstKey()))) {
             due.add(ofOrigin.firstKey());
         }
     }
@@ -311,6 +325,7 @@ public final class Gatekeeper {
     void tick(long now, IntPredicate talking) {
         nowMs = now;
         isTalking = talking;
+        crowds.takeKeptBack().forEach(this::sealed);
         for (int neighbour : List.copyOf(awaitingBacklog.keySet())) {
             if (!talking.test(neighbour)) {
                 awaitingBacklog.removeAll(neighbour).forEach(this::pend);

@@ -107,14 +107,16 @@ public final class Gates {
 
     boolean isShown(Stamp transaction, Gate gate) {
         return (parts.policy().isOwn(transaction) && !gate.returned())
-                || (parts.seals().has(transaction)
-                        && !isUnjudged.test(transaction)
-                        && !waiting.has(transaction)
-                        && !docket.hides(transaction));
+                || (isJudged(transaction) && !waiting.has(transaction) && !docket.hides(transaction));
     }
 
     boolean mayOpen(Gate gate) {
-        return isShown(gate.carrier(), gate) && gate.needs().stream().allMatch(need -> isShown(need, gate));
+        return isShown(gate.carrier(), gate)
+                && gate.needs().stream().allMatch(need -> isShown(need, gate) || (gate.crowded() && isJudged(need)));
+    }
+
+    private boolean isJudged(Stamp transaction) {
+        return parts.seals().has(transaction) && !isUnjudged.test(transaction);
     }
 
     /** Whether a stuck repair has brought only a part of its swap in this row. */

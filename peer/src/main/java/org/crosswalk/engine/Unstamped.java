@@ -67,7 +67,8 @@ record Unstamped(Stamp blank, byte[] page, Map<String, List<byte[]>> outgoing, S
             Gate gate = arrival.gate();
             List<Stamp> needs = gate.needs().stream().map(fill).toList();
             closed.add(new Exchange.Arrival(
-                    arrival.row(), new Gate(fill.apply(gate.carrier()), needs, gate.edits(), gate.returned(), false)));
+                    arrival.row(),
+                    new Gate(fill.apply(gate.carrier()), needs, gate.edits(), gate.returned(), false, gate.crowded())));
         }
         return new Showing(
                 Set.copyOf(showing.transactions().stream().map(fill).toList()),

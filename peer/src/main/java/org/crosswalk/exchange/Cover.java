@@ -8,9 +8,13 @@ final class Cover {
     private final List<Pass> passes = new ArrayList<>();
     private final List<Lifetime> lives = new ArrayList<>();
     private final Lifetime past;
+    private final Gate world;
+    private final Seals seals;
 
     /** What passed before the row's horizon is settled, and can no longer be worked out from what the row holds. */
-    Cover(Row row) {
+    Cover(Row row, Gate world, Seals seals) {
+        this.world = world;
+        this.seals = seals;
         past = Lifetime.of(Time.FIRST, new Time(row.horizon, 0));
     }
 
@@ -18,6 +22,18 @@ final class Cover {
         if (!life.isEmpty()) {
             passes.add(pass);
             lives.add(life);
+        }
+    }
+
+    /** Lets a new pass take over the joins of those that it outlasts. Each would multiply the derivations of every match. */
+    void relieve(Pass by, Lifetime life) {
+        for (int i = 0; i < passes.size() && by.has(Pass.JOINS); i++) {
+            Pass pass = passes.get(i);
+            if (pass.relieved == null
+                    && serves(pass, by.entry(), Pass.JOINS)
+                    && lives.get(i).minus(life).isEmpty()) {
+                pass.relieved = world;
+            }
         }
     }
 
@@ -52,12 +68,14 @@ final class Cover {
         return times;
     }
 
-    private static boolean serves(Pass pass, Entry entry, int role) {
+    private boolean serves(Pass pass, Entry entry, int role) {
         Entry passed = pass.entry();
         return passed.column() == entry.column()
                 && pass.has(role)
                 && (role == Pass.CARRIES
                         ? passed.equals(entry)
-                        : passed.depth() == entry.depth() && passed.agreesWith(entry));
+                        : passed.depth() == entry.depth()
+                                && passed.agreesWith(entry)
+                                && !pass.isRelievedIn(world, seals));
     }
 }

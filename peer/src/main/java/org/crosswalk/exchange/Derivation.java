@@ -3,7 +3,9 @@ package org.crosswalk.exchange;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,16 +14,25 @@ final class Derivation {
     /** {@code born} is null if the advert was sent before, and only news is due. */
     record Effect(@Nullable Time born, Gate gate, List<News> news) {}
 
+    /** A row that is thawed gets more passes. */
+    private record Reading(Row row, int passes, int column, int role) {}
+
+    /**
+     * What holds for the passes up to one height of the stack.
+     *
+     * @param end when they end for a peer at which their gate, and nothing more, is open; if none is new, as far as it has been told
+     */
+    private record Level(Row row, int role, Time born, Time end, Gate gate, boolean isNew, boolean isStirred) {}
+
+    private static final int LONG_HISTORY = 24;
+
     private final Seals seals;
     private final Gate carrier;
     private final Time since;
     private final boolean isShared;
-    private final List<Row> rows = new ArrayList<>();
     private final List<Pass> passes = new ArrayList<>();
-    /** For each height of the stack, the span in which all the passes up to it can be alive. */
-    private final List<Time> births = new ArrayList<>();
-
-    private final List<Time> ends = new ArrayList<>();
+    private final List<Level> levels = new ArrayList<>();
+    private final Map<Reading, List<Pass>> concerned = new HashMap<>(0);
 
     /** Nothing has changed before the time {@code since}. */
     Derivation(Seals seals, Gate carrier, Time since) {
@@ -47,28 +58,56 @@ final class Derivation {
 
     /** False for a pass that had ended before anything changed. */
     boolean concerns(Row row, Pass pass) {
-        Time end = knownEnd(row, pass);
-        return pass.born.isBefore(end) && !end.isBefore(since);
+        return !isOver(pass.born, knownEnd(row, pass));
+    }
+
+    /** The passes of a row that a search need try. A long history has many more, and would be tried again at every level. */
+    List<Pass> passes(Row row, int column, int role) {
+        if (row.passes.size() < LONG_HISTORY) {
+            return row.passes;
+        }
+        return concerned.computeIfAbsent(
+                new Reading(row, row.passes.size(), column, role),
+                _ -> row.passes.stream()
+                        .filter(pass -> pass.entry().column() == column
+                                && (pass.has(role) || pass.entry().isMarker())
+                                && concerns(row, pass))
+                        .toList());
     }
 
     /** Adds a pass and returns true, unless it can never have been alive together with the others since the change. */
-    boolean push(Row row, Pass pass) {
-        Time born = births.isEmpty() ? pass.born : births.getLast().max(pass.born);
-        Time end = ends.isEmpty() ? knownEnd(row, pass) : ends.getLast().min(knownEnd(row, pass));
-        if (!born.isBefore(end) || end.isBefore(since)) {
+    boolean push(Row row, Pass pass, int role) {
+        Level top = levels.isEmpty()
+                ? new Level(row, role, Time.FIRST, Time.NEVER, carrier, false, false)
+                : levels.getLast();
+        Time born = top.born().max(pass.born);
+        if (isOver(born, top.end().min(knownEnd(row, pass)))) {
             return false;
         }
-        births.add(born);
-        ends.add(end);
-        rows.add(row);
-        return passes.add(pass);
+        Gate gate = top.gate().and(pass.gate, seals);
+        boolean isNew = top.isNew() || pass.isNew;
+        // Passes of different worlds often end each other.
+        Time end = isNew == top.isNew() && gate.needs().equals(top.gate().needs()) ? top.end() : end(gate, isNew);
+        end = end.min(end(row, pass, gate, isNew));
+        if (isOver(born, end)) {
+            return false;
+        }
+        passes.add(pass);
+        levels.add(new Level(row, role, born, end, gate, isNew, top.isStirred() || pass.isStirred));
+        if (isNew && isNeedless(gate)) {
+            pop();
+            return false;
+        }
+        return true;
     }
 
     void pop() {
-        births.removeLast();
-        ends.removeLast();
-        rows.removeLast();
+        levels.removeLast();
         passes.removeLast();
+    }
+
+    private boolean isOver(Time born, Time end) {
+        return !born.isBefore(end) || end.isBefore(since);
     }
 
     /** When the pass ends for every peer that gets what is now derived from it, as far as they have been told. */
@@ -77,9 +116,7 @@ final class Derivation {
             return Time.NEVER;
         }
         if (pass.endKnownTo != this) {
-            Gate least = carrier.and(pass.gate, seals);
-            pass.knownEnd =
-                    row.end(pass, pass.isNew ? row.news.size() : row.oldNews, gate -> gate.isWithin(least, seals));
+            pass.knownEnd = end(row, pass, carrier.and(pass.gate, seals), pass.isNew);
             pass.endKnownTo = this;
         }
         return pass.knownEnd;
@@ -92,21 +129,14 @@ final class Derivation {
     /** What the current round has changed about this derivation, or all about it if {@code afresh}; null if nothing. */
     @Nullable
     Effect effect(boolean afresh) {
-        boolean isNew = afresh;
-        boolean isStirred = afresh;
-        Time born = births.getLast();
-        for (Pass pass : passes) {
-            isNew |= pass.isNew;
-            isStirred |= pass.isStirred;
-        }
-        if (!isStirred) {
+        Level top = levels.getLast();
+        if (!afresh && !top.isStirred()) {
             return null;
         }
-        Gate gate = carrier;
-        for (Pass pass : passes) {
-            gate = gate.and(pass.gate, seals);
-        }
-        if (isNew && !born.isBefore(end(gate, true))) {
+        boolean isNew = afresh || top.isNew();
+        Time born = top.born();
+        Gate gate = top.gate();
+        if (afresh && (!born.isBefore(end(gate, true)) || isNeedless(gate))) {
             return null;
         }
         List<News> news = news(born, gate, isNew);
@@ -135,7 +165,7 @@ final class Derivation {
 
     /** Sends one pass on as it is. */
     void forward(Row row, Pass pass, boolean afresh, Supplier<Delivery> delivery) {
-        if (!push(row, pass)) {
+        if (!push(row, pass, Pass.CARRIES)) {
             return;
         }
         Effect effect = effect(afresh);
@@ -145,23 +175,31 @@ final class Derivation {
         pop();
     }
 
-    /** All the news of a new derivation. Of an old one, this round's news that cuts it shorter than it was known to be. */
+    /** The news that ends a new derivation. Of an old one, this round's news that cuts it shorter than it was known to be. */
     private List<News> news(Time born, Gate gate, boolean isNew) {
         List<News> due = List.of();
         for (int i = 0; i < passes.size(); i++) {
-            Row row = rows.get(i);
+            Row row = levels.get(i).row();
             for (int n : row.ends(passes.get(i))) {
                 News item = row.news.get(n);
-                if (isNew || n >= row.oldNews) {
-                    Gate both = gate.and(item.gate(), seals);
-                    if (isNew || born.max(item.at()).isBefore(end(both, false))) {
-                        due = due.isEmpty() ? new ArrayList<>() : due;
-                        due.add(item.behind(credited(both, item.at(), List.of(item.gate()))));
-                    }
+                if (isNew
+                        ? !addsNothing(item, due, gate)
+                        : n >= row.oldNews && born.max(item.at()).isBefore(end(gate.and(item.gate(), seals), false))) {
+                    // A token is closed whatever the derivation needs, so one item serves all that rest on it.
+                    Gate behind = carrier.causedBy(gate).and(item.gate(), seals);
+                    due = due.isEmpty() ? new ArrayList<>() : due;
+                    due.add(item.behind(credited(behind, item.at(), List.of(item.gate()))));
                 }
             }
         }
         return Renewals.ofOneDerivation(due);
+    }
+
+    private boolean addsNothing(News item, List<News> due, Gate gate) {
+        return due.stream()
+                .anyMatch(known -> !item.at().isBefore(known.at())
+                        && (item.renews() || !known.renews())
+                        && known.gate().isWithin(gate, seals));
     }
 
     /** What a repair derives may go on under the transaction that did it, so it names that one's edits if they are known. */
@@ -172,17 +210,29 @@ final class Derivation {
         List<Long> edits = causes.stream()
                 .reduce(Gate.of(done.stamp(), List.of()), Gate::causedBy)
                 .edits();
-        return new Gate(gate.carrier(), gate.needs(), edits, gate.returned(), gate.visible());
+        return new Gate(gate.carrier(), gate.needs(), edits, gate.returned(), gate.visible(), gate.crowded());
+    }
+
+    /** Whether it reads a pass that another has relieved. The same follows from that one. */
+    private boolean isNeedless(Gate gate) {
+        for (int i = 0; i < passes.size(); i++) {
+            if (levels.get(i).role() == Pass.JOINS && passes.get(i).isRelievedIn(gate, seals)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** When it ends for a peer at which this gate, and nothing more, is open. */
     private Time end(Gate world, boolean withThisRound) {
         Time end = Time.NEVER;
         for (int i = 0; i < passes.size(); i++) {
-            Row row = rows.get(i);
-            end = end.min(row.end(
-                    passes.get(i), withThisRound ? row.news.size() : row.oldNews, gate -> gate.isWithin(world, seals)));
+            end = end.min(end(levels.get(i).row(), passes.get(i), world, withThisRound));
         }
         return end;
+    }
+
+    private Time end(Row row, Pass pass, Gate world, boolean withThisRound) {
+        return row.end(pass, withThisRound ? row.news.size() : row.oldNews, gate -> gate.isWithin(world, seals));
     }
 }

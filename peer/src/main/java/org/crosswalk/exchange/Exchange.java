@@ -13,7 +13,6 @@ import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Spill;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Value;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes in the deliveries of one transaction, and works in rounds until nothing more follows here: add them to their rows,
@@ -178,14 +177,19 @@ public final class Exchange {
                 .toList();
     }
 
-    private Result run(Gate carrier, Mail mail) {
+    private Result run(Gate first, Mail mail) {
+        Gate carrier = first;
         Set<Arrival> arrivals = new LinkedHashSet<>();
         for (List<Delivery> next = mail.take(self); !next.isEmpty(); next = mail.take(self)) {
             List<Row> changed = new ArrayList<>(next.size());
             Time since = Time.NEVER;
             for (Delivery delivery : next) {
-                Row row = take(delivery, carrier, arrivals, mail);
-                if (row != null) {
+                Row row = parts.rows().get(delivery.row());
+                thaw(row, delivery);
+                int known = row.adverts.size();
+                if (take(row, delivery)) {
+                    carrier = picker.pick(row, carrier);
+                    note(row, known, arrivals, mail);
                     changed.add(row);
                     since = since.min(row.stir());
                 }
@@ -202,9 +206,7 @@ public final class Exchange {
         return new Result(arrivals, outgoing);
     }
 
-    /** Adds a delivery to its row and picks anew. Returns null if it held nothing new, unless {@link Introductions} may have sent it. */
-    private @Nullable Row take(Delivery delivery, Gate carrier, Set<Arrival> arrivals, Mail mail) {
-        Row row = parts.rows().get(delivery.row());
+    private void thaw(Row row, Delivery delivery) {
         if (row.parts > 0) {
             delivery.adverts()
                     .forEach(advert -> parts.rows()
@@ -215,6 +217,10 @@ public final class Exchange {
                                     advert.entry.source()));
             delivery.news().forEach(news -> parts.rows().thaw(row, news.at().stamp(), Stamp.LAST));
         }
+    }
+
+    /** Adds a delivery to its row. Returns false if it held nothing new, unless {@link Introductions} may have sent it. */
+    private boolean take(Row row, Delivery delivery) {
         int known = row.adverts.size();
         for (Advert advert : delivery.adverts()) {
             inventories.tick(row.id, advert);
@@ -225,10 +231,14 @@ public final class Exchange {
         }
         delivery.news().forEach(news -> row.hear(news, row.oldNews, parts.seals()));
         if (row.adverts.size() == known && row.news.size() == row.oldNews && row.id.kind() != RowId.Kind.ALIAS) {
-            return null;
+            return false;
         }
         parts.rows().change(row.id);
-        picker.pick(row, carrier);
+        return true;
+    }
+
+    /** Tells those who follow a table about what has come after the first {@code known} adverts of its row. */
+    private void note(Row row, int known, Set<Arrival> arrivals, Mail mail) {
         if (row.id.kind() == RowId.Kind.TABLE) {
             Renewals.mark(row, known);
             keepEchoesUntilSealed(row);
@@ -243,7 +253,6 @@ public final class Exchange {
                 indexes.add(relation(row), row);
             }
         }
-        return row;
     }
 
     /** An own edit shows at once, but what came back round a cycle must stay until its replacement can be back too. */

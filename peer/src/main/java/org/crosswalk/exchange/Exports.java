@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.crosswalk.plan.Join;
 import org.crosswalk.plan.Rule;
 import org.crosswalk.value.Value;
@@ -85,8 +83,8 @@ final class Exports {
         for (Advert kept : row.adverts) {
             if (offer.news().stream().anyMatch(news -> kept.restsOn(news.token()))
                     || offer.adverts().stream()
-                            .anyMatch(advert ->
-                                    contradicts(advert.entry, kept.entry) && !hasEnded(row, kept, advert.born))) {
+                            .anyMatch(advert -> Spares.contradicts(advert.entry, kept.entry)
+                                    && !hasEnded(row, kept, advert.born))) {
                 return true;
             }
         }
@@ -100,13 +98,9 @@ final class Exports {
                         && news.gate().isSealed(seals));
     }
 
-    private static boolean contradicts(Entry a, Entry b) {
-        return a.source().origin() == b.source().origin() && Policy.contest(a, b) == 0 && !a.agreesWith(b);
-    }
-
     private boolean isCovered(Row row, Advert advert) {
         for (Pass pass : row.passes) {
-            if (standsFor(pass.entry(), advert.entry)
+            if (Spares.standsFor(pass.entry(), advert.entry)
                     && !advert.born.next().isBefore(pass.born)
                     && pass.gate.isWithin(advert.gate, seals)
                     && row.end(pass, row.news.size(), _ -> true).equals(Time.NEVER)) {
@@ -123,7 +117,7 @@ final class Exports {
                 .forEach(row.adverts::add);
         offer.news().forEach(news -> row.hear(news, row.oldNews, seals));
         picker.pick(row, carrier);
-        dropNeedless(row);
+        Spares.drop(row, seals);
         row.stir();
         RowId head = conclusions.key(rule, slots).row();
         Derivation shared = round.shared();
@@ -136,46 +130,5 @@ final class Exports {
         }
         row.endRound();
         Litter.clear(row, seals);
-    }
-
-    /**
-     * Keeps what is passed, and what no other advert outlasts. Even one that is too brief to pass decides when another may
-     * start: without it, that start would be taken back and tried again one phase later, without end.
-     */
-    private void dropNeedless(Row row) {
-        Map<Long, Time> closed = new HashMap<>();
-        row.news.forEach(news -> closed.merge(news.token(), news.at(), Time::min));
-        Set<Advert> kept = new LinkedHashSet<>();
-        row.passes.forEach(pass -> kept.add(pass.advert));
-        for (Advert advert : row.adverts) {
-            Time end = advert.end(closed);
-            if (advert.born.isBefore(end)
-                    && kept.stream()
-                            .noneMatch(other -> standsFor(other.entry, advert.entry)
-                                    && !advert.born.isBefore(other.born)
-                                    && !other.end(closed).isBefore(end)
-                                    && kept.stream().noneMatch(rival -> comesBetween(rival, other, advert, closed)))) {
-                kept.add(advert);
-            }
-        }
-        row.adverts.retainAll(kept);
-        row.forget(news -> kept.stream().noneMatch(advert -> advert.restsOn(news.token()))
-                && row.passes.stream().noneMatch(pass -> pass.token == news.token()));
-    }
-
-    /** Whether the rival keeps an earlier statement from shadowing a later one, for some of that one's life. */
-    private static boolean comesBetween(Advert rival, Advert earlier, Advert later, Map<Long, Time> closed) {
-        return !earlier.entry.equals(later.entry)
-                && contradicts(rival.entry, later.entry)
-                && !rival.entry.source().isBefore(earlier.entry.source())
-                && !later.entry.source().isBefore(rival.entry.source())
-                && rival.born.max(later.born).isBefore(rival.end(closed).min(later.end(closed)));
-    }
-
-    private static boolean standsFor(Entry kept, Entry later) {
-        return kept.equals(later)
-                || (kept.source().origin() == later.source().origin()
-                        && kept.source().isBefore(later.source())
-                        && Passing.restates(later, kept));
     }
 }

@@ -24,6 +24,8 @@ final class Firing implements Matcher.Sink {
     private final int trigger;
     private final Post post;
     private Conclusions.@Nullable Key key;
+    /** The last read at which a choice for the current cell can take a stirred pass. */
+    private int lastChance;
 
     /** {@code trigger} is the atom whose row has changed. Choices that an earlier atom has stirred are left to that one. */
     Firing(Rule rule, Matcher matcher, Conclusions conclusions, Derivation derivation, int trigger, Post post) {
@@ -40,7 +42,8 @@ final class Firing implements Matcher.Sink {
         key = null;
         if (conclusions.isWanted(rule, slots)) {
             for (Rule.Cell cell : rule.cells()) {
-                if (trigger == AFRESH || isStirred(cell, trigger, rows[trigger])) {
+                lastChance = trigger == AFRESH ? 0 : lastStirred(cell, trigger, rows[trigger]);
+                if (lastChance >= 0) {
                     choose(cell, 0, rows, slots, trigger == AFRESH);
                 }
             }
@@ -49,15 +52,20 @@ final class Firing implements Matcher.Sink {
 
     /** Whether the round has stirred a pass of this row in a column that the cell reads from this atom. */
     static boolean isStirred(Rule.Cell cell, int atom, Row row) {
-        for (Pass pass : row.passes) {
-            for (int i = 0; pass.isStirred && i < cell.reads().size(); i++) {
-                if (cell.reads().get(i).atom() == atom
-                        && cell.reads().get(i).column() == pass.entry().column()) {
-                    return true;
+        return lastStirred(cell, atom, row) >= 0;
+    }
+
+    /** The position of the last such read, or -1. */
+    private static int lastStirred(Rule.Cell cell, int atom, Row row) {
+        for (int i = cell.reads().size() - 1; i >= 0; i--) {
+            Rule.Read read = cell.reads().get(i);
+            for (int p = 0; read.atom() == atom && p < row.passes.size(); p++) {
+                if (row.passes.get(p).isStirred && row.passes.get(p).entry().column() == read.column()) {
+                    return i;
                 }
             }
         }
-        return false;
+        return -1;
     }
 
     private void choose(Rule.Cell cell, int next, Row[] rows, Value[] slots, boolean isTriggered) {
@@ -76,9 +84,10 @@ final class Firing implements Matcher.Sink {
             return;
         }
         Row row = rows[read.atom()];
-        for (Pass pass : row.passes) {
+        int role = next == 0 ? Pass.CARRIES : Pass.JOINS;
+        for (Pass pass : derivation.passes(row, read.column(), role)) {
             if (pass.entry().column() != read.column()
-                    || (pass.isStirred && read.atom() < trigger)
+                    || (pass.isStirred ? read.atom() < trigger : !isTriggered && next >= lastChance)
                     || !(next == 0 ? mayCarry(cell, pass) : mayJoin(pass))) {
                 continue;
             }
@@ -88,7 +97,7 @@ final class Firing implements Matcher.Sink {
                     ? next == 0 || !isFailed
                     : !(isFailed && rule.structural().get(read.slot()))
                             && matcher.bind(bound, read.slot(), pass.entry().value());
-            if (meets && derivation.push(row, pass)) {
+            if (meets && derivation.push(row, pass, role)) {
                 choose(cell, next + 1, rows, bound, isTriggered || (pass.isStirred && read.atom() == trigger));
                 derivation.pop();
             }

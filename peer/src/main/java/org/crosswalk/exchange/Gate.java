@@ -14,12 +14,19 @@ import java.util.TreeSet;
  * @param edits some of the carrier's edits that caused it, in order
  * @param returned whether it has been at another peer; if not, this peer's own transactions need no seal
  * @param visible whether it has been opened here
+ * @param crowded whether it stands for too many {@link Worlds} to pick. Its carrier is then not shown before the others are
+ *     sealed, and does not wait for them any longer than that
  */
-public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean returned, boolean visible) {
+public record Gate(
+        Stamp carrier, List<Stamp> needs, List<Long> edits, boolean returned, boolean visible, boolean crowded) {
     public static final Gate OPEN = new Gate(Stamp.FIRST, List.of(), List.of(), false, true);
     private static final int MAX_EDITS = 8;
     private static final int INDEX_BITS = 30;
     private static final long SHARED = 1L << INDEX_BITS - 1;
+
+    public Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean returned, boolean visible) {
+        this(carrier, needs, edits, returned, visible, false);
+    }
 
     /** The gate of what depends on nothing but this transaction. */
     public static Gate of(Stamp carrier, List<Long> edits) {
@@ -56,7 +63,12 @@ public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean r
     /** For a row that many edits give. That it has got somewhere does not show that their own rows have. */
     Gate shared() {
         return new Gate(
-                carrier, needs, edits.stream().map(Gate::shareOf).distinct().toList(), returned, visible);
+                carrier, needs, edits.stream().map(Gate::shareOf).distinct().toList(), returned, visible, crowded);
+    }
+
+    /** This gate, as the one world of a crowd. It names no edits, so that it can stand for its carrier in any row. */
+    Gate asCrowd() {
+        return new Gate(carrier, needs, List.of(), returned, false, true);
     }
 
     /** This gate, needing the other's unsealed transactions too. */
@@ -72,9 +84,10 @@ public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean r
         }
         Gate caused = causedBy(other);
         boolean hasReturned = caused.returned || (other.returned && !other.isSealed(seals));
-        return all.equals(needs) && hasReturned == caused.returned
+        boolean isCrowded = crowded || (other.crowded && !other.isSealed(seals));
+        return all.equals(needs) && hasReturned == caused.returned && isCrowded == crowded
                 ? caused
-                : new Gate(carrier, all, caused.edits, hasReturned, false);
+                : new Gate(carrier, all, caused.edits, hasReturned, false, isCrowded);
     }
 
     /** This gate, with the other's edits too if it has the same carrier. Shares count only where there is nothing else. */
@@ -94,7 +107,7 @@ public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean r
                     .limit(MAX_EDITS)
                     .toList();
         }
-        return new Gate(carrier, needs, all, returned || other.returned, false);
+        return new Gate(carrier, needs, all, returned || other.returned, false, crowded);
     }
 
     /** Whether this gate is sure to be open once the other is. */
@@ -114,11 +127,11 @@ public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean r
     /** As the peer with this id takes it in. */
     Gate receivedBy(int peer) {
         boolean isOwn = carrier.origin() == peer || needs.stream().anyMatch(need -> need.origin() == peer);
-        return new Gate(carrier, needs, edits, isOwn, false);
+        return new Gate(carrier, needs, edits, isOwn, false, crowded);
     }
 
     Gate opened(Seals seals) {
-        return isSealed(seals) ? OPEN : new Gate(carrier, needs, edits, returned, true);
+        return isSealed(seals) ? OPEN : new Gate(carrier, needs, edits, returned, true, crowded);
     }
 
     private static boolean includes(List<Stamp> needs, Stamp need) {
@@ -138,6 +151,7 @@ public record Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean r
                         && carrier.equals(gate.carrier)
                         && returned == gate.returned
                         && visible == gate.visible
+                        && crowded == gate.crowded
                         && edits.equals(gate.edits)
                         && needs.equals(gate.needs));
     }

@@ -29,6 +29,10 @@ final class Mail {
 
     List<Delivery> take(String peer) {
         Map<RowId, Delivery> taken = peers.remove(peer);
-        return taken == null ? List.of() : List.copyOf(taken.values());
+        if (taken == null) {
+            return List.of();
+        }
+        taken.values().forEach(Litter::clear);
+        return List.copyOf(taken.values());
     }
 }

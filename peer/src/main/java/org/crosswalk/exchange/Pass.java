@@ -16,6 +16,13 @@ final class Pass {
     final int roles;
     final Gate gate;
 
+    /**
+     * The world from which on a later pass serves joins for all its life. What rests on it stays, but nothing new is derived
+     * from reading it there, so it no longer covers for any other.
+     */
+    @Nullable
+    Gate relieved;
+
     /** It was made in the current round. */
     boolean isNew;
     /** It was made, or has had news, in the current round. */
@@ -46,6 +53,10 @@ final class Pass {
 
     boolean has(int role) {
         return (roles & role) != 0;
+    }
+
+    boolean isRelievedIn(Gate world, Seals seals) {
+        return relieved != null && relieved.isWithin(world, seals);
     }
 
     boolean isEndedBy(News news) {

@@ -32,8 +32,12 @@ final class Picker {
         lastToken = token;
     }
 
-    void pick(Row row, Gate carrier) {
-        for (Gate world : Worlds.of(row, carrier, seals)) {
+    /** Returns the carrier's gate from now on, which is larger if it has joined a crowd. */
+    Gate pick(Row row, Gate carrier) {
+        Stamp transaction = carrier.carrier();
+        boolean mayWait = !transaction.isRepair() && (carrier.returned() || !policy.isOwn(transaction));
+        List<Gate> worlds = Worlds.of(row, carrier, mayWait, seals);
+        for (Gate world : worlds) {
             int heard;
             do {
                 // Ending a pass also ends the adverts that came back here by way of it.
@@ -41,13 +45,14 @@ final class Picker {
                 pickWithin(row, world);
             } while (heard < row.news.size() && endsAnAdvert(row, heard));
         }
+        return worlds.getFirst().crowded() ? worlds.getFirst().asCrowd() : carrier;
     }
 
     private void pickWithin(Row row, Gate world) {
         Predicate<Gate> counts = gate -> gate.isWithin(world, seals);
         List<Candidate> candidates = Candidates.of(row, policy, counts);
         Passing.decide(row.id, candidates, policy, distinctions);
-        Cover cover = new Cover(row);
+        Cover cover = new Cover(row, world, seals);
         for (Pass pass : row.passes) {
             Lifetime life = counts.test(pass.gate)
                     ? Lifetime.of(pass.born, row.end(pass, row.news.size(), counts))
@@ -83,7 +88,9 @@ final class Picker {
             Pass pass = new Pass(offer.advert(), ++lastToken, times.start(spell), roles, world);
             pass.isNew = true;
             row.passes.add(pass);
-            cover.add(pass, Lifetime.of(times.start(spell), times.end(spell)));
+            Lifetime life = Lifetime.of(times.start(spell), times.end(spell));
+            cover.relieve(pass, life);
+            cover.add(pass, life);
             if (times.end(spell).isBefore(offer.life().end(0))) {
                 row.news.add(new News(pass.token, times.end(spell), world));
             }

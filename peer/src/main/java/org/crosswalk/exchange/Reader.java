@@ -59,7 +59,9 @@ public final class Reader {
         row.news.addAll(in.list(() -> news(tokens)));
         row.passes.addAll(in.list(() -> {
             int packed = in.integer();
-            return new Pass(row.adverts.get(packed >> 2), tokens.at(in.integer()), time(), packed & 3, gate());
+            Pass pass = new Pass(row.adverts.get(packed >> 3), tokens.at(in.integer()), time(), packed & 3, gate());
+            pass.relieved = (packed & 4) == 0 ? null : gate();
+            return pass;
         }));
         row.isStored = true;
         row.endRound();
@@ -85,7 +87,13 @@ public final class Reader {
             int flags = in.octet();
             return (flags & 1) != 0
                     ? Gate.OPEN
-                    : new Gate(stamp(), in.list(this::stamp), in.list(in::fixed64), (flags & 2) != 0, (flags & 4) != 0);
+                    : new Gate(
+                            stamp(),
+                            in.list(this::stamp),
+                            in.list(in::fixed64),
+                            (flags & 2) != 0,
+                            (flags & 4) != 0,
+                            (flags & 8) != 0);
         });
     }
 

@@ -262,7 +262,7 @@ final class Unifier {
 
     private void forEachPass(Row row, int role, Consumer<Pass> action) {
         for (Pass pass : row.passes) {
-            if (pass.has(role) && derivation.push(row, pass)) {
+            if (pass.has(role) && derivation.push(row, pass, role)) {
                 action.accept(pass);
                 derivation.pop();
             }

@@ -8,15 +8,18 @@ import java.util.Set;
 
 /**
  * Other peers may show any of the unsealed transactions of a row before the rest. So the row is picked once for each set of
- * them, its <em>world</em>, and what a set needs goes behind that set's gate.
+ * them, its <em>world</em>, and what a set needs goes behind that set's gate. Each origin doubles the worlds, so beyond a few
+ * the carrier <em>joins the crowd</em>: it is picked only with all of them, and shown only once they are sealed.
  */
 final class Worlds {
+    private static final int CROWD = 8;
+    /** For a carrier that cannot wait. */
     private static final int MAX_WORLDS = 64;
 
     private Worlds() {}
 
-    /** Every union of the carrier with gates of the row. A world comes after all that are within it. */
-    static List<Gate> of(Row row, Gate carrier, Seals seals) {
+    /** Every union of the carrier with gates of the row, each after all that are within it; or the one world of a crowd. */
+    static List<Gate> of(Row row, Gate carrier, boolean mayWait, Seals seals) {
         Gate[] least = {carrier};
         Set<Gate> rivals = new LinkedHashSet<>(0);
         row.forEachGate(gate -> {
@@ -28,23 +31,33 @@ final class Worlds {
         if (rivals.isEmpty()) {
             return List.of(least[0]);
         }
+        int most = !mayWait ? MAX_WORLDS : hasJoined(carrier, rivals) ? 0 : CROWD;
         List<Gate> worlds = new ArrayList<>(List.of(least[0]));
         Set<List<Stamp>> known = new HashSet<>(Set.of(least[0].needs()));
         Gate all = least[0];
         for (Gate rival : rivals) {
             all = all.and(rival, seals);
-            for (int i = 0, smaller = worlds.size(); i < smaller && worlds.size() < MAX_WORLDS; i++) {
+            for (int i = 0, smaller = worlds.size(); i < smaller && worlds.size() <= most; i++) {
                 Gate union = worlds.get(i).and(rival, seals);
                 if (known.add(union.needs())) {
                     worlds.add(union);
                 }
             }
         }
+        if (mayWait && worlds.size() > most) {
+            return List.of(all.asCrowd().causedBy(all));
+        }
         if (known.add(all.needs())) {
             worlds.add(all);
         }
         worlds.sort(Worlds::compare);
         return worlds;
+    }
+
+    private static boolean hasJoined(Gate carrier, Set<Gate> rivals) {
+        return carrier.crowded()
+                || rivals.stream()
+                        .anyMatch(rival -> rival.crowded() && rival.carrier().equals(carrier.carrier()));
     }
 
     /** A world within another has fewer origins, or the same origins and earlier transactions. */

@@ -56,10 +56,15 @@ public final class Writer {
                 row.passes,
                 gate -> isTable && !gate.visible() ? gate : unlessSealed.apply(gate));
         out.list(row.passes, pass -> {
-            out.number((long) positions.getOrDefault(pass.advert, 0) << 2 | pass.roles)
+            out.number((long) positions.getOrDefault(pass.advert, 0) << 3
+                            | (pass.relieved == null ? 0 : 4)
+                            | pass.roles)
                     .number(tokens.position(pass.token));
             time(pass.born);
             gate(unlessSealed.apply(pass.gate));
+            if (pass.relieved != null) {
+                gate(unlessSealed.apply(pass.relieved));
+            }
         });
     }
 
@@ -108,7 +113,8 @@ public final class Writer {
     private void gate(Gate gate) {
         if (gates.isNew(gate, out)) {
             boolean isOpen = gate.equals(Gate.OPEN);
-            out.octet((isOpen ? 1 : 0) | (gate.returned() ? 2 : 0) | (gate.visible() ? 4 : 0));
+            out.octet(
+                    (isOpen ? 1 : 0) | (gate.returned() ? 2 : 0) | (gate.visible() ? 4 : 0) | (gate.crowded() ? 8 : 0));
             if (!isOpen) {
                 stamp(gate.carrier());
                 out.list(gate.needs(), this::stamp).list(gate.edits(), out::fixed64);
