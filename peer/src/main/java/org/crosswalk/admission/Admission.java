@@ -156,11 +156,16 @@ public final class Admission {
             view = view(row);
         }
         boolean isLent = view.values() == null && court.tables().get(row) != null;
-        return isLent ? new View(view.history, holds::has, true) : view;
+        return isLent ? new View(view.history, this::isHidden, true) : view;
     }
 
     private View view(RowId row) {
-        return new View(new Moves(court).history(row), holds::has, false);
+        return new View(new Moves(court).history(row), this::isHidden, false);
+    }
+
+    /** A transaction may be hidden while it waits for its turn, without being listed. */
+    private boolean isHidden(Unit unit) {
+        return holds.has(unit) || court.isWaiting().test(unit.stamp());
     }
 
     /** Where there is a fault, the past decides who is held and what shows instead. Returns whether any had to be fetched. */
