@@ -26,6 +26,8 @@ import org.crosswalk.value.Value;
 final class Archive {
     private record Cell(int column, Stamp source) {}
 
+    private record Twins(Cell cell, Stamp target) {}
+
     private static final int MIN_ADVERTS = 16;
     /** Finished adverts that stay in the row, so that a transaction which is only a little late finds them there. */
     private static final int KEPT = 4;
@@ -96,9 +98,9 @@ final class Archive {
 
     /** Whether an entry passes depends on how its spell began: among which twins, and how late. Where that may matter, they go together. */
     private static void keepTwins(Row row, Map<Advert, Stamp> finished) {
-        Map<Cell, List<Advert>> cells = row.adverts.stream()
-                .filter(advert -> !advert.entry.isMarker())
-                .collect(Collectors.groupingBy(Archive::cell));
+        Map<Twins, List<Advert>> cells = row.adverts.stream()
+                .filter(advert -> !advert.entry.kind().staysHere())
+                .collect(Collectors.groupingBy(advert -> new Twins(cell(advert), advert.entry.target())));
         for (List<Advert> twins : cells.values()) {
             Entry first = twins.getFirst().entry;
             if (!finished.keySet().containsAll(twins)
