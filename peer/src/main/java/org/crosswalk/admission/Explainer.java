@@ -112,7 +112,7 @@ record Explainer(View view, Row row, Catalogue catalogue, Policy policy, Holds h
             return shown.entry().value().equals(spell.entry().value())
                     ? new Fate(State.AGREES, null, null)
                     : new Fate(
-                            isStopgap(spell.entry()) ? State.FILLED : State.LOST,
+                            spell.isStopgap() ? State.FILLED : State.LOST,
                             name(shown.entry().source()),
                             whyBetter(shown.entry(), spell.entry()));
         }
@@ -124,16 +124,12 @@ record Explainer(View view, Row row, Catalogue catalogue, Policy policy, Holds h
         boolean isRow = spell.column() == EXISTS;
         if (!candidate.overriders().isEmpty() && !candidate.isEnteredHere() && (!isRow || candidate.stillArrives())) {
             String editor = name(candidate.overriders().getFirst());
-            State state = isStopgap(spell.entry()) ? State.FILLED : State.OVERRIDDEN;
+            State state = spell.isStopgap() ? State.FILLED : State.OVERRIDDEN;
             return new Fate(state, editor, editor + (isRow ? " deleted it" : " replaced it"));
         }
         String by = name(end.stamp());
         String how = end.isDirect() ? " deleted it" : " deleted or changed what it was made from";
         return isRow && view.values() == null ? new Fate(State.REMOVED, by, by + how) : null;
-    }
-
-    private static boolean isStopgap(Entry entry) {
-        return entry.value() instanceof Value.Placeholder || entry.kind() == Entry.Kind.DEFAULT;
     }
 
     /** The fate of what does not show until all these transactions do. */

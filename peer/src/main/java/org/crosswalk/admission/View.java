@@ -185,11 +185,7 @@ final class View {
     /** Whether an insert that is not hidden had the row there at the end of this transaction. */
     private boolean existedAt(Stamp transaction) {
         return history.spells().stream()
-                .anyMatch(spell -> spell.column() == EXISTS
-                        && hasStarted(spell)
-                        && !transaction.isBefore(spell.start().stamp())
-                        && (spell.end() == null
-                                || transaction.isBefore(spell.end().stamp())));
+                .anyMatch(spell -> spell.column() == EXISTS && hasStarted(spell) && spell.covers(transaction));
     }
 
     /** The remote transactions that delete a hidden insert of it, and so cannot take effect yet. */
@@ -226,11 +222,22 @@ final class View {
                 history.spells().stream().filter(next -> next.entry().source().origin() == source.origin());
         Stream<Spell> moved = history.sequel().get().stream()
                 .filter(next -> next.entry().source().equals(source));
-        return Stream.concat(here, moved)
+        List<Spell> kin = Stream.concat(here, moved).toList();
+        return kin.stream()
                 .noneMatch(next -> next.column() == spell.column()
                         && !next.start().stamp().isBefore(end.stamp())
                         && next.end() != null
-                        && !isHeld.test(next.end()));
+                        && !isHeld.test(next.end())
+                        && (spell.isStopgap() || !next.isStopgap() || settles(next.end(), spell.column(), kin)));
+    }
+
+    /** Stopgaps come and go with the rows that they are made for. That deals with a cell only if it gets a value, or its row goes. */
+    private static boolean settles(Unit end, int column, List<Spell> kin) {
+        return kin.stream().noneMatch(other -> other.column() == EXISTS && other.covers(end.stamp()))
+                || kin.stream()
+                        .anyMatch(other -> other.column() == column
+                                && !other.isStopgap()
+                                && other.start().stamp().equals(end.stamp()));
     }
 
     static Unit later(@Nullable Unit a, Unit b) {

@@ -106,11 +106,12 @@ record View(Relation relation, Row row, Set<Unit> held, boolean lending) {
     }
 
     private boolean existedAt(Unit edit) {
-        return spells(Relation.EXISTS)
-                .filter(this::hasBegun)
-                .filter(spell -> !edit.stamp().isBefore(spell.start().stamp()))
-                .anyMatch(spell ->
-                        spell.end() == null || edit.stamp().isBefore(spell.end().stamp()));
+        return spells(Relation.EXISTS).filter(this::hasBegun).anyMatch(spell -> standsAfter(spell, edit));
+    }
+
+    private static boolean standsAfter(History.Spell spell, Unit unit) {
+        return !unit.stamp().isBefore(spell.start().stamp())
+                && (spell.end() == null || unit.stamp().isBefore(spell.end().stamp()));
     }
 
     private Optional<Unit> writer(int column) {
@@ -140,20 +141,34 @@ record View(Relation relation, Row row, Set<Unit> held, boolean lending) {
     private boolean lingers(Entry entry, Unit end) {
         return held.contains(end)
                 && row.history().ownCutters(entry).allMatch(held::contains)
-                && successors(entry)
+                && successors(entry, entry.column())
                         .noneMatch(later -> !later.start().stamp().isBefore(end.stamp())
                                 && later.end() != null
-                                && !held.contains(later.end()));
+                                && !held.contains(later.end())
+                                && (isStopgap(entry)
+                                        || !isStopgap(later.entry())
+                                        || fillsOrRemoves(later.end(), entry)));
     }
 
-    /** The spells of an entry's column that have its origin in this row, or its source in a row that this has moved to. */
-    private Stream<History.Spell> successors(Entry entry) {
-        Stream<History.Spell> here = spells(entry.column())
+    private boolean fillsOrRemoves(Unit end, Entry entry) {
+        return successors(entry, entry.column())
+                        .anyMatch(spell -> !isStopgap(spell.entry())
+                                && spell.start().stamp().equals(end.stamp()))
+                || successors(entry, Relation.EXISTS).noneMatch(spell -> standsAfter(spell, end));
+    }
+
+    private static boolean isStopgap(Entry entry) {
+        return entry.kind() == Entry.Kind.DEFAULT || entry.value() instanceof Value.Placeholder;
+    }
+
+    /** The spells of a column that have an entry's origin in this row, or its source in a row that this has moved to. */
+    private Stream<History.Spell> successors(Entry entry, int column) {
+        Stream<History.Spell> here = spells(column)
                 .filter(spell ->
                         spell.entry().source().origin() == entry.source().origin());
         Stream<History.Spell> moved = row.history()
                 .sequel(relation)
-                .filter(spell -> spell.entry().column() == entry.column()
+                .filter(spell -> spell.entry().column() == column
                         && spell.entry().source().equals(entry.source()));
         return Stream.concat(here, moved);
     }
