@@ -156,6 +156,29 @@ class LargeWorkTest {
         assertThat(largeSteps("relay", "far")).containsExactly(ROWS, ROWS);
     }
 
+    @Test
+    void anEditOverridesWhatALargeTransactionIsAboutToRemove() {
+        cluster.commit("origin", null, exams("origin", 0, ROWS));
+        settle();
+        cluster.submit(
+                "origin",
+                null,
+                IntStream.range(0, ROWS).mapToObj(id -> delete("origin", id)).toList(),
+                answers::add);
+        List<Boolean> areGone = new ArrayList<>();
+        for (int id = 0; count("relay", "exam") > 0; id++) {
+            List<Value> key = List.of(new Value.Int(id));
+            cluster.submit("relay", null, List.of(delete("relay", id)), outcome -> {
+                if (outcome instanceof Outcome.Committed) {
+                    areGone.add(!cluster.host("relay").tables().rows("exam").containsKey(key));
+                }
+            });
+            cluster.runFor(500);
+        }
+
+        assertThat(areGone).containsOnly(true);
+    }
+
     /** Each edit is answered within 100 ms, and one from the head of the chain shows at its end within 2 s. */
     private void keepEditingUntil(BooleanSupplier isDone) {
         long startMs = cluster.nowMs();
@@ -206,6 +229,10 @@ class LargeWorkTest {
         return new Edit.Insert(
                 requireNonNull(network.peer(peer).tables().get(table)),
                 Map.of(0, new Value.Int(id), 1, new Value.Int(value)));
+    }
+
+    private Edit delete(String peer, int id) {
+        return new Edit.Delete(requireNonNull(network.peer(peer).tables().get("exam")), List.of(new Value.Int(id)));
     }
 
     /** All but memos are copied along the chain. A release makes results of all exams at the peer that it names. */

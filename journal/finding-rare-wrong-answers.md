@@ -1,0 +1,33 @@
+# Finding rare wrong answers
+
+**Problem.** Of 100,000 seeds, 5 ended with other tables than the reference's and 10 did not show an own edit. At that rate a day of seeds finds a handful of faults, and each shows
+many steps after its cause.
+
+| option | outcome |
+|---|---|
+| More seeds | One wrong table in 20,000. |
+| Give every case placeholders, `UNIQUE` rules and foreign keys | 2 in 8,000. |
+| After each admission, try all rows from scratch and compare | None in some 20,000 seeds, once the one known gap was closed. It also makes turns larger, which exposed an edit that lost to a value which the docket still hid. |
+| **Compare when each entry stands and passes, phase by phase, with the reference** | 10 in 2,000 of those cases, and 8 in 2,000 with `hot_rows`. The earliest difference names the cause. |
+
+Both comparisons reach into the engine's rows, so they were patched into a copy and are not in the lab.
+
+## What differed
+
+Every fault in exchange was a saving that is right for the values, but not for their timing. In a dispute, timing decides the values.
+
+| saving | what it missed | now |
+|---|---|---|
+| An echo was dropped if a better twin passed | In an alias, or without conversions, it passes in the same phase. A twin that is already free stays so by its echo. | Dropped only if it is equal, or restates a twin that was there from phase 0 |
+| A row archived the first adverts of a spell | How a spell began decides whether its entry is free and forceful. | A cell's twins go together |
+| An export dropped a derivation that an earlier one restates | A contradiction between them lets the later one pass. | Kept while contradicted |
+
+Keeping every echo was exact too, and left the same four seeds of 2,000 too slow. But a virtual week of 24 peers and 12,000 rows has 7,300 worse echoes, and the rule above keeps 1,700 of them.
+Changing the meaning, so that a worse twin never matters, was dropped: a twin may have opened the better one's route, and stopping it would make a dispute of an ordinary case (reasoned).
+
+The third difference led to a fault of the meaning itself. Only a contradiction *strictly* between two statements let the later one through. After one sheet had given a course two
+credits, a later sheet that repeated one of them sent nothing, and so did not win. Both ends count now.
+
+In admission, two things were read but not watched: a parent that came and went between two steps, and a hidden row that rivals a loan although no child asks for it.
+
+Four differences were slips of the reference, and two seeds of a checker: an edit may lift a hold that brings back exactly what it removed, and there is then no step to say so.
