@@ -43,11 +43,12 @@ final class Gaps {
                 Unit remover = actor.history.spells().stream().anyMatch(isItsOwn)
                         ? actor.view.remover(isItsOwn)
                         : new Unit(entry.source(), false);
-                if (remover != null
-                        && expected(gate -> !followsUp(gate, remover.stamp())).contains(entry)) {
+                if (remover != null && isDueWith(remover.stamp(), entry)) {
                     found.add(fault(remover));
                 }
-            } else if (openers.contains(entry.source()) && (actor.view.values() == null ? isToExist : lacks(entry))) {
+            } else if (openers.contains(entry.source())
+                    && (actor.view.values() == null ? isToExist : lacks(entry))
+                    && isDueWith(entry.source(), entry)) {
                 found.add(fault(new Unit(entry.source(), false)));
             }
         }
@@ -61,9 +62,12 @@ final class Gaps {
         return Renewals.expected(row, court.policy(), mayFill, court.isWaiting().negate());
     }
 
-    /** What a later transaction of the same origin brings back has rightly been gone in between. */
-    private static boolean followsUp(Gate gate, Stamp remover) {
-        return !gate.visible() && gate.carrier().origin() == remover.origin() && remover.isBefore(gate.carrier());
+    /** What a later transaction of the same origin brings, or brings back, is rightly absent until then. */
+    private boolean isDueWith(Stamp transaction, Entry entry) {
+        return expected(gate -> gate.visible()
+                        || gate.carrier().origin() != transaction.origin()
+                        || !transaction.isBefore(gate.carrier()))
+                .contains(entry);
     }
 
     /** Whether the row shows this entry or a better one. */

@@ -17,7 +17,7 @@ import org.crosswalk.store.Space;
 final class Link {
     /** How long a lost connection has to come back before it counts as an absence. */
     static final long GRACE_MS = 1_000;
-    /** How long a connected neighbour may say nothing while it owes an acknowledgement. */
+    /** How long a neighbour that is not busy has to acknowledge a message. */
     private static final long PATIENCE_MS = 4_000;
 
     private static final int RECEIPT_DELIVERIES = 100;
@@ -194,9 +194,7 @@ final class Link {
             // New messages queue behind its backlog, however briskly it works through that.
             return nowMs - claimedAtMs >= GRACE_MS;
         }
-        return nowMs - changedAtMs >= GRACE_MS
-                && ((isOverdue(outbox.oldestUntakenMs(), nowMs) && !isBusy(nowMs))
-                        || isOverdue(Math.max(heardAtMs, outbox.oldestMs()), nowMs));
+        return nowMs - changedAtMs >= GRACE_MS && isOverdue(outbox.oldestMs(), nowMs) && !isBusy(nowMs);
     }
 
     /** A new connection does not start this anew, or a neighbour that keeps coming and going would hold others up. */
@@ -204,13 +202,13 @@ final class Link {
         return nowMs - Math.max(sinceMs, awaitedFromMs) >= PATIENCE_MS;
     }
 
-    /** It answers promptly and keeps taking messages, so it is only sent too much. The origins' windows see to that. */
+    /** It answers promptly and keeps taking messages, so it waits for another or is sent too much. The origins' windows see to that. */
     private boolean isBusy(long nowMs) {
-        return isPrompt(nowMs) && nowMs - outbox.takenAtMs() < PATIENCE_MS;
+        return isPrompt(nowMs) && !isOverdue(Math.max(outbox.oldestUntakenMs(), outbox.takenAtMs()), nowMs);
     }
 
     private boolean isPrompt(long nowMs) {
-        return nowMs - heardAtMs < PATIENCE_MS && nowMs - outbox.oldestUnreceivedMs() < 2 * GRACE_MS;
+        return isTalking(nowMs) && nowMs - outbox.oldestUnreceivedMs() < 2 * GRACE_MS;
     }
 
     /** A neighbour that answers promptly gets its time to acknowledge what overtakes, if that was queued after this. */

@@ -53,8 +53,10 @@ public final class Renewals {
             if (!candidate.entry.isMarker()
                     && lasts(candidate.standing)
                     && candidate.adverts.stream()
-                            .anyMatch(advert ->
-                                    outlives(row, advert, advert.bornIn().equals(lastBorn) ? isFinal : counts))) {
+                            .anyMatch(advert -> outlives(
+                                    row,
+                                    advert,
+                                    advert.bornIn().equals(lastBorn) && !isRenewed(row, advert) ? isFinal : counts))) {
                 expected.add(candidate.entry);
             }
         }
@@ -104,6 +106,12 @@ public final class Renewals {
                         .filter(twin -> saysTheSame(twin, advert))
                         .allMatch(twin -> outlives(
                                 row, twin, counts.and(item -> !item.at().stamp().isBefore(entry.source()))));
+    }
+
+    /** Whether the same has come since by the same route, so that nothing more is to be awaited for it. */
+    private static boolean isRenewed(Row row, Advert old) {
+        return row.adverts.subList(row.adverts.indexOf(old) + 1, row.adverts.size()).stream()
+                .anyMatch(advert -> saysTheSame(old, advert) && advert.route.equals(old.route));
     }
 
     private static boolean isReplaced(Row row, int known, News item) {
