@@ -19,7 +19,7 @@ Every fault in exchange was a saving that is right for the values, but not for t
 | saving | what it missed | now |
 |---|---|---|
 | An echo was dropped if a better twin passed | In an alias, or without conversions, it passes in the same phase. A twin that is already free stays so by its echo. | Dropped only if it is equal, or restates a twin that was there from phase 0 |
-| A row archived the first adverts of a spell | How a spell began decides whether its entry is free and forceful. | A cell's twins go together |
+| A row archived the first adverts of a spell | How a spell began decides whether its entry is free and forceful. | Twins go together, and a late entry keeps its rivals |
 | An export dropped a derivation that an earlier one restates | A contradiction between them lets the later one pass. | Kept while contradicted |
 
 Keeping every echo was exact too, and left the same four seeds of 2,000 too slow. But a virtual week of 24 peers and 12,000 rows has 7,300 worse echoes, and the rule above keeps 1,700 of them.

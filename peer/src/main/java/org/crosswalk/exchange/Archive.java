@@ -65,6 +65,7 @@ final class Archive {
             finished.values().removeIf(end -> !end.isBefore(horizon));
             keepErasures(row, finished);
             keepTwins(row, finished);
+            keepRivalsOfLate(row, finished);
             if (!finished.isEmpty()) {
                 split(row, finished.keySet(), horizon);
             }
@@ -104,10 +105,23 @@ final class Archive {
         for (List<Advert> twins : cells.values()) {
             Entry first = twins.getFirst().entry;
             if (!finished.keySet().containsAll(twins)
-                    && twins.stream().anyMatch(twin -> !twin.entry.equals(first) || twin.born.round() > 0)) {
+                    && twins.stream().anyMatch(twin -> !twin.entry.equals(first) || isLate(twin))) {
                 twins.forEach(finished::remove);
             }
         }
+    }
+
+    /** A late entry yields for as long as worse ones follow each other, so all of them stay with it. */
+    private static void keepRivalsOfLate(Row row, Map<Advert, Stamp> finished) {
+        Set<Integer> columns = row.adverts.stream()
+                .filter(advert -> isLate(advert) && !finished.containsKey(advert))
+                .map(advert -> advert.entry.column())
+                .collect(Collectors.toSet());
+        finished.keySet().removeIf(advert -> columns.contains(advert.entry.column()));
+    }
+
+    private static boolean isLate(Advert advert) {
+        return advert.born.round() >= Passing.TIMELY_ROUNDS;
     }
 
     /** The adverts that are over for everybody, with their passes, and the transactions by which they were. */

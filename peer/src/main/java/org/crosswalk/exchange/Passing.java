@@ -15,7 +15,7 @@ import org.crosswalk.plan.Relation;
  */
 final class Passing {
     /** What begins after these rounds of a transaction stops nothing, so that every dispute ends. */
-    private static final int TIMELY_ROUNDS = 3;
+    static final int TIMELY_ROUNDS = 3;
 
     private Passing() {}
 
