@@ -1,7 +1,9 @@
 package org.crosswalk.exchange;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -115,11 +117,15 @@ public final class Renewals {
     }
 
     private static boolean isReplaced(Row row, int known, News item) {
-        return row.adverts.stream()
+        // An entry may have thousands of adverts, of which the latest is the easiest to replace.
+        Map<Entry, Advert> ended = new HashMap<>();
+        row.adverts.stream()
                 .filter(old -> old.restsOn(item.token()))
-                .anyMatch(old -> row.adverts.subList(known, row.adverts.size()).stream()
-                        .anyMatch(advert -> saysTheSame(old, advert)
-                                && !advert.restsOn(item.token())
+                .forEach(old -> ended.merge(old.entry, old, (a, b) -> a.born.isBefore(b.born) ? b : a));
+        return row.adverts.subList(known, row.adverts.size()).stream()
+                .filter(advert -> !advert.restsOn(item.token()))
+                .anyMatch(advert -> ended.values().stream()
+                        .anyMatch(old -> saysTheSame(old, advert)
                                 && !item.at().max(old.born).stamp().isBefore(advert.bornIn())));
     }
 
