@@ -1,10 +1,21 @@
 package org.crosswalk.exchange;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.crosswalk.value.Value;
 
 /** The passes of a row that count in one pick, with their lives, and the times that they leave uncovered. */
 final class Cover {
+    /** All that a join reads of an entry. */
+    private record Joined(int column, Value value, boolean isFailed, int depth) {
+        static Joined of(Entry entry) {
+            return new Joined(entry.column(), entry.value(), entry.kind() == Entry.Kind.FAILED, entry.depth());
+        }
+    }
+
     private final List<Pass> passes = new ArrayList<>();
     private final List<Lifetime> lives = new ArrayList<>();
     private final Lifetime past;
@@ -25,13 +36,23 @@ final class Cover {
         }
     }
 
-    /** Lets a new pass take over the joins of those that it outlasts. Each would multiply the derivations of every match. */
-    void relieve(Pass by, Lifetime life) {
-        for (int i = 0; i < passes.size() && by.has(Pass.JOINS); i++) {
+    /** Relieves of its joins each pass that another outlasts. It would multiply the derivations of every match. */
+    void relieve() {
+        List<Integer> joining = new ArrayList<>();
+        for (int i = 0; i < passes.size(); i++) {
+            if (passes.get(i).has(Pass.JOINS) && !passes.get(i).isRelievedIn(world, seals)) {
+                joining.add(i);
+            }
+        }
+        joining.sort(Comparator.comparing((Integer i) -> lives.get(i).start(0))
+                .thenComparing(i -> lives.get(i).end(0), Comparator.reverseOrder()));
+        Map<Joined, Time> served = new HashMap<>();
+        for (int i : joining) {
             Pass pass = passes.get(i);
-            if (pass.relieved == null
-                    && serves(pass, by.entry(), Pass.JOINS)
-                    && lives.get(i).minus(life).isEmpty()) {
+            Joined value = Joined.of(pass.entry());
+            if (served.getOrDefault(value, Time.FIRST).isBefore(lives.get(i).end(0))) {
+                served.put(value, lives.get(i).end(0));
+            } else if (pass.relieved == null) {
                 pass.relieved = world;
             }
         }

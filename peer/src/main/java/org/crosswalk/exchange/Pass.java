@@ -17,7 +17,7 @@ final class Pass {
     final Gate gate;
 
     /**
-     * The world from which on a later pass serves joins for all its life. What rests on it stays, but nothing new is derived
+     * The world from which on another pass serves joins for all its life. What rests on it stays, but nothing new is derived
      * from reading it there, so it no longer covers for any other.
      */
     @Nullable

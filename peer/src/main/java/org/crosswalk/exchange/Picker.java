@@ -79,6 +79,10 @@ final class Picker {
             open(row, world, offer, carried, isOnePass ? Pass.CARRIES | Pass.JOINS : Pass.CARRIES, cover);
             open(row, world, offer, isOnePass ? Lifetime.NONE : joined, Pass.JOINS, cover);
         }
+        // Most rows have one entry in each cell, and a pass for each entry.
+        if (row.passes.size() > Candidates.contests(candidates).size()) {
+            cover.relieve();
+        }
     }
 
     private record Offer(Candidate candidate, Advert advert, Lifetime life) {}
@@ -88,9 +92,7 @@ final class Picker {
             Pass pass = new Pass(offer.advert(), ++lastToken, times.start(spell), roles, world);
             pass.isNew = true;
             row.passes.add(pass);
-            Lifetime life = Lifetime.of(times.start(spell), times.end(spell));
-            cover.relieve(pass, life);
-            cover.add(pass, life);
+            cover.add(pass, Lifetime.of(times.start(spell), times.end(spell)));
             if (times.end(spell).isBefore(offer.life().end(0))) {
                 row.news.add(new News(pass.token, times.end(spell), world));
             }

@@ -231,7 +231,12 @@ public final class Row {
     void forEachGate(Consumer<Gate> action) {
         adverts.forEach(advert -> action.accept(advert.gate));
         news.forEach(item -> action.accept(item.gate()));
-        passes.forEach(pass -> action.accept(pass.gate));
+        for (Pass pass : passes) {
+            action.accept(pass.gate);
+            if (pass.relieved != null) {
+                action.accept(pass.relieved);
+            }
+        }
     }
 
     /** Marks the passes that this round has changed, and returns the earliest time that it changed. */
