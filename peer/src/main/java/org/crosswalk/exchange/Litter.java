@@ -1,7 +1,6 @@
 package org.crosswalk.exchange;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,28 +26,19 @@ final class Litter {
                 pass -> !pass.born.isBefore(row.end(pass, row.news.size(), gate -> gate.isWithin(pass.gate, seals))));
         Set<Advert> passed = new HashSet<>();
         row.passes.forEach(pass -> passed.add(pass.advert));
-        Map<Long, List<News>> closed = byToken(row.news);
+        Map<Long, List<News>> closed = new HashMap<>();
+        row.news.forEach(news ->
+                closed.computeIfAbsent(news.token(), _ -> new ArrayList<>(1)).add(news));
+        boolean isTable = row.id.kind() == RowId.Kind.TABLE;
+        // A table keeps one advert of every entry, by which Renewals knows that another may come.
+        Map<Entry, Advert> last = new HashMap<>();
+        row.adverts.stream().filter(_ -> isTable).forEach(advert -> last.put(advert.entry, advert));
         row.adverts.removeIf(advert -> !passed.contains(advert)
+                && !advert.equals(last.get(advert.entry))
                 && isVoid(
                         advert,
                         closed,
-                        gate -> gate.isWithin(advert.gate, seals)
-                                && (row.id.kind() != RowId.Kind.TABLE || showsNoLater(gate, advert.gate))));
-    }
-
-    /** Takes out of a delivery the adverts that its own news makes void. */
-    static void clear(Delivery delivery) {
-        if (!delivery.news().isEmpty() && delivery.adverts().size() >= CROWDED) {
-            Map<Long, List<News>> closed = byToken(delivery.news());
-            delivery.adverts().removeIf(advert -> isVoid(advert, closed, gate -> showsNoLater(gate, advert.gate)));
-        }
-    }
-
-    private static Map<Long, List<News>> byToken(Collection<News> all) {
-        Map<Long, List<News>> closed = new HashMap<>();
-        all.forEach(news ->
-                closed.computeIfAbsent(news.token(), _ -> new ArrayList<>(1)).add(news));
-        return closed;
+                        gate -> gate.isWithin(advert.gate, seals) && (!isTable || showsNoLater(gate, advert.gate))));
     }
 
     private static boolean isVoid(Advert advert, Map<Long, List<News>> closed, Predicate<Gate> counts) {

@@ -32,7 +32,7 @@ final class Mail {
         if (taken == null) {
             return List.of();
         }
-        taken.values().forEach(Litter::clear);
+        taken.values().forEach(Detours::drop);
         return List.copyOf(taken.values());
     }
 }

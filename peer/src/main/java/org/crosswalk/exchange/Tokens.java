@@ -26,6 +26,14 @@ final class Tokens {
         return size == all.length ? all : Arrays.copyOf(all, size);
     }
 
+    static boolean includes(long[] all, long[] some) {
+        int found = 0;
+        for (int i = 0; i < all.length && found < some.length && all[i] <= some[found]; i++) {
+            found += all[i] == some[found] ? 1 : 0;
+        }
+        return found == some.length;
+    }
+
     /** Sorts the given tokens in place, and writes each once. */
     static Tokens write(long[] tokens, Encoder out) {
         Arrays.sort(tokens);
