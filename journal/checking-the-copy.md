@@ -15,4 +15,7 @@ A page's checksum is replaced only when the page equals a frame of the log. Summ
 bless damage. The same rule mends the sums after a crash in mid-checkpoint. The log is emptied after each checkpoint: SQLite would
 otherwise replay a damaged log up to the damage, over pages that are newer.
 
+A power cut cannot make the copy wrong unnoticed. In WAL mode with `synchronous = NORMAL`, SQLite may lose the last commits but tears none, the step's number is
+committed with its rows, and the first read after a start checks every page. It can raise a false alarm, as when it tears a page that the log would have mended. The copy is then made again.
+
 The price of working outside SQLite is that single reads are not checked. [The manual](../docs/operations.md#disks) gives the limit.

@@ -54,7 +54,31 @@ placeholders. Nor is any twin enough, since one by another route may have ended 
 
 **The recovered peer itself** showed other transactions than before, when campuses were away: 6 of 12 recoveries in a virtual grading week. It had judged them before
 its scouts were back, and no longer knew which edits had come by a live route. Keeping edits in gates until all claims close would cost memory in every row. It now judges
-nothing while it gathers, and leaves with one neighbour the stamps that it shows in spite of open claims.
+nothing while it gathers, and leaves with two neighbours the stamps that it shows in spite of open claims. One was too few: if that lost its disk first, nobody sent them again.
+
+## Deletes that were lost with the disk
+
+Four seeds in 200,000 showed a transaction without its delete. The resent news closes a *new* token, while everybody downstream still has the old copy.
+That went only with the retraction, and a stuck repair holds no transaction.
+
+| option | why not, or why |
+|---|---|
+| Send the news after the retraction | Where the delete has long shown, the twin would live in between |
+| Take the transaction's share out of the repair at every hop | Nothing would wait for those messages before the seal |
+| Claim the transaction whenever the repair is stuck | One absent campus would hold all that was sent during a recovery |
+| **The neighbour ends the old copy when it finds that the twin has ended** | It does so under the stamp of that end, just ahead of the retraction on every link, so the news is claimed like any other |
+
+Resent transactions also go latest first. A twin that came before its end was passed on as if it lived, and two hops behind a stuck link it showed.
+
+**Why not keep the old copies?** If a neighbour simply tied its old passes to the twins, nothing would travel further and nothing could flicker. But copies
+downstream would then rest on a token that only this neighbour can close, so a delete could no longer end the copy of an absent one, which promise 4 demands.
+
+## When to answer again
+
+A peer used to be ready once its neighbours had taken back the old adverts. Its rows were then back, but not always the seals that open them. A leaf hears of
+no seal while it is behind, which under load it is for all of its recovery, and a neighbour that recovers too tells a leaf none. Two small tests
+(`FirstReadTest`) had a leaf ready with one row of 45, and with none. Rows also stayed shut behind claims on its own links, which it closes only afterwards.
+The `Curtain` now stays down until each neighbour has withheld nothing once, those claims are closed, and all that is due has been judged.
 
 ## Deposits
 

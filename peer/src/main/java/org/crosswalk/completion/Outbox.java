@@ -40,6 +40,10 @@ final class Outbox {
     private final int neighbour;
     private final String lastCounter;
     private final String claimedCounter;
+
+    /** The first message that was left unsettled when a later one was claimed, or 0. */
+    private final String sparedCounter;
+
     private final String sizeCounter;
     final NavigableMap<Long, Unsettled> unsettled = new TreeMap<>();
     private final Queue<InFlight> inFlight = new ArrayDeque<>();
@@ -65,9 +69,12 @@ final class Outbox {
         lastCounter = lastCounter(neighbour);
         claimedCounter = "outbox claimed " + neighbour;
         sizeCounter = "outbox size " + neighbour;
-        batch.scan(prefix(), key(batch.counter(claimedCounter) + 1), (key, bytes) -> {
+        sparedCounter = "outbox spared " + neighbour;
+        long claimed = batch.counter(claimedCounter);
+        long spared = batch.counter(sparedCounter);
+        batch.scan(prefix(), key(spared == 0 ? claimed + 1 : spared), (key, bytes) -> {
             Message message = Message.read(bytes);
-            if (!message.isBlank()) {
+            if (!message.isBlank() && (sequence(key) > claimed || isSpared(message.wave()))) {
                 note(sequence(key), message, 0);
             }
             return true;
@@ -140,9 +147,7 @@ final class Outbox {
     List<Unsettled> claimAll(boolean withRepairs, long sparedAfterMs) {
         List<Unsettled> claimed = unsettled.values().stream()
                 .takeWhile(message -> message.queuedAtMs() <= sparedAfterMs || !mayOvertake(message))
-                .filter(message -> withRepairs
-                        || !message.wave().carrier().isRepair()
-                        || message.wave().carrier().clock() == 0)
+                .filter(message -> withRepairs || !isSpared(message.wave()))
                 .toList();
         for (Unsettled message : claimed) {
             unsettled.remove(message.claim().sequence());
@@ -152,7 +157,13 @@ final class Outbox {
                     claimedCounter,
                     Math.max(batch.counter(claimedCounter), message.claim().sequence()));
         }
+        Long spared = unsettled.isEmpty() ? null : unsettled.firstKey();
+        batch.setCounter(sparedCounter, spared != null && spared < batch.counter(claimedCounter) ? spared : 0);
         return claimed;
+    }
+
+    private static boolean isSpared(Message.Wave wave) {
+        return wave.carrier().isRepair() && wave.carrier().clock() != 0;
     }
 
     /** A new connection starts again from the first message that is not acknowledged. */

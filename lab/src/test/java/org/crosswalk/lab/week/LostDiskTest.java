@@ -16,7 +16,6 @@ import org.crosswalk.lab.sim.Tables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Nobody edits during these recoveries, so any change that a reader sees is a flicker. */
 class LostDiskTest {
     private static final int SEEDS = Integer.getInteger("crosswalk.seeds", 2);
     private static final int CAMPUSES = 10;
@@ -24,6 +23,28 @@ class LostDiskTest {
 
     private final List<String> flickers = new ArrayList<>();
 
+    @Test
+    void theAuditFindsNothingWhenDisksAreLostUnderLoad(@TempDir Path folder) throws IOException {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            VirtualWeek week = new VirtualWeek(folder.resolve("seed" + seed), CAMPUSES, 600, 80, seed);
+            SplittableRandom random = new SplittableRandom(seed);
+            int wipes = 0;
+            for (int round = 0; round < 4; round++) {
+                int victim = random.nextInt(CAMPUSES);
+                Host absent = week.host((victim + random.nextInt(1, CAMPUSES)) % CAMPUSES);
+                absent.setOffline(true);
+                week.run(2);
+                wipes += week.wipe(week.host(victim)) ? 1 : 0;
+                week.run(2);
+                absent.setOffline(false);
+                week.run(3);
+            }
+            assertThat(wipes).isPositive();
+            assertThat(week.audit()).isEmpty();
+        }
+    }
+
+    /** Nobody edits during these recoveries, so any change that a reader sees is a flicker. */
     @Test
     void noReaderNoticesARecoveryWhileOtherCampusesAreAway(@TempDir Path folder) throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
