@@ -46,6 +46,9 @@ At first a repair opened as soon as it was sealed. The fault test in virtual tim
 | The retraction came by one route while the replacement was stuck on another | Stuck repairs are claimed. While one is, a row is swapped only if all that it loses has a live twin |
 | A later delete could not end an old copy whose retraction was stuck | That delete waits |
 | The recovering peer passed on echoes of its old rows, which its own retraction then ended | It takes those back first |
+| A twin came under a transaction that was waiting, or as its late part, so the retraction opened without it | A twin of something that shows needs only the repair |
+| A repair opened the late part of a transaction unscreened, and all of that was held again | What is no twin stays with its transaction |
+| A relay restarted after it had claimed a later message, and took the repair's for claimed too | The outbox notes the first that it has spared |
 
 Holding a stuck repair as a whole would have been simpler and as safe, but one absent campus would then stop all edits of old rows downstream.
 

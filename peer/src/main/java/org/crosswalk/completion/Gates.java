@@ -166,20 +166,19 @@ public final class Gates {
         return true;
     }
 
-    /** A gate that needs nothing but its carrier is opened with that, even if it has come late. So is one that needs a repair, unless it is a twin's. */
-    private boolean isWithheld(RowId row, Gate gate) {
+    /** A gate that needs nothing but its carrier and repairs is opened with that carrier, even if it has come late. */
+    private boolean isWithheld(Gate gate) {
         Stamp carrier = gate.carrier();
         return (gate.returned() || !parts.policy().isOwn(carrier))
                 && (parking.has(carrier) || docket.hasLate(carrier))
-                && gate.needs().stream()
-                        .allMatch(
-                                need -> need.equals(carrier) || (need.isRepair() && !swaps.showsPartOf(carrier, row)));
+                && gate.needs().stream().allMatch(need -> need.equals(carrier) || need.isRepair());
     }
 
     private void open(RowId row, Stamp transaction, Opening opening) {
+        swaps.freeTwins(row);
         boolean isHalfDone = isHalfDone(row);
         Rows.Opened more = parts.rows().open(row, gate -> {
-            if (!gate.carrier().equals(transaction) && isWithheld(row, gate)) {
+            if (!gate.carrier().equals(transaction) && isWithheld(gate)) {
                 return false;
             }
             boolean opens = !(isHalfDone && Swaps.needsRepair(gate)) && mayOpen(gate);

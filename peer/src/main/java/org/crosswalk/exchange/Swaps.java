@@ -1,5 +1,6 @@
 package org.crosswalk.exchange;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +26,7 @@ public final class Swaps {
 
     /** Whether a repair that may take something back has a part in it. */
     public static boolean needsRepair(Gate gate) {
-        return isSwap(gate.carrier()) || gate.needs().stream().anyMatch(Swaps::isSwap);
+        return isSwap(gate.carrier()) || Iterables.any(gate.needs(), Swaps::isSwap);
     }
 
     /** The same, or it supplies a recovering peer. */
@@ -92,15 +93,46 @@ public final class Swaps {
                 .filter(Stamp::isRepair);
     }
 
-    /** Whether the row shows anything that this transaction has done, of which a repair could bring a twin. */
-    public boolean showsPartOf(Stamp transaction, RowId id) {
+    /**
+     * Lets what only repeats something that shows open with the repair, whichever transaction has brought it. That one may stay
+     * hidden while the repair takes back the old copy.
+     */
+    public void freeTwins(RowId id) {
         Row row = rows.get(id);
-        return row.adverts.stream()
-                        .anyMatch(advert ->
-                                advert.gate.visible() && advert.bornIn().equals(transaction))
-                || row.news.stream()
-                        .anyMatch(item ->
-                                item.gate().visible() && item.at().stamp().equals(transaction));
+        for (Advert advert : row.adverts) {
+            if (needsRepairAndMore(advert.gate) && twins(row, advert).anyMatch(old -> isRepeatedBy(row, old, advert))) {
+                rows.change(id);
+                advert.gate = repairsOf(advert.gate);
+            }
+        }
+        for (int i = 0; i < row.news.size(); i++) {
+            News item = row.news.get(i);
+            if (needsRepairAndMore(item.gate())
+                    && !item.at().equals(Time.FIRST)
+                    && twins(row, item).anyMatch(old -> old.gate().visible())) {
+                rows.change(id).news.set(i, item.behind(repairsOf(item.gate())));
+            }
+        }
+    }
+
+    private static boolean isRepeatedBy(Row row, Advert old, Advert twin) {
+        return old.gate.visible()
+                && old.entry.agreesWith(twin.entry)
+                && !old.bornIn().isBefore(twin.bornIn())
+                && !row.end(old, Gate::visible).equals(Time.FIRST);
+    }
+
+    private static boolean needsRepairAndMore(Gate gate) {
+        return !gate.visible() && needsRepair(gate) && !stamps(gate).allMatch(Stamp::isRepair);
+    }
+
+    private static Gate repairsOf(Gate gate) {
+        List<Stamp> repairs = stamps(gate).filter(Swaps::isSwap).distinct().toList();
+        return new Gate(repairs.getFirst(), repairs, List.of(), gate.returned(), false);
+    }
+
+    private static Stream<Stamp> stamps(Gate gate) {
+        return Stream.concat(Stream.of(gate.carrier()), gate.needs().stream());
     }
 
     public boolean isUnopened(RowId id) {
