@@ -143,7 +143,9 @@ final class Archive {
         for (Advert advert : row.adverts) {
             boolean canBeCut = !advert.entry.isMarker() && !(advert.entry.value() instanceof Value.Null);
             Time cut = canBeCut ? overridden.getOrDefault(cell(advert), Time.NEVER) : Time.NEVER;
-            ends.put(advert, isSettled(advert.gate) ? advert.end(closed).min(cut) : Time.NEVER);
+            // An undo acts for good, on markers that may stay.
+            boolean mayEnd = isSettled(advert.gate) && advert.entry.kind() != Entry.Kind.UNDO;
+            ends.put(advert, mayEnd ? advert.end(closed).min(cut) : Time.NEVER);
         }
         for (Pass pass : row.passes) {
             Time end = pass.gate.isSealed(seals)
