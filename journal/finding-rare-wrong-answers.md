@@ -30,4 +30,6 @@ credits, a later sheet that repeated one of them sent nothing, and so did not wi
 
 In admission, two things were read but not watched: a parent that came and went between two steps, and a hidden row that rivals a loan although no child asks for it.
 
-Four differences were slips of the reference, and two seeds of a checker: an edit may lift a hold that brings back exactly what it removed, and there is then no step to say so.
+An undo that a binding had moved could be archived without the marker that it undoes. A marker that a binding brings late changed who had ended a spell.
+
+Three differences were slips of the reference, and two seeds of a checker: an edit may lift a hold that brings back exactly what it removed, and there is then no step to say so.

@@ -1,5 +1,7 @@
 package org.crosswalk.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +18,8 @@ public final class Candidate {
     Lifetime outdone = Lifetime.NONE;
     /** When it is live and no echo of a better entry. */
     Lifetime standing = Lifetime.NONE;
-    /** The own transactions whose markers have cut it, and for each whether that lasts or was undone. */
-    Map<Stamp, Boolean> overriders = Map.of();
+    /** The own transactions whose markers cut it, and when. A binding may bring a marker late, and an undo ends its cut. */
+    Map<Stamp, Lifetime> overriders = Map.of();
 
     Lifetime carries = Lifetime.NONE;
     Lifetime joins = Lifetime.NONE;
@@ -36,11 +38,14 @@ public final class Candidate {
 
     /** The own transactions whose markers still cut it. */
     public List<Stamp> overriders() {
-        return overriders.keySet().stream().filter(overriders::get).toList();
+        return overriders.keySet().stream()
+                .filter(editor -> requireNonNull(overriders.get(editor)).end(0).equals(Time.NEVER))
+                .toList();
     }
 
     public boolean wasOverriddenBy(Stamp transaction) {
-        return overriders.containsKey(transaction);
+        Lifetime cut = overriders.get(transaction);
+        return cut != null && cut.start(0).stamp().equals(transaction);
     }
 
     /** The advert of the shortest way by which it last came. */

@@ -97,7 +97,7 @@ public final class Candidates {
             Time end = undone.getOrDefault(new Target(marker.entry.column(), editor), Time.NEVER);
             Lifetime cut = Lifetime.of(actsFrom(marker), end);
             if (policy.isOwn(editor)) {
-                named.forEach(candidate -> override(candidate, marker.entry, cut, end.equals(Time.NEVER)));
+                named.forEach(candidate -> override(candidate, marker.entry, cut));
             } else if (policy.isOwn(marker.entry.target()) && policy.acceptsDeletes(row.owner(), editor)) {
                 for (Candidate own : marker.entry.column() == Relation.EXISTS ? cuttable : List.<Candidate>of()) {
                     if (policy.isOwn(own.entry.source()) && own.entry.source().isBefore(editor)) {
@@ -116,11 +116,11 @@ public final class Candidates {
     }
 
     /** A marker that mappings have brought home cuts too, but as a derived effect and no edit. */
-    private static void override(Candidate candidate, Entry marker, Lifetime cut, boolean lasts) {
+    private static void override(Candidate candidate, Entry marker, Lifetime cut) {
         candidate.live = candidate.live.minus(cut);
-        if (marker.conversions() == 0) {
+        if (marker.conversions() == 0 && !cut.isEmpty()) {
             candidate.overriders = new LinkedHashMap<>(candidate.overriders);
-            candidate.overriders.put(marker.source(), lasts);
+            candidate.overriders.merge(marker.source(), cut, Lifetime::or);
         }
     }
 

@@ -50,13 +50,10 @@ final class History {
 
     void record(Stamp now, List<Entry> standing, Set<Fact> direct) {
         spells.replaceAll(spell -> {
-            Unit known = spell.end();
-            if (known == null ? standing.contains(spell.entry()) : known.part() == Unit.Part.DIRECT) {
+            if (spell.end() != null || standing.contains(spell.entry())) {
                 return spell;
             }
-            // A binding may bring a marker to this row long after its transaction.
-            Stamp at = known == null ? now : known.stamp();
-            Unit end = Unit.of(site, at, cuts.editsOf(spell.entry()).contains(at));
+            Unit end = Unit.of(site, now, cuts.editsOf(spell.entry()).contains(now));
             return new Spell(spell.entry(), spell.source(), spell.start(), end);
         });
         for (Entry entry : standing) {
