@@ -55,6 +55,26 @@ class SimulationTest {
         assertNull(verdict.failure(), verdict::describe);
     }
 
+    @Test
+    void aMarkerThatABindingBringsLateLeavesThePastAsItWas() {
+        Menu calm = Menu.without(Feature.CAMPUSES, Feature.MARKS, Feature.HOT_ROWS, Feature.WIPES, Feature.RESTORES);
+        Set<Feature> required = EnumSet.of(
+                Feature.CYCLES,
+                Feature.INVENTED_IDS,
+                Feature.PLACEHOLDER_EDITS,
+                Feature.UNIQUES,
+                Feature.DEFAULTS,
+                Feature.CONCURRENCY,
+                Feature.ACCEPT_DELETES,
+                Feature.RANKS,
+                Feature.CONVERSIONS,
+                Feature.FAILING_CASTS,
+                Feature.OFFLINE,
+                Feature.UNDOS);
+        Verdict verdict = Trial.play(5802529, new Menu(calm.allowed(), required));
+        assertNull(verdict.failure(), verdict::describe);
+    }
+
     private static void requirePasses(int seeds, Menu menu) {
         Findings findings = new Findings(1);
         LongStream.range(0, seeds)
