@@ -82,26 +82,30 @@ public final class Row {
     public record Overtaking(Stamp hidden, Stamp later) {}
 
     public List<Overtaking> overtakings() {
-        List<Stamp> hidden = new ArrayList<>(0);
+        List<Overtaking> found = new ArrayList<>(0);
         for (Advert advert : news.isEmpty() ? List.<Advert>of() : adverts) {
             if (advert.entry.column() == Relation.EXISTS && !advert.entry.isMarker()) {
-                hidden.addAll(advert.gate.visible() ? List.of() : List.of(advert.entry.source()));
+                if (!advert.gate.visible()) {
+                    // What a later transaction derives again from an old insert has overtaken nothing before that one.
+                    addOvertakings(advert.entry.source(), advert.bornIn(), found);
+                }
                 news.stream()
                         .filter(item -> !item.gate().visible() && advert.restsOn(item.token()))
-                        .forEach(item -> hidden.add(item.at().stamp()));
+                        .forEach(item ->
+                                addOvertakings(item.at().stamp(), item.at().stamp(), found));
             }
         }
-        List<Overtaking> found = new ArrayList<>(0);
-        for (Stamp earlier : hidden) {
-            news.stream()
-                    .filter(item -> item.gate().visible()
-                            && item.at().stamp().origin() == earlier.origin()
-                            && earlier.isBefore(item.at().stamp()))
-                    .filter(item ->
-                            adverts.stream().noneMatch(advert -> advert.gate.visible() && advert.restsOn(item.token())))
-                    .forEach(item -> found.add(new Overtaking(earlier, item.at().stamp())));
-        }
         return found;
+    }
+
+    private void addOvertakings(Stamp hidden, Stamp done, List<Overtaking> found) {
+        news.stream()
+                .filter(item -> item.gate().visible()
+                        && item.at().stamp().origin() == hidden.origin()
+                        && done.isBefore(item.at().stamp()))
+                .filter(item ->
+                        adverts.stream().noneMatch(advert -> advert.gate.visible() && advert.restsOn(item.token())))
+                .forEach(item -> found.add(new Overtaking(hidden, item.at().stamp())));
     }
 
     void hearFrom(int mapping, Time from) {
