@@ -27,7 +27,8 @@ final class Detours {
         Set<Advert> detours = new HashSet<>();
         for (Advert advert : shortestFirst) {
             List<Advert> others = direct.computeIfAbsent(advert.entry, _ -> new ArrayList<>());
-            (others.stream().anyMatch(other -> isDetour(advert, other)) ? detours : others).add(advert);
+            // The shortest few are nearly always enough, and keep this linear.
+            (others.stream().limit(LARGE).anyMatch(other -> isDetour(advert, other)) ? detours : others).add(advert);
         }
         delivery.adverts().removeIf(detours::contains);
     }
