@@ -13,11 +13,7 @@ undid a delete.
 Gates rest on one invariant: whatever has a gate travels under a transaction in that gate, so when the gate is sealed, it has
 arrived. Only suppression can break that, when a row stays silent because an unsealed transaction has already covered it. So a row is
 picked once for each set of its unsealed transactions, smaller sets first. Nearly always there is one set. A first version picked only the smallest and
-the largest set once a row had more than three rivals. We took the gap for theoretical, until two origins racing round a cycle showed it. Every union is picked now, up to 64.
-
-This does not scale to many origins on one row. If each of nine campuses on a chain gives one course its own id at the same moment, the messages stay few, but a row's passes behind different gates
-do not cover each other, and each join multiplies them. Seven campuses take 4 s, and nine over 60 s. Picking only the smallest and the largest set brought nine to 25 s and left twelve unfinished. Pruning
-a join by the gate of all its passes so far changed nothing. It is not solved.
+the largest set once a row had more than three rivals. We took the gap for theoretical, until two origins racing round a cycle showed it. Every union is picked now, until they are [too many](crowds.md).
 
 ## Acknowledgements without debts on disk
 

@@ -75,3 +75,13 @@ them still fail. Most wrong tables after a lost disk had one cause. An alias's d
 
 The slow ones that were looked at bind many placeholders to each other, often by a `UNIQUE` column that a default fills. Merging two rows makes that default lose, which
 undoes the merge, in every round. Letting a row offer its id for losing values too might end that, and is untried.
+
+Of 53 seeds in 100,000 that were too slow or sent too much, 38 still were after [other things had stopped multiplying](crowds.md#other-things-that-multiplied). Given 30 s and no limit on bytes, about half
+came to an end. They are of four kinds:
+
+| kind | example |
+|---|---|
+| A dispute in rows with a long history, mostly under `hot_rows`. Each late transaction makes all the later rounds again. This is more than half. | 3023933 |
+| Eight campuses that lose many disks. Each repair sends whole histories, 2.0 to 3.5 MB in all. | 3003255 |
+| Every path through aliases that are all bound to each other | 3092579 |
+| A large meaning: a counter that is joined with itself, or invention that a binding turns into a real value, which only the limit on conversions stops | 3068977, 3088433 |
