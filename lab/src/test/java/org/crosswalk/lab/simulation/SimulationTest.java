@@ -48,6 +48,8 @@ class SimulationTest {
                 3047085, // A lifted hold brings back what the edit deletes.
                 2081973, // A hidden row that no child asks for rivals a loan.
                 3088554, // An echo passes in an alias.
+                3013489, // A link is seconds behind, with no fault.
+                3010877, // A later transaction derives an old insert again.
                 3015962 // An echo that could not be computed passes in a table.
             })
     void rareCasesMeanWhatTheReferenceSays(long seed) {
