@@ -29,3 +29,4 @@ campuses coming and going, two runs each had eight or more transactions held aga
 - Screening first stopped in the step that released the last waiting transaction, while the parked ones were still hidden. That one step held shown transactions again.
 - Keeping late parts shut until a closing also kept a repair's shut, which no closing reopens. Two recovered peers lacked a grade at rest, the only wrong final state in a large run.
 - Parking a transaction whose value is hidden in a row that does not show yet seemed the cure for the last splits. In three runs it cured one and caused three, and was dropped.
+- Screening took a course that a later transaction sends again for a gap in an earlier one of the same origin. The later one then needed the earlier, and both stayed parked until no outage was left: over 20 s in the fault test.
