@@ -76,6 +76,12 @@ Resent transactions also go latest first. A twin that came before its end was pa
 **Why not keep the old copies?** If a neighbour simply tied its old passes to the twins, nothing would travel further and nothing could flicker. But copies
 downstream would then rest on a token that only this neighbour can close, so a delete could no longer end the copy of an absent one, which promise 4 demands.
 
+## Messages that outlive the disk
+
+Acknowledgements do not come in order. The lost disk could have acknowledged the news that voids a wrong guess, but not the guess, which was then sent again alone.
+A supply leaves out what never lived, so nothing ended it: 2 seeds in 96,600 had a wrong row at rest. Messages before the last acknowledged one now arrive empty.
+They stay whole in the outbox, since claims are made from them.
+
 ## When to answer again
 
 A peer used to be ready once its neighbours had taken back the old adverts. Its rows were then back, but not always the seals that open them. A leaf hears of

@@ -45,6 +45,7 @@ final class Outbox {
     private final String sparedCounter;
 
     private final String sizeCounter;
+    private final String voidCounter;
     final NavigableMap<Long, Unsettled> unsettled = new TreeMap<>();
     private final Queue<InFlight> inFlight = new ArrayDeque<>();
     private int inFlightBytes;
@@ -68,6 +69,7 @@ final class Outbox {
         this.neighbour = neighbour;
         lastCounter = lastCounter(neighbour);
         claimedCounter = "outbox claimed " + neighbour;
+        voidCounter = "outbox void " + neighbour;
         sizeCounter = "outbox size " + neighbour;
         sparedCounter = "outbox spared " + neighbour;
         long claimed = batch.counter(claimedCounter);
@@ -134,6 +136,26 @@ final class Outbox {
     long first() {
         first = next(first);
         return first;
+    }
+
+    /**
+     * For a neighbour that has lost its disk. A message that it had acknowledged may have taken back what an earlier one says,
+     * and is gone. So from now on those before it only keep their places.
+     */
+    void voidBeforeLastAcknowledged() {
+        long[] gap = {0};
+        long[] expected = {1};
+        batch.forEach(prefix(), (key, bytes) -> {
+            long sequence = sequence(key);
+            gap[0] = sequence > expected[0] || Message.read(bytes).isBlank() ? sequence : gap[0];
+            expected[0] = sequence + 1;
+        });
+        batch.setCounter(voidCounter, expected[0] <= last() ? last() : gap[0]);
+    }
+
+    private static byte[] blanked(byte[] bytes) {
+        Message message = Message.read(bytes);
+        return new Message(message.wave(), List.of(), message.errand()).toBytes();
     }
 
     void skipTo(long sequence) {
@@ -243,7 +265,7 @@ final class Outbox {
                 sent = next(sent) - 1;
                 noteTaken(0);
             } else {
-                frame.add(new Frame.Numbered(sent, false, bytes));
+                frame.add(new Frame.Numbered(sent, false, sent < batch.counter(voidCounter) ? blanked(bytes) : bytes));
                 int origin = Message.Wave.read(new Decoder(bytes)).carrier().origin();
                 inFlight.add(new InFlight(sent, origin, bytes.length, nowMs));
                 inFlightBytes += bytes.length;

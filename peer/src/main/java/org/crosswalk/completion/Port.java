@@ -42,6 +42,11 @@ public final class Port {
                 : link.outbox.first() > sequence;
     }
 
+    /** See {@link Outbox#voidBeforeLastAcknowledged}. */
+    public void startOver() {
+        link.outbox.voidBeforeLastAcknowledged();
+    }
+
     /** Numbers further messages far beyond one that this peer had sent before it started over. */
     public void leapPast(long sequence) {
         link.outbox.skipTo(sequence + LEAP);

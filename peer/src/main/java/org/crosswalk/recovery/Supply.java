@@ -30,6 +30,7 @@ final class Supply {
 
     void begin(Neighbour neighbour, long life) {
         neighbour.set(Fact.LIFE, life);
+        neighbour.port.startOver();
         neighbour.set(Fact.SUPPLIED_UP_TO, 0);
         batch.setCounter(returned(neighbour), 0);
         resending.rewind(neighbour.id);

@@ -18,6 +18,12 @@ class LostDiskSeedsTest {
         requirePasses(4_001_341, 4_016_413);
     }
 
+    /** In each, the lost disk had acknowledged the news that voids an advert, but not yet the advert. */
+    @Test
+    void aMessageThatWasTakenBackDoesNotComeAgain() {
+        requirePasses(5_064_367, 5_072_434);
+    }
+
     private static void requirePasses(long... seeds) {
         for (long seed : seeds) {
             Verdict verdict = Trial.play(seed, Menu.without());
