@@ -30,6 +30,9 @@ public final class Advert {
     Gate gate;
     Way way = Way.DERIVED;
 
+    /** The foreign keys whose parents the same match has given, as bits. See {@link Anchors}. */
+    int parents;
+
     Advert(Entry entry, Time born, long[] witness, List<Integer> route, Gate gate) {
         this.entry = entry;
         this.born = born;

@@ -149,7 +149,8 @@ final class Archive {
         }
         for (Pass pass : row.passes) {
             Time end = pass.gate.isSealed(seals)
-                    ? pass.advert.end(closed).min(closed.getOrDefault(pass.token, Time.NEVER))
+                    ? (pass.has(Pass.ANCHORS) ? Time.NEVER : pass.advert.end(closed))
+                            .min(closed.getOrDefault(pass.token, Time.NEVER))
                     : Time.NEVER;
             ends.merge(pass.advert, end, Time::max);
         }

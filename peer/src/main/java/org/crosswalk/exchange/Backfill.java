@@ -44,7 +44,7 @@ public final class Backfill {
                 list(row);
                 addNulls(row, repair, mail);
             }
-            if (id.kind() != RowId.Kind.STAGED && isContested(row)) {
+            if (id.kind() != RowId.Kind.STAGED && (isContested(row) || lacksAnchors(row))) {
                 nudge(id, repair, mail);
             }
         }
@@ -99,6 +99,12 @@ public final class Backfill {
                 }
             }
         }
+    }
+
+    /** Its table has become a parent. */
+    private boolean lacksAnchors(Row row) {
+        return !parts.policy().kinship().identifying(row.id.owner()).isEmpty()
+                && row.passes.stream().noneMatch(pass -> pass.has(Pass.ANCHORS));
     }
 
     private static boolean isContested(Row row) {

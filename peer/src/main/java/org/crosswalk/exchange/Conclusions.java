@@ -5,6 +5,7 @@ import static org.crosswalk.plan.Relation.EXISTS;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Kinship;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
@@ -28,6 +29,10 @@ final class Conclusions {
         this.names = names;
         this.policy = policy;
         this.stops = stops;
+    }
+
+    Kinship kinship() {
+        return policy.kinship();
     }
 
     /** Whether a rule for a placeholder parent has a placeholder to make one for. */

@@ -78,15 +78,7 @@ final class Cover {
         for (int i = 0; i < passes.size() && !gaps.isEmpty(); i++) {
             gaps = serves(passes.get(i), candidate.entry, role) ? gaps.minus(lives.get(i)) : gaps;
         }
-        if (gaps.isEmpty() || gaps.equals(wanted)) {
-            return gaps;
-        }
-        Lifetime times = Lifetime.NONE;
-        for (int spell = 0; spell < wanted.spells(); spell++) {
-            Lifetime within = gaps.and(Lifetime.of(wanted.start(spell), wanted.end(spell)));
-            times = within.isEmpty() ? times : times.or(Lifetime.of(within.start(0), wanted.end(spell)));
-        }
-        return times;
+        return wanted.fromFirstOf(gaps);
     }
 
     private boolean serves(Pass pass, Entry entry, int role) {

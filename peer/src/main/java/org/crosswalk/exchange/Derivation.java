@@ -156,9 +156,13 @@ final class Derivation {
             }
             Arrays.sort(witness);
             for (Pass pass : passes) {
-                witness = Tokens.union(pass.advert.witness, witness);
+                witness = Tokens.union(pass.witness(), witness);
             }
-            delivery.adverts().add(new Advert(entry, effect.born(), witness, route, effect.gate()));
+            Advert advert = new Advert(entry, effect.born(), witness, route, effect.gate());
+            Advert carried = passes.getFirst().advert;
+            // It has only moved from its staged row.
+            advert.parents = route.equals(carried.route) ? carried.parents : 0;
+            delivery.adverts().add(advert);
         }
         delivery.news().addAll(effect.news());
     }

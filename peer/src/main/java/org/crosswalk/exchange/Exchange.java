@@ -160,7 +160,10 @@ public final class Exchange {
             }
             sightings.noteParents(delivery);
             Delivery own = mail.to(self, delivery.row());
-            delivery.adverts().forEach(advert -> advert.by(Advert.Way.RECEIVED).gate = advert.gate.receivedBy(peer));
+            for (Advert advert : delivery.adverts()) {
+                advert.by(Advert.Way.RECEIVED).gate = advert.gate.receivedBy(peer);
+                advert.parents = parentsGivenWith(delivery.row(), advert);
+            }
             own.adverts().addAll(delivery.adverts());
             delivery.news()
                     .forEach(news -> own.news().add(news.behind(news.gate().receivedBy(peer))));
@@ -255,6 +258,16 @@ public final class Exchange {
         }
     }
 
+    /** A patch or a marker travels without its row, and so without that row's parents. */
+    private int parentsGivenWith(RowId row, Advert advert) {
+        return row.kind() == RowId.Kind.ALIAS
+                        || advert.route.isEmpty()
+                        || advert.entry.patch()
+                        || advert.entry.isMarker()
+                ? 0
+                : parts.policy().kinship().givenBy(advert.route.getLast(), row.owner());
+    }
+
     /** An own edit shows at once, but what came back round a cycle must stay until its replacement can be back too. */
     private void keepEchoesUntilSealed(Row row) {
         for (int i = row.oldNews; i < row.news.size(); i++) {
@@ -276,6 +289,7 @@ public final class Exchange {
         boolean isEvidence = advert.way == (isTable ? Advert.Way.LOGGED : Advert.Way.RECEIVED);
         for (Pass pass : isEvidence ? List.<Pass>of() : row.passes) {
             if (advert.restsOn(pass.token)
+                    && !pass.has(Pass.ANCHORS)
                     && (pass.entry().equals(advert.entry) || (isTable && pass.advert.forestalls(advert.entry)))) {
                 return false;
             }

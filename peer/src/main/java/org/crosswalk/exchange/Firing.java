@@ -84,11 +84,11 @@ final class Firing implements Matcher.Sink {
             return;
         }
         Row row = rows[read.atom()];
-        int role = next == 0 ? Pass.CARRIES : Pass.JOINS;
+        int role = next == 0 ? Pass.CARRIES : isVouchedFor(read, row) ? Pass.ANCHORS : Pass.JOINS;
         for (Pass pass : derivation.passes(row, read.column(), role)) {
             if (pass.entry().column() != read.column()
                     || (pass.isStirred ? read.atom() < trigger : !isTriggered && next >= lastChance)
-                    || !(next == 0 ? mayCarry(cell, pass) : mayJoin(pass))) {
+                    || !(next == 0 ? mayCarry(cell, pass) : mayJoin(pass, role))) {
                 continue;
             }
             Value[] bound = read.slot() < 0 || rule.structural().get(read.slot()) ? slots : slots.clone();
@@ -104,14 +104,20 @@ final class Firing implements Matcher.Sink {
         }
     }
 
+    /** Whether the carrier came together with the row that is read. */
+    private boolean isVouchedFor(Rule.Read read, Row row) {
+        return (read.asParent() & derivation.passes().getFirst().advert.parents) != 0
+                && conclusions.kinship().identifying(row.id.owner()).contains(read.column());
+    }
+
     private boolean mayCarry(Rule.Cell cell, Pass pass) {
         boolean isDelete = pass.entry().isMarker() && pass.entry().column() == EXISTS;
         return pass.has(Pass.CARRIES) && (!isDelete || (rule.erases() && cell.column() == EXISTS));
     }
 
     /** A delete finds its way by the rows that it was joined with, even if those were deleted with it. */
-    private boolean mayJoin(Pass pass) {
-        return pass.has(Pass.JOINS)
+    private boolean mayJoin(Pass pass, int role) {
+        return pass.has(role)
                 || (pass.entry().isMarker()
                         && pass.entry().column() == EXISTS
                         && carrier().isMarker());

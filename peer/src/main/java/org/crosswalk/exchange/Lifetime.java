@@ -111,6 +111,19 @@ public record Lifetime(List<Time> bounds) {
         return whole;
     }
 
+    /** Of each spell, the part from the first of these times in it on. */
+    Lifetime fromFirstOf(Lifetime times) {
+        if (times.isEmpty() || times.equals(this)) {
+            return times;
+        }
+        Lifetime parts = NONE;
+        for (int spell = 0; spell < spells(); spell++) {
+            Lifetime within = times.and(of(start(spell), end(spell)));
+            parts = within.isEmpty() ? parts : parts.or(of(within.start(0), end(spell)));
+        }
+        return parts;
+    }
+
     private boolean isApartFrom(Lifetime other) {
         return isEmpty()
                 || other.isEmpty()

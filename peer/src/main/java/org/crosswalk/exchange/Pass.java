@@ -10,6 +10,9 @@ final class Pass {
     /** Rules may read its value. One such pass for each value is enough. */
     static final int JOINS = 2;
 
+    /** It is one of the row's {@link Anchors}, and takes only the value from its advert. */
+    static final int ANCHORS = 4;
+
     final Advert advert;
     final long token;
     final Time born;
@@ -60,6 +63,10 @@ final class Pass {
     }
 
     boolean isEndedBy(News news) {
-        return news.token() == token || advert.restsOn(news.token());
+        return news.token() == token || (roles != ANCHORS && advert.restsOn(news.token()));
+    }
+
+    long[] witness() {
+        return roles == ANCHORS ? Advert.NO_TOKENS : advert.witness;
     }
 }

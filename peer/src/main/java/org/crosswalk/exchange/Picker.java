@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.crosswalk.plan.Distinctions;
 
@@ -54,7 +55,7 @@ final class Picker {
         Passing.decide(row.id, candidates, policy, distinctions);
         Cover cover = new Cover(row, world, seals);
         for (Pass pass : row.passes) {
-            Lifetime life = counts.test(pass.gate)
+            Lifetime life = counts.test(pass.gate) && !pass.has(Pass.ANCHORS)
                     ? Lifetime.of(pass.born, row.end(pass, row.news.size(), counts))
                     : Lifetime.NONE;
             Lifetime unwanted = life.isEmpty() ? life : cover.unwanted(pass, life, candidates);
@@ -82,6 +83,10 @@ final class Picker {
         // Most rows have one entry in each cell, and a pass for each entry.
         if (row.passes.size() > Candidates.contests(candidates).size()) {
             cover.relieve();
+        }
+        Set<Integer> anchored = policy.kinship().identifying(row.id.owner());
+        if (row.id.kind() == RowId.Kind.TABLE && !anchored.isEmpty()) {
+            new Anchors(row, world, counts, this::draw).pick(candidates, anchored);
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.crosswalk.network.Trust;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
+import org.crosswalk.plan.Kinship;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
@@ -15,6 +16,7 @@ import org.crosswalk.value.Values;
 /** One peer's trust policy, and the order that it puts on the entries of a cell. */
 public final class Policy {
     private final Catalogue catalogue;
+    private final Kinship kinship;
     private final int self;
     private final Trust trust;
     private final Set<Integer> distrustedSomewhere = new HashSet<>();
@@ -23,6 +25,7 @@ public final class Policy {
 
     public Policy(Catalogue catalogue, String peer) {
         this.catalogue = catalogue;
+        kinship = new Kinship(catalogue, peer);
         self = Ids.of(peer);
         trust = catalogue.network().peer(peer).trust();
         allRules().forEach(rules -> rules.distrust().forEach(name -> distrustedSomewhere.add(Ids.of(name))));
@@ -32,6 +35,10 @@ public final class Policy {
 
     public int self() {
         return self;
+    }
+
+    Kinship kinship() {
+        return kinship;
     }
 
     Relation relation(RowId row) {

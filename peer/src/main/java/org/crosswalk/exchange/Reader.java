@@ -59,8 +59,8 @@ public final class Reader {
         row.news.addAll(in.list(() -> news(tokens)));
         row.passes.addAll(in.list(() -> {
             int packed = in.integer();
-            Pass pass = new Pass(row.adverts.get(packed >> 3), tokens.at(in.integer()), time(), packed & 3, gate());
-            pass.relieved = (packed & 4) == 0 ? null : gate();
+            Pass pass = new Pass(row.adverts.get(packed >> 4), tokens.at(in.integer()), time(), packed & 7, gate());
+            pass.relieved = (packed & 8) == 0 ? null : gate();
             return pass;
         }));
         row.isStored = true;
@@ -71,11 +71,14 @@ public final class Reader {
     private Advert advert(Tokens tokens) {
         Entry entry = entry();
         Time born = time();
-        Advert.Way way = WAYS[in.octet()];
+        int flags = in.octet();
         long[] witness = new long[in.count()];
         Arrays.setAll(witness, _ -> tokens.at(in.integer()));
-        return new Advert(entry, born, witness, routes.read(in, () -> List.copyOf(in.list(in::fixed32))), gate())
-                .by(way);
+        Advert advert = new Advert(
+                        entry, born, witness, routes.read(in, () -> List.copyOf(in.list(in::fixed32))), gate())
+                .by(WAYS[flags & 3]);
+        advert.parents = flags >> 2;
+        return advert;
     }
 
     private News news(Tokens tokens) {

@@ -56,8 +56,8 @@ public final class Writer {
                 row.passes,
                 gate -> isTable && !gate.visible() ? gate : unlessSealed.apply(gate));
         out.list(row.passes, pass -> {
-            out.number((long) positions.getOrDefault(pass.advert, 0) << 3
-                            | (pass.relieved == null ? 0 : 4)
+            out.number((long) positions.getOrDefault(pass.advert, 0) << 4
+                            | (pass.relieved == null ? 0 : 8)
                             | pass.roles)
                     .number(tokens.position(pass.token));
             time(pass.born);
@@ -73,7 +73,7 @@ public final class Writer {
         out.list(adverts, advert -> {
             entry(advert.entry);
             time(advert.born);
-            out.octet(advert.way.ordinal()).number(advert.witness.length);
+            out.octet(advert.way.ordinal() | advert.parents << 2).number(advert.witness.length);
             for (long token : advert.witness) {
                 out.number(tokens.position(token));
             }

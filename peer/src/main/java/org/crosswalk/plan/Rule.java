@@ -50,8 +50,16 @@ public record Rule(
         }
     }
 
-    /** One cell of one body atom, and the slot that it binds: -1 for the row's existence. */
-    public record Read(int atom, int column, int slot) {}
+    /**
+     * One cell of one body atom, and the slot that it binds: -1 for the row's existence.
+     *
+     * @param asParent the foreign keys by which the carrier's row refers to this one, if the cell is read only to find it
+     */
+    public record Read(int atom, int column, int slot, int asParent) {
+        Read(int atom, int column, int slot) {
+            this(atom, column, slot, 0);
+        }
+    }
 
     /** Whether other transactions than the first may also derive an entry, unseen because it was sent only once. */
     public enum Sharing {

@@ -146,7 +146,15 @@ final class Rules {
                 }
             }
         }
-        return List.copyOf(reads);
+        return reads.stream()
+                .map(read -> read.atom() == carrier.atom() || !(read.slot() < 0 || structural.get(read.slot()))
+                        ? read
+                        : new Read(
+                                read.atom(),
+                                read.column(),
+                                read.slot(),
+                                Kinship.between(atom(carrier.atom()), atom(read.atom()))))
+                .toList();
     }
 
     /** The cell that gives a slot its value. The source of a key column is that of its row. */
