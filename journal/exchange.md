@@ -40,4 +40,4 @@ How a dispute with no stable answer ends has [a page of its own](disputes.md).
 Each exam derives its course. Sending every derivation makes the course's record grow with its exams, and triples the
 messages (reasoned). So the sender keeps an export row that passes one, and runs the join again when that one ends. The price is churn: deleting the
 exam that witnesses a course sends all its exams again, 130 to 190 KB of log for 60 exams two hops on, against 2 KB for an update. A random delete hits
-the witness once in n, so the mean is flat, but deleting oldest first is quadratic.
+the witness once in n, so the mean is flat, but deleting oldest first is quadratic. [Anchors](renewals.md#anchors) have since removed most of that.

@@ -1,0 +1,51 @@
+# Ends that outrun their replacements
+
+**Problem.** On three machines under faults, some grades vanished for a few steps, a conflict's winner lost for a moment, and a few sheets showed without one of their edits. The virtual week had
+not shown that, since it only took campuses offline. With partitions, one-way cuts and power cuts (`StormTest`: 18 peers, 4,000 rows, 250 edits a second, four overlapping
+faults), about a quarter of the seeds did.
+
+The first three traces had one cause. A derivation had lost its witness and had been derived again, and the reader got the end without the replacement:
+
+- The exam by which a course had been sent was deleted. That ended every exam further on. News goes by every route, and the replacement by one.
+- The replacement had come round a ring, and rested on what it was to replace.
+- A correction rested on its row, and by way of a grade scale on the value that it corrected. An older correction of that value came late.
+
+Gates prevent this while a transaction is unsealed. A claim seals it, so its late messages travel without that protection.
+
+| option | outcome |
+|---|---|
+| Keep a claimed transaction in gates until its claims close | A hot row gathers hundreds in an outage, and is picked once for each set of them (reasoned). |
+| Let the old entry linger in the table | Needs the sender to name each entry that it ends for good. A route that came second would have to send that again, or a real delete would linger (reasoned). |
+| Let news act only on adverts of the neighbour that sent it | Ends the short cut that lets two peers of a triangle delete a row (reasoned). |
+| Release nothing of an origin while its backlog drains | A time-out would decide a result. |
+| **Mark news that renews, and park a step that would lose something by it** | Below. An imprecise mark costs a wait, and no wrong answer. |
+| **Let an exam not rest on its course's witness** | [Anchors](#anchors). It removes the first cause for most schemas, and the mark covers the rest. |
+
+A row marks news when an advert that it ends is replaced in the same message, and the mark travels on. `Gaps` then asks what the row would show if marked news did not count
+and all hidden adverts were shown.
+
+| with | seeds with a flicker or a split |
+|---|---|
+| nothing | 59 of 241, on 18 to 42 peers; a few of them false alarms of the audit |
+| the mark | 16 of 155 |
+| also: a waiting transaction's marked news does not count; an edit of a row whose insert has not come waits | 3 of 177 |
+| also: nothing that shows is held again for want of a parent or a value | 3 of 470 |
+
+## Wrong guesses
+
+- We marked the corrections of the third kind as the news arrived. That depends on whether the correction has come yet, so it is now decided when the step is screened.
+- The first version took an old grade for missing when a better one showed in its place.
+- A hidden advert of an origin's later transaction was taken for a replacement, and a delete then waited for the insert that followed it. Leaving such adverts out altogether split sheets, so they are left out only for that question.
+- Stricter screening took the fault test's waits of over ten seconds from 11 to about 38 in 1,000 seeds at first.
+
+## Anchors
+
+A parent row has passes that rest on nothing, and last as long as its existence and its `UNIQUE` values do. In general that would let a cycle keep itself alive. So only a child reads them that
+came by a mapping which gives the parent too: that child is itself a reason for the parent, all the way from its origin. An advert that rests on an anchor does not count towards it.
+
+Whether a child came that way is stored with its advert. Working it out from the mapping would go wrong once the mapping is removed, since news is found by repeating the derivation.
+
+Deleting the witness of a course with 500 exams now sends 838 bytes over two hops (`WitnessTest`). In one seed of the storm, witnesses had 12.9 million tokens in place of 17.7 million.
+
+Three things still rest on the witness: a correction by another campus, which travels without its row; a value that is carried from the course, such as its credits; and the course itself.
+Swapping the witness under a standing pass would cover those, but two such swaps at once can close a cycle that nobody sees (reasoned).
