@@ -50,6 +50,7 @@ class SimulationTest {
                 3088554, // An echo passes in an alias.
                 3013489, // A link is seconds behind, with no fault.
                 3010877, // A later transaction derives an old insert again.
+                3062285, // An advert is void only with an unsealed edit, and must not be forgotten.
                 3015962 // An echo that could not be computed passes in a table.
             })
     void rareCasesMeanWhatTheReferenceSays(long seed) {
