@@ -71,7 +71,8 @@ That went only with the retraction, and a stuck repair holds no transaction.
 | Claim the transaction whenever the repair is stuck | One absent campus would hold all that was sent during a recovery |
 | **The neighbour ends the old copy when it finds that the twin has ended** | It does so under the stamp of that end, just ahead of the retraction on every link, so the news is claimed like any other |
 
-Resent transactions also go latest first. A twin that came before its end was passed on as if it lived, and two hops behind a stuck link it showed.
+Of resent transactions, the news also goes before the adverts. A twin that came before its end was passed on as if it lived, and two hops behind a stuck link it showed.
+Sending the latest transaction first mended that too, but let it overtake the earlier ones of its origin.
 
 **Why not keep the old copies?** If a neighbour simply tied its old passes to the twins, nothing would travel further and nothing could flicker. But copies
 downstream would then rest on a token that only this neighbour can close, so a delete could no longer end the copy of an absent one, which promise 4 demands.

@@ -1,5 +1,6 @@
 package org.crosswalk.recovery;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,9 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.exchange.Carriers;
+import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Resender;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Seals;
@@ -85,8 +88,11 @@ final class Resending {
         if (last != null) {
             batch.put(key(job), last.write(new Encoder()));
             var inFlight = Carriers.extract(chunk.outgoing(), isInFlight, seals);
-            // The latest goes first, so that no twin arrives before its end and is passed on as if it lived.
-            inFlight.reversed().forEach(completion::relay);
+            // News goes first, so that no twin arrives before its end and is passed on as if it lived.
+            inFlight.forEach((stamp, all) ->
+                    completion.relay(stamp, only(all, whole -> new Delivery(whole.row(), List.of(), whole.news()))));
+            inFlight.forEach((stamp, all) ->
+                    completion.relay(stamp, only(all, whole -> new Delivery(whole.row(), whole.adverts(), List.of()))));
             completion.spread(repair, chunk.outgoing());
         }
         return last != null;
@@ -104,6 +110,17 @@ final class Resending {
         batch.forEach(
                 Space.SERIES.key(), (key, _) -> series.add(Decoder.ofKey(key).fixed64()));
         return Longs.toArray(series);
+    }
+
+    private static Map<String, List<Delivery>> only(
+            Map<String, List<Delivery>> outgoing, UnaryOperator<Delivery> part) {
+        return Maps.transformValues(
+                outgoing,
+                deliveries -> deliveries.stream()
+                        .map(part)
+                        .filter(some ->
+                                !(some.adverts().isEmpty() && some.news().isEmpty()))
+                        .toList());
     }
 
     private static Encoder key(int job) {

@@ -2,14 +2,18 @@ package org.crosswalk.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.crosswalk.lab.simulation.script.Case;
 import org.crosswalk.lab.simulation.script.Menu;
 import org.junit.jupiter.api.Test;
 
 class LostDiskSeedsTest {
+    /** Some are long cases, which a cold JVM on a busy machine does not play in the usual time. */
+    private static final long MOST_ENGINE_MS = 60_000;
+
     /** In each, a disk is lost with a delete on its way, and the repair then gets stuck further on. */
     @Test
     void aDeleteThatWasLostWithADiskShowsWithItsTransaction() {
-        requirePasses(2_087_242, 3_008_317, 3_056_359, 3_100_509);
+        requirePasses(2_087_242, 3_008_317, 3_056_359, 3_100_509, 5_025_965);
     }
 
     /** In each, the clock has gone back, and the old copy's first edit is taken back once. */
@@ -26,7 +30,8 @@ class LostDiskSeedsTest {
 
     private static void requirePasses(long... seeds) {
         for (long seed : seeds) {
-            Verdict verdict = Trial.play(seed, Menu.without());
+            Case drawn = Case.drawn(seed, Menu.without());
+            Verdict verdict = Trial.play(drawn, drawn.blueprint().read(), MOST_ENGINE_MS);
             assertThat(verdict.kind()).as(verdict::describe).isEmpty();
         }
     }
