@@ -88,11 +88,13 @@ final class Gaps {
                 && !entry.value().equals(after.get(entry.column()));
     }
 
-    /** Whether the cell shows an older value. */
+    /** Whether the cell shows an older value, or no real one. */
     private boolean lacks(Entry entry) {
         Spell shown = actor.view.shown(entry.column());
         return entry.value().isReal()
-                && (shown == null || shown.entry().source().isBefore(entry.source()));
+                && (shown == null
+                        || !shown.entry().value().isReal()
+                        || shown.entry().source().isBefore(entry.source()));
     }
 
     private Fault fault(Unit blamed) {

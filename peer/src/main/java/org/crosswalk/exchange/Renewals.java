@@ -125,8 +125,12 @@ public final class Renewals {
         return row.adverts.subList(known, row.adverts.size()).stream()
                 .filter(advert -> !advert.restsOn(item.token()))
                 .anyMatch(advert -> ended.values().stream()
-                        .anyMatch(old -> saysTheSame(old, advert)
-                                && !item.at().max(old.born).stamp().isBefore(advert.bornIn())));
+                                .anyMatch(old -> saysTheSame(old, advert)
+                                        && !item.at().max(old.born).stamp().isBefore(advert.bornIn()))
+                        && outlives(
+                                row,
+                                advert,
+                                end -> !item.at().stamp().isBefore(end.at().stamp())));
     }
 
     private static boolean outlives(Row row, Advert advert, Predicate<News> counts) {

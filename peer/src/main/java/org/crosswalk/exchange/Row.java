@@ -151,6 +151,7 @@ public final class Row {
                 .filter(advert -> advert.restsOn(hidden.token()))
                 .anyMatch(advert -> news.stream()
                         .anyMatch(item -> item.gate().visible()
+                                && !item.renews()
                                 && hidden.at().isBefore(item.at())
                                 && advert.restsOn(item.token())));
     }
