@@ -20,9 +20,9 @@ record Cell(Topic topic, String student, String rest) {
         FACULTY,
         CREDITS;
 
-        /** The others stand in many rows at some campuses and in none at others, and are left to the final check. */
+        /** Credits stand in the exams of many students, and are left to the final check. */
         boolean isFollowed() {
-            return this != FACULTY && this != CREDITS;
+            return this != CREDITS;
         }
     }
 
@@ -64,6 +64,11 @@ record Cell(Topic topic, String student, String rest) {
 
     private static String natural(@Nullable Object key, IntFunction<String> ofSurrogate) {
         return key instanceof Integer id ? ofSurrogate.apply(id) : String.valueOf(key);
+    }
+
+    /** The cell that edits set. Some campuses show a copy of a student's faculty on each exam, told apart by its course. */
+    Cell original() {
+        return topic == Topic.FACULTY ? new Cell(topic, student, "") : this;
     }
 
     @Override

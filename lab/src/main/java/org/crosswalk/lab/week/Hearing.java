@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.crosswalk.lab.week.Timeline.Change;
 import org.crosswalk.lab.week.Writes.Write;
 
@@ -41,15 +42,25 @@ final class Hearing {
     }
 
     void judge() {
-        timeline.cells().forEach(this::judgeChanges);
+        timeline.cells().stream().filter(this::isJudged).forEach(this::judgeChanges);
         due.forEach(this::judgeDelivery);
     }
 
+    /** An exam whose delete is held keeps its old faculty, and no later change of faculty touches it. */
+    private boolean isJudged(Cell cell) {
+        return cell.topic() != Cell.Topic.FACULTY
+                || writes.of(new Cell(Cell.Topic.GRADE, cell.student(), cell.rest())).stream()
+                        .noneMatch(write -> write.value().equals(Cell.ABSENT));
+    }
+
     private void judgeChanges(Cell cell) {
-        List<Write> later = writes.of(cell);
+        List<Write> later = writes.of(cell.original());
         List<Change> changes = timeline.changes(cell);
         for (Change change : changes) {
             int step = change.step();
+            if (comesOrGoesWithAnExam(cell, change)) {
+                continue;
+            }
             List<Write> fitting = later.stream()
                     .filter(write -> write.value().equals(change.value()))
                     .toList();
@@ -75,6 +86,13 @@ final class Hearing {
             }
             later = later.subList(later.indexOf(cause) + 1, later.size());
         }
+    }
+
+    /** A faculty may travel on exams, so only a change from one faculty to another needs a write of its own. */
+    private boolean comesOrGoesWithAnExam(Cell cell, Change change) {
+        return cell.topic() == Cell.Topic.FACULTY
+                && (change.value().equals(Cell.ABSENT)
+                        || timeline.valueAt(cell, change.step() - 1).equals(Cell.ABSENT));
     }
 
     private boolean bringsStudent(int step, String student) {
@@ -143,15 +161,35 @@ final class Hearing {
                 || changes.stream().anyMatch(change -> change.value().equals(Cell.ABSENT))) {
             return false;
         }
-        int appeared = changes.getFirst().step();
+        Change first = changes.getFirst();
         List<Write> all = writes.of(insert.cell());
-        return all.subList(0, all.indexOf(insert)).stream().anyMatch(write -> appeared == 0 || names(appeared, write));
+        List<Write> earlier = all.subList(0, all.indexOf(insert));
+        return !earlier.isEmpty()
+                && (first.step() == 0
+                        || earlier.stream().anyMatch(write -> names(first.step(), write))
+                        || (couldBeOlderRow(first.value(), earlier) && cameWithEarlier(first.step(), insert)));
+    }
+
+    /** The value of a row from before the run is not known here. */
+    private static boolean couldBeOlderRow(String value, List<Write> earlier) {
+        return !earlier.getFirst().inserts()
+                || earlier.stream().anyMatch(write -> write.value().equals(value));
+    }
+
+    /** The step brings the student's rows by a transaction that is older than this write. */
+    private boolean cameWithEarlier(int step, Write write) {
+        String student = write.cell().student();
+        return bringsStudent(step, student)
+                && writes.about(student).stream()
+                        .takeWhile(other -> other.transaction() != write.transaction())
+                        .anyMatch(other -> names(step, other));
     }
 
     /** It restores what an earlier write had changed, or deletes a row that an enrolment was about to bring. */
     private boolean undoesAnother(Write write) {
-        boolean isRestoring = writes.of(write.cell()).indexOf(write) > 0
-                && timeline.valueAt(write.cell(), NEVER).equals(write.value());
+        List<String> last = valuesAt(write.cell(), NEVER);
+        boolean isRestoring =
+                writes.of(write.cell()).indexOf(write) > 0 && last.stream().allMatch(write.value()::equals);
         return isRestoring
                 || (write.value().equals(Cell.ABSENT)
                         && timeline.changes(write.cell()).isEmpty());
@@ -182,8 +220,17 @@ final class Hearing {
     }
 
     private boolean shows(Write write, int step) {
-        String value = timeline.valueAt(write.cell(), step);
-        return writes.from(write).stream().anyMatch(other -> other.value().equals(value));
+        List<String> fitting = writes.from(write).stream().map(Write::value).toList();
+        return fitting.containsAll(valuesAt(write.cell(), step));
+    }
+
+    /** One value, but for a faculty, which has one for each row that shows it. */
+    private List<String> valuesAt(Cell cell, int step) {
+        return timeline.copies(cell).stream()
+                .filter(this::isJudged)
+                .map(copy -> timeline.valueAt(copy, step))
+                .filter(value -> cell.topic() != Cell.Topic.FACULTY || !value.equals(Cell.ABSENT))
+                .toList();
     }
 
     private String describe(Transaction transaction) {
@@ -206,8 +253,11 @@ final class Hearing {
                                 campus.name(),
                                 what,
                                 cell,
-                                timeline.changes(cell),
-                                writes.of(cell),
+                                timeline.copies(cell.original()).stream()
+                                        .map(copy -> timeline.changes(copy).toString())
+                                        .distinct()
+                                        .collect(Collectors.joining(" and ")),
+                                writes.of(cell.original()),
                                 enrolled.isEmpty() ? "" : ", enrolled by " + enrolled)));
     }
 }

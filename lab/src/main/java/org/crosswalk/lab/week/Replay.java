@@ -1,5 +1,7 @@
 package org.crosswalk.lab.week;
 
+import static org.crosswalk.lab.week.Family.Trait.FACULTY_ON_EXAM;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -70,20 +72,32 @@ final class Replay {
             Value first = change.key().getFirst();
             Value last = change.key().getLast();
             if (table.equals(words.exam())) {
+                String course = naturalKey(words.course(), words.code(), last);
                 values.put(
-                        new Cell(Cell.Topic.GRADE, student(first), naturalKey(words.course(), words.code(), last)),
+                        new Cell(Cell.Topic.GRADE, student(first), course),
                         family.scale().letter(text(row.get(change.table().position(words.grade())))));
+                if (family.has(FACULTY_ON_EXAM)) {
+                    values.put(new Cell(Cell.Topic.FACULTY, student(first), course), faculty(change.table(), row));
+                }
             } else if (table.equals(words.enrolment())) {
                 values.put(new Cell(Cell.Topic.ENROLMENT, student(first), text(last)), Cell.PRESENT);
             } else if (table.equals(words.student())) {
                 values.put(
                         new Cell(Cell.Topic.NAME, student(first), ""),
                         text(row.get(change.table().position("name"))));
+                if (!family.has(FACULTY_ON_EXAM)) {
+                    values.put(new Cell(Cell.Topic.FACULTY, student(first), ""), faculty(change.table(), row));
+                }
             } else if (table.equals(Schema.CATALOGUE)) {
                 values.put(new Cell(Cell.Topic.PROGRAMME, "", text(first)), text(row.getLast()));
             }
         }
         return values;
+    }
+
+    /** A placeholder counts as no faculty. */
+    private static String faculty(Table table, List<Value> row) {
+        return row.get(table.position("faculty")) instanceof Value.Text(String text) ? text : Cell.ABSENT;
     }
 
     private String student(Value key) {

@@ -1,7 +1,9 @@
 package org.crosswalk.lab.week;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,6 +23,7 @@ final class Timeline {
 
     private final ListMultimap<String, Integer> naming = ArrayListMultimap.create();
     private final Map<Cell, List<Change>> changes = new HashMap<>();
+    private final SetMultimap<Cell, Cell> faculties = LinkedHashMultimap.create();
 
     /** The steps that stand for all that the stream had skipped, each with the time by which it had happened. */
     private final NavigableMap<Integer, Long> gaps = new TreeMap<>();
@@ -30,6 +33,9 @@ final class Timeline {
         values.forEach((cell, value) -> {
             if (!value.equals(valueAt(cell, step))) {
                 changes.computeIfAbsent(cell, _ -> new ArrayList<>(1)).add(new Change(step, value));
+                if (cell.topic() == Cell.Topic.FACULTY) {
+                    faculties.put(cell.original(), cell);
+                }
             }
         });
     }
@@ -53,6 +59,11 @@ final class Timeline {
 
     Collection<Cell> cells() {
         return changes.keySet();
+    }
+
+    /** Where this peer has shown what edits set in this cell. */
+    Collection<Cell> copies(Cell cell) {
+        return cell.topic() == Cell.Topic.FACULTY ? faculties.get(cell) : List.of(cell);
     }
 
     List<Change> changes(Cell cell) {

@@ -128,6 +128,76 @@ class HearingTest {
     }
 
     @Test
+    void norHasOneWhoseRowCameWithAnEarlierEnrolment() {
+        reenterAfterEnrolment("F");
+        assertThat(found()).isEmpty();
+    }
+
+    @Test
+    void butItHasIfTheRowCameWithItsValue() {
+        reenterAfterEnrolment("A");
+        assertThat(found()).contains(MISSING);
+    }
+
+    private void reenterAfterEnrolment(String cameWith) {
+        send("first", enter("cy", 10));
+        send("enrol", Edit.insert("enrolment", Map.of("student", "cy", "campus", "home")));
+        send("deleted", delete("cy"));
+        send("again", enter("cy", cameWith.equals("F") ? 10 : 95));
+        send("last", correct("cy", 85));
+        timeline.step(
+                steps++,
+                List.of("enrol"),
+                Map.of(new Cell(Cell.Topic.ENROLMENT, "cy", "home"), Cell.PRESENT, grade("cy"), cameWith));
+        step("last", Map.of("cy", "B"));
+    }
+
+    @Test
+    void aFacultyThatReturnsUnseenNeedsNoName() {
+        faculties("", "Law", "Law");
+        send("away", move("Music"));
+        send("back", move("Law"));
+        assertThat(found()).isEmpty();
+        assertThat(rightlyUnnamed).containsExactlyInAnyOrder("away", "back");
+    }
+
+    @Test
+    void aFacultyThatNeverShowsIsMissingAfterAGapToo() {
+        faculties("", "Law", "Law");
+        send("t1", move("Music"));
+        timeline.gap(steps, 1);
+        assertThat(found()).containsExactly(MISSING);
+    }
+
+    @Test
+    void aFacultyChangesOnAllExamsAtOnce() {
+        faculties("", "Law", "Law");
+        send("t1", move("Music"));
+        faculties("t1", "Music", "Law");
+        faculties("t1", "Music", "Music");
+        assertThat(found()).containsExactly(SPLIT);
+    }
+
+    @Test
+    void anExamWhoseDeleteIsHeldKeepsItsFaculty() {
+        faculties("", "Law", "Law");
+        send("held", delete("ada"));
+        send("t2", move("Music"));
+        faculties("t2", "Law", "Music");
+        step("held", Map.of("ada", ABSENT));
+        assertThat(found()).isEmpty();
+    }
+
+    @Test
+    void aFacultyMayNotGoBack() {
+        faculties("", "Law", "Law");
+        send("t1", move("Music"));
+        faculties("t1", "Music", "Music");
+        faculties("", "Music", "Law");
+        assertThat(found()).containsExactly(WENT_BACK);
+    }
+
+    @Test
     void aGradeMayWaitForItsEnrolmentButNoLonger() {
         send("enrol", Edit.insert("enrolment", Map.of("student", "cy", "campus", "home")));
         send("sheet", enter("cy", 95), correct("ada", 95));
@@ -159,6 +229,22 @@ class HearingTest {
 
     private static Edit delete(String student) {
         return Edit.delete("exam", Map.of("student", student, "course", "K"));
+    }
+
+    private static Edit move(String faculty) {
+        return Edit.update("student", Map.of(Family.CLASSIC.words().number(), "ada"), "faculty", faculty);
+    }
+
+    /** A step in which two exams of ada show these faculties. */
+    private void faculties(String named, String first, String second) {
+        timeline.step(
+                steps++,
+                List.of(named),
+                Map.of(
+                        new Cell(Cell.Topic.FACULTY, "ada", "K"),
+                        first,
+                        new Cell(Cell.Topic.FACULTY, "ada", "L"),
+                        second));
     }
 
     private static Cell grade(String student) {
