@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -32,6 +33,11 @@ final class Browser implements AutoCloseable {
     final ChromeDriver driver;
 
     Browser() {
+        this(Path.of(System.getProperty("user.home")));
+    }
+
+    /** It finds the authorities that it trusts under this home folder. */
+    Browser(Path home) {
         Optional<File> program = Stream.of(System.getenv("PATH").split(File.pathSeparator))
                 .map(folder -> new File(folder, "chromedriver"))
                 .filter(File::canExecute)
@@ -46,6 +52,7 @@ final class Browser implements AutoCloseable {
         }
         driver = new ChromeDriver(
                 new ChromeDriverService.Builder()
+                        .withEnvironment(Map.of("HOME", home.toString()))
                         .usingDriverExecutable(program.orElseThrow(() -> new AssertionError("CI needs chromedriver")))
                         .build(),
                 options);
