@@ -8,24 +8,44 @@ if the new definition had always been there, while some peers are offline and ot
 | option | why not, or why |
 |---|---|
 | Every peer recovers, as from a lost disk | Right, and needs no new code. But no peer would answer until the last laptop had been online |
-| Every peer keeps what it had received, works out its rows alone, and repairs each link | Built first, and still the general case. It cost the same for one new laptop as for anything else: 12 peers with 300,000 rows answered after 73 s, and were still resending at 167 s |
-| Change all rows in place, whatever the change | Every reader of a row would have to cope with peers and mappings that no longer exist. Weighed on paper only |
-| **Keep the rows if nothing that they rest on has changed; otherwise the second** | Growth, the usual change, then costs one pass over the rows and no traffic but for the new mapping |
+| A peer keeps what it had received, works out its rows alone, and repairs each link. One whose rules only grow keeps its rows | Built first. It refused edits meanwhile, every row downstream got new tokens, and a removal made every peer do so |
+| Give each mapping a token, and close that | Nine bytes in every witness from then on. A changed mapping would still renew all its rows downstream, also those that it leaves alone. Weighed on paper |
+| The source fires the old rule and the new, and sends the difference | It must keep every old plan until the last neighbour has been back. Weighed on paper |
+| **The source gives the table everything again. The target ticks off what comes, and takes back the rest** | An advert that is the same as before is no news, so only the difference goes further. It costs nothing until a rule changes |
 
-Which changes are harmless cannot be read off the text, since a mapping far away can alter how a rule here names its placeholders. So a
-peer's *footing* is a set of hashed facts about its **compiled** plan, its tables, trust, and the ids in use. If the new set contains the old, the store stays.
-Two things cannot be hashed. Which rival values a rule tells apart is code, so rows with rivals are simply picked again. And a former neighbour
-that comes back may hold rows under tokens that were dropped meanwhile: 3 of 400 random histories ended with stale rows until that forced a rebuild.
+The second and the last were measured in the same way, once each, on [the manual's network](../docs/changes.md#how-long-it-takes) under five edits a second:
 
-The figures are in [the manual](../docs/changes.md#how-long-it-takes). Removing anything still rebuilds every peer, and each hop's retraction then passes through all
-the rows downstream. Catalogue entries for what is gone would avoid that, and are the next step.
+| | at rest after | slowest answer | median and slowest arrival |
+|---|---|---|---|
+| change one mapping, by rebuilding | 130 s | 12 s | 53 s, 114 s |
+| the same, by an inventory | 18 s | 1.5 s | 0.14 s, 2.9 s |
+| retire a campus, by rebuilding | not within 300 s | 53 s | 267 s, 418 s |
+| the same, in place | 12 s | 1.5 s | 0.28 s, 3.1 s |
+
+Which rules have changed cannot be read off the text, since a mapping far away can alter how a rule here names its placeholders. So a peer's *footing* is a
+set of hashed facts about its **compiled** plan. Which rival values a rule tells apart is code, and cannot be hashed, so rows with rivals are simply picked again.
+
+One repair for a whole table would show it in one step, but it holds back its origin's seals until it is done. So the work goes in small repairs. In the store's order
+children would come before their parents and be held, so the rows are first sorted by the transaction that made them.
+
+A change of a table touches only admission. It is still done before the peer answers, because a read must not break the new constraint, and the index of a new
+`UNIQUE` rule has room for one row in each slot. That costs 12 s for 54,000 rows, about what rebuilding did.
 
 ## Transactions in flight
 
-A rebuild drops messages, which would be misread. With restarts under other definitions injected, 59 of 400 seeds showed a transaction in parts or out of
-order. Each dropped message now leaves a claim, and a rebuilt peer claims each link until it has repaired it. The rest were the faults of
-[any repair](recovery.md#showing-a-repair). One wrong guess: that sending an origin's later transactions after its stuck one would keep their order. A new
-edit can leave before the repair does, so a receiver has to give each resent value to the transaction that made it.
+A rebuild dropped the messages and left claims in their place. One in 500 seeds with marks still showed a delete after the rest of its transaction, and the simulator had
+to skip a change at a peer with two unanswered edits, whose steps were lost. Now messages, gates, claims and steps all stay. Columns are only ever appended, so an old message
+is never misread. The price is that a row which was queued under a wider filter still leaves.
+
+What the simulator and `RandomChangesTest` found on the way:
+
+| fault | remedy |
+|---|---|
+| A leaf took back a renamed mapping's rows before it had the seal that shows their twins | An inventory names its last repair, and counts only when that shows |
+| A mapping was renamed back before its old rows had gone, and both copies went | A copy goes for its name only if its twin is there |
+| A transaction of an origin that was retired or cut off stayed listed for want of a seal | Such an origin's transactions all count as sealed |
+| An export kept a column that its rule no longer gave, and the target hung up on it | Exports are dropped when the cells of their head change |
+| A former neighbour came back to a peer that had lost its disk meanwhile, and took its messages for old ones | The peer starts over once more |
 
 ## Getting it to the peers
 
@@ -38,4 +58,4 @@ edit can leave before the repair does, so a receiver has to give each resent val
 
 The copy first lay under `secrets/`, which is writable anyway. Folders that shared their secrets then took up each other's definitions.
 
-The first preview compiled both plans for every peer, and took 53 s for 300. It now compiles them only next to the change.
+The first preview compiled both plans for every peer to tell who would rebuild, and took 53 s for 300. It now compiles none.

@@ -20,7 +20,7 @@ record Preview(Change change, boolean showsAll, PrintWriter out) {
         print(
                 "These lose every row that was entered at them, at all peers",
                 change.peers().removed());
-        print("These check all their rows again, and answer nobody meanwhile", change.rechecks());
+        print("These go through their rows first, and answer nobody meanwhile", change.rechecks());
     }
 
     private void print(String things, Change.Difference difference, String changes) {

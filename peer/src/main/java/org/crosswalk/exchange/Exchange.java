@@ -75,6 +75,7 @@ public final class Exchange {
                 parts,
                 picker,
                 indexes,
+                stops,
                 conclusions,
                 exports,
                 aliases,

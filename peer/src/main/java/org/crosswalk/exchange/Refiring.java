@@ -47,6 +47,7 @@ public final class Refiring {
         neighbours = new HashSet<>(peers);
         neighbours.remove(refit.self);
         agenda = new Agenda(parts.batch(), false);
+        Set<Integer> refired = new HashSet<>(refit.stops.mappings());
         for (Rule rule : refit.plan.rules()) {
             Relation target = rule.target();
             String peer = target == null ? refit.self : target.peer();
@@ -59,8 +60,12 @@ public final class Refiring {
                 if (rule.group() != null) {
                     exported.put(rule.id(), route);
                 }
+            } else {
+                refired.remove(rule.mapping());
             }
         }
+        // Those that are still stopped will be noted again.
+        refired.forEach(refit.stops::remove);
     }
 
     /** What the next few rows give, which may be nothing, or null at the end. */

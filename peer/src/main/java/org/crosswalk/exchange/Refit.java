@@ -13,6 +13,7 @@ public final class Refit {
     final Exchange.Parts parts;
     final Picker picker;
     final Indexes indexes;
+    final Stops stops;
     final Conclusions conclusions;
     final Exports exports;
     final Aliases aliases;
@@ -30,6 +31,7 @@ public final class Refit {
             Exchange.Parts parts,
             Picker picker,
             Indexes indexes,
+            Stops stops,
             Conclusions conclusions,
             Exports exports,
             Aliases aliases,
@@ -45,6 +47,7 @@ public final class Refit {
         this.parts = parts;
         this.picker = picker;
         this.indexes = indexes;
+        this.stops = stops;
         this.conclusions = conclusions;
         this.exports = exports;
         this.aliases = aliases;

@@ -6,7 +6,7 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Space;
 
-/** The ids of the mappings at which the chase has ever been stopped. */
+/** The ids of the mappings at which the chase has been stopped since their rules last changed. */
 final class Stops {
     private final Batch batch;
     private final Set<Integer> mappings = new TreeSet<>();
@@ -26,6 +26,11 @@ final class Stops {
             batch.onUndo(() -> mappings.remove(mapping));
             batch.put(Space.STOPPED.key().fixed32(mapping), Batch.NOTHING);
         }
+    }
+
+    void remove(int mapping) {
+        mappings.remove(mapping);
+        batch.delete(Space.STOPPED.key().fixed32(mapping));
     }
 
     Set<Integer> mappings() {

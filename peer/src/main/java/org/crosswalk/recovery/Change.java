@@ -70,7 +70,7 @@ public record Change(Network before, Network after) {
                 .toList();
     }
 
-    /** The peers that check all their rows again before they answer, since one of their tables changes. */
+    /** The peers that go through their rows before they answer again, since one of their tables changes. */
     public SortedSet<String> rechecks() {
         return tables().changed().stream().map(Change::peerOf).collect(Collectors.toCollection(TreeSet::new));
     }

@@ -22,7 +22,7 @@ public record Chores(Batch batch) {
         WITHDRAW,
         /** Admit all rows again, under new constraints. */
         READMIT,
-        /** And begin a new series of steps, since the old ones lack a column. */
+        /** Give the rows that show a new column, and begin a new series of steps. */
         WIDEN
     }
 

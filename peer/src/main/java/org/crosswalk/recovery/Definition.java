@@ -1,5 +1,6 @@
 package org.crosswalk.recovery;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
@@ -18,7 +19,6 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
-import org.crosswalk.value.Expression;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -92,9 +92,16 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
 
     /** All of a table that bears on rows. */
     static List<Object> meaning(Table table) {
-        List<Expression> checks =
-                table.checks().stream().map(Table.Check::condition).toList();
-        return List.of(table.name(), table.columns(), table.key(), table.uniques(), table.foreignKeys(), checks);
+        return List.of(table.name(), table.columns(), constraints(table));
+    }
+
+    /** Apart from those of single columns. */
+    static List<Object> constraints(Table table) {
+        return List.of(
+                table.key(),
+                table.uniques(),
+                table.foreignKeys(),
+                Lists.transform(table.checks(), Table.Check::condition));
     }
 
     static @Nullable Definition stored(Batch batch) {

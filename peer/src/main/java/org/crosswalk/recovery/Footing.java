@@ -3,6 +3,7 @@ package org.crosswalk.recovery;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
@@ -71,10 +72,7 @@ record Footing(Map<Fact, Long> hashes) {
                         new TreeSet<>(trust.general().distrust()).toString());
             }
             if (rule.group() != null) {
-                said.put(
-                        new Fact(Kind.EXPORT, id, rule.id()),
-                        Arrays.asList(rule.mapping(), target, rule.key(), rule.group())
-                                .toString());
+                said.put(new Fact(Kind.EXPORT, id, rule.id()), shapeOf(rule));
             }
         }
         plan.identifiers()
@@ -85,9 +83,11 @@ record Footing(Map<Fact, Long> hashes) {
             Table table = relation.table();
             said.put(
                     new Fact(Kind.READING, id, relation.id()), spills.get(relation) + " " + parents.get(relation.id()));
-            said.put(
-                    new Fact(Kind.CONSTRAINTS, id, relation.id()),
-                    Definition.meaning(table).toString());
+            // A column that may be NULL and has no default changes nothing but the width.
+            List<Table.Column> strict = table.columns().stream()
+                    .filter(column -> column.notNull() || column.defaultValue().isReal())
+                    .toList();
+            said.put(new Fact(Kind.CONSTRAINTS, id, relation.id()), strict + " " + Definition.constraints(table));
             for (Table.ForeignKey key : table.foreignKeys()) {
                 Relation parent = catalogue.relation(self, key.parent());
                 if (!key.parentColumns().equals(parent.table().key())) {
@@ -99,8 +99,9 @@ record Footing(Map<Fact, Long> hashes) {
             }
             said.put(
                     new Fact(Kind.DEFAULTS, id, relation.id()),
-                    table.columns().stream()
-                            .map(Table.Column::defaultValue)
+                    strict.stream()
+                            .filter(column -> column.defaultValue().isReal())
+                            .map(column -> column.name() + " " + column.defaultValue())
                             .toList()
                             .toString());
             said.put(
@@ -144,6 +145,14 @@ record Footing(Map<Fact, Long> hashes) {
 
     boolean has(Fact fact) {
         return hashes.containsKey(fact);
+    }
+
+    /** An export may pass what it has kept at any time, so that must be something that the target still lets in. */
+    private static String shapeOf(Rule rule) {
+        List<String> cells = Lists.transform(
+                rule.cells(), cell -> cell.column() + " " + (cell.term().slots().isEmpty() ? cell.term() : ""));
+        return Arrays.asList(rule.mapping(), rule.target(), rule.key(), rule.group(), cells)
+                .toString();
     }
 
     private static Encoder key() {

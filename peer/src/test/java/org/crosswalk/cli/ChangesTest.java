@@ -49,7 +49,7 @@ class ChangesTest {
         assertThat(run(0, "apply", net, "--preview"))
                 .contains("Adds peers: west", "Adds tables: north.note", "Adds mappings: south_students_west")
                 .contains("Rows may change in: west.student\n")
-                .doesNotContain("check all their rows");
+                .doesNotContain("answer nobody");
         assertThat(run(1, "sql", net, "north", "SELECT * FROM note")).contains("note");
 
         String pid = site.pid("north");

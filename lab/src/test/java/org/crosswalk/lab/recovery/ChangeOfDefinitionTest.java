@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.engine.Engine;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
@@ -16,7 +18,9 @@ import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 import org.junit.jupiter.api.Test;
@@ -84,6 +88,83 @@ class ChangeOfDefinitionTest {
     }
 
     @Test
+    void aPlainColumnIsNullInOldRows() {
+        begin();
+        redefine(network(ALL, ", note TEXT", FROM_EAST + TO_SOUTH), "east", "north", "south");
+        assertThat(cluster.host("north").tables().rows("exam").values())
+                .hasSize(2)
+                .allMatch(row -> row.size() == 3 && row.getLast().equals(Value.NULL));
+    }
+
+    @Test
+    void peersTakeEditsWhileAMappingIsRemovedAndItsRowsGoBitByBit() {
+        cluster.startAll();
+        IntStream.range(0, 1_000).forEach(id -> insert("east", id, 5));
+        cluster.runUntilQuiet();
+        long step = cluster.host("south").engine().lastStep();
+        for (String peer : ALL) {
+            cluster.host(peer).redefine(network(ALL, "", TO_SOUTH));
+            cluster.host(peer).start();
+        }
+        insert("north", 2_000, 6);
+        cluster.runUntilQuiet();
+        assertThat(rows("south")).containsExactly("2000 6");
+        assertThat(cluster.host("south").engine().steps(step, 100).orElseThrow())
+                .allMatch(each -> each.changes().size() < 1_000);
+    }
+
+    @Test
+    void aRowThatAChangedMappingLeavesAloneKeepsItsDerivation() {
+        begin();
+        insert("east", 3, 9);
+        cluster.runUntilQuiet();
+        Engine south = cluster.host("south").engine();
+        long series = south.stepSeries();
+        long step = south.lastStep();
+        List<Explanation.Source> before = why("south", 1).existence();
+
+        redefine(
+                network(
+                        ALL,
+                        "",
+                        FROM_EAST.replace("grade: g).", "grade: CASE WHEN g > 8 THEN 8 ELSE g END).") + TO_SOUTH),
+                "east",
+                "north",
+                "south");
+        south = cluster.host("south").engine();
+        assertThat(rows("south")).containsExactlyInAnyOrder("1 5", "2 6", "3 8");
+        assertThat(why("south", 1).existence()).isEqualTo(before);
+        assertThat(south.stepSeries()).isEqualTo(series);
+        assertThat(south.steps(step, 10).orElseThrow()).flatMap(Step::changes).hasSize(1);
+    }
+
+    @Test
+    void aRetiredPeersRowsGoWhileTheirRelayIsAwayAndComeBackWithIt() {
+        begin();
+        cluster.host("north").kill();
+        redefine(network(List.of("north", "south"), "", TO_SOUTH), "south");
+        assertThat(rows("south")).containsExactly("2 6");
+
+        // North has never heard of that.
+        cluster.host("north").start();
+        redefine(network(ALL, "", FROM_EAST + TO_SOUTH), "south");
+        assertThat(rows("south")).containsExactlyInAnyOrder("1 5", "2 6");
+    }
+
+    @Test
+    void aColumnThatAMappingNoLongerGivesIsTakenOutOfTheQueue() {
+        cluster.startAll();
+        cluster.host("south").kill();
+        insert("north", 2, 6);
+        cluster.runUntilQuiet();
+        redefine(network(ALL, "", FROM_EAST + TO_SOUTH.replace(", grade: g", "")), "east", "north", "south");
+        assertThat(cluster.host("south").engine().steps(0, 10).orElseThrow())
+                .flatMap(Step::changes)
+                .isNotEmpty()
+                .noneMatch(change -> String.valueOf(change.row()).contains(new Value.Int(6).toString()));
+    }
+
+    @Test
     void aChangeThatTheLogCannotFollowIsRefusedAndLosesNothing() {
         begin();
         Host north = cluster.host("north");
@@ -114,6 +195,12 @@ class ChangeOfDefinitionTest {
                 cluster.host(peer).tables().peer().tables().get("exam"));
         Edit edit = new Edit.Insert(exam, Map.of(0, new Value.Int(id), 1, new Value.Int(grade)));
         assertThat(cluster.commit(peer, null, List.of(edit))).isInstanceOf(Outcome.Committed.class);
+    }
+
+    private Explanation why(String peer, int id) {
+        Host host = cluster.host(peer);
+        return host.engine()
+                .why(Objects.requireNonNull(host.tables().peer().tables().get("exam")), List.of(new Value.Int(id)));
     }
 
     private List<String> rows(String peer) {

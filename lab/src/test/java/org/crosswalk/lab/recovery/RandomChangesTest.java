@@ -63,6 +63,13 @@ class RandomChangesTest {
     }
 
     @Test
+    void aDiskIsLostWhileAChangeIsFollowed() {
+        for (long seed = 0; seed < SEEDS; seed++) {
+            new Play(seed).changeAndWipe();
+        }
+    }
+
+    @Test
     void manyPeersAreOldCopiesAtOnce() {
         for (long seed = 0; seed < SEEDS; seed++) {
             new Play(seed).restoreMany();
@@ -96,6 +103,25 @@ class RandomChangesTest {
                         redefine(host, variant());
                     }
                     redefine(host, next);
+                }
+                edit(6);
+                settle(next);
+            }
+        }
+
+        void changeAndWipe() {
+            cluster.startAll();
+            edit(8);
+            settle(whole);
+            for (Network next : List.of(variant(), variant(), whole)) {
+                hosts.forEach(host -> redefine(host, next));
+                Host struck = hosts.get(random.nextInt(hosts.size()));
+                // Deposits that a former neighbour keeps are out of reach.
+                cluster.runUntil(
+                        () -> !struck.isUp() || struck.engine().status().onOneDisk() == 0, Cluster.QUIET_MS);
+                if (struck.isUp() && struck.engine().status().onOneDisk() == 0) {
+                    struck.wipe();
+                    struck.start();
                 }
                 edit(6);
                 settle(next);
