@@ -273,6 +273,8 @@ public final class Completion {
         link.heardAtMs = nowMs;
         link.unsentThere = frame.unsent();
         link.outbox.noteReceipt(frame.received(), frame.taken(), nowMs);
+        // An heir may have sealed for this peer, but no will names what is still queued for a leaf.
+        frame.seals().removeIf(launcher::isAheadOfFlights);
         notary.hear(frame);
         for (long sequence : frame.acknowledged()) {
             Outbox.Unsettled settled = link.outbox.acknowledge(sequence, sequence > frame.taken());

@@ -117,6 +117,11 @@ final class Launcher {
                 flights.isEmpty() ? batch.counter(queued() > 0 ? LAUNCHED : COMMITTED) : flights.firstKey() - 1, self);
     }
 
+    /** Whether a seal covers an own transaction that is still under way. */
+    boolean isAheadOfFlights(Stamp seal) {
+        return seal.origin() == self && flights.floorKey(seal.clock()) != null;
+    }
+
     /** Gives a neighbour the claims that would let it seal every transaction up to its own latest, if this peer vanished. */
     void bequeath(Link heir, Map<Integer, Link> links, List<Claim> frame) {
         NavigableMap<Long, Flight> untold = flights.tailMap(heir.willsTold, false);
