@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosswalk.engine.Engine;
@@ -33,6 +35,9 @@ final class OwnEditsShowAtOnce implements Checker {
     /** The attempts during which their peer has lifted a hold. */
     private final Set<Attempt> lifting = new HashSet<>();
 
+    /** A peer may stop between taking a step and publishing it, and then start over. A retry is answered only after that. */
+    private final Map<String, NavigableMap<Long, Step>> unpublished = new HashMap<>();
+
     OwnEditsShowAtOnce(Scene scene) {
         this.scene = scene;
     }
@@ -47,6 +52,12 @@ final class OwnEditsShowAtOnce implements Checker {
 
     @Override
     public void turned(String peer, Engine engine, List<Step> steps) {
+        if (!engine.status().state().equals("recovering")) {
+            steps.forEach(step -> {
+                unpublished(peer).tailMap(step.number()).clear();
+                unpublished(peer).put(step.number(), step);
+            });
+        }
         Set<String> held = Scene.holds(engine).stream().map(Hold::transaction).collect(Collectors.toSet());
         if (!held.containsAll(Objects.requireNonNullElse(lastHeld.put(peer, held), Set.of()))) {
             shownSinceSent.keySet().stream()
@@ -57,6 +68,7 @@ final class OwnEditsShowAtOnce implements Checker {
 
     @Override
     public void stepped(String peer, Step step, Tables tables) {
+        unpublished(peer).headMap(step.number(), true).clear();
         if (step.transactions().size() > 1) {
             step.transactions().stream().filter(id -> id.startsWith(peer + ":")).forEach(shownWithOthers::add);
         }
@@ -64,11 +76,25 @@ final class OwnEditsShowAtOnce implements Checker {
         step.transactions().stream()
                 .filter(id -> id.startsWith(peer + ":"))
                 .forEach(id -> shownBefore.putIfAbsent(id, before));
-        startedOver(peer, tables);
+        show(peer, tables);
     }
 
     @Override
     public void startedOver(String peer, Tables tables) {
+        for (Step step : List.copyOf(unpublished(peer).values())) {
+            Tables after =
+                    lastShown.getOrDefault(peer, new Tables(tables.peer())).copy();
+            after.apply(step.changes());
+            stepped(peer, step, after);
+        }
+        show(peer, tables);
+    }
+
+    private NavigableMap<Long, Step> unpublished(String peer) {
+        return unpublished.computeIfAbsent(peer, _ -> new TreeMap<>());
+    }
+
+    private void show(String peer, Tables tables) {
         Tables copy = tables.copy();
         lastShown.put(peer, copy);
         shownSinceSent.forEach((attempt, shown) -> {
