@@ -271,6 +271,9 @@ public final class Gatekeeper {
                 parking.withhold(transaction);
             }
         });
+        if (carrier.isRepair()) {
+            noteAllThatIsShown();
+        }
     }
 
     /** A message that comes late can bring what another transaction has done, and no gate names one that is sealed. */
@@ -365,9 +368,7 @@ public final class Gatekeeper {
         if (ofOrigin.isEmpty()) {
             pending.remove(transaction.origin());
         }
-        if (judged.advance(transaction)) {
-            parts.batch().put(Space.SEAL.key().fixed32(transaction.origin()), transaction.write(new Encoder()));
-        }
+        noteJudged(transaction);
         if (transaction.isRepair()) {
             return judgeRepair(transaction);
         }
@@ -401,6 +402,22 @@ public final class Gatekeeper {
             pend(next);
         }
         return contents.rows();
+    }
+
+    private void noteJudged(Stamp last) {
+        if (judged.advance(last)) {
+            parts.batch().put(Space.SEAL.key().fixed32(last.origin()), last.write(new Encoder()));
+        }
+    }
+
+    /** What a repair brings shows on the strength of seals for which nothing was judged. A restart must not forget those. */
+    private void noteAllThatIsShown() {
+        for (Stamp seal : parts.seals().all()) {
+            NavigableMap<Stamp, Pending> ofOrigin = pending.get(seal.origin());
+            long untilClock =
+                    ofOrigin == null ? seal.clock() : ofOrigin.firstKey().clock() - 1;
+            noteJudged(new Stamp(Math.min(seal.clock(), untilClock), seal.origin()));
+        }
     }
 
     /** Lists a transaction as waiting, and returns true, if there is a reason to. */

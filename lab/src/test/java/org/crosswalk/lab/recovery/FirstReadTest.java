@@ -8,12 +8,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Receipt;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +64,22 @@ class FirstReadTest {
             cluster.runFor(Cluster.QUIET_MS);
         }
         requireRowsBack(cluster, "north");
+    }
+
+    /** Otherwise a later claim on it would hold it, and take its rows away again. */
+    @Test
+    void aRestartDoesNotForgetThatARecoveredTransactionShows() {
+        Cluster cluster = start(0, "east", "hub", "hub", "north", "north", "leaf");
+        insert(cluster, "east");
+        cluster.runUntilQuiet();
+        Stamp inserted = cluster.host("east").engine().log(0, 1).getFirst().stamp();
+        requireRowsBack(cluster, "north");
+        cluster.runUntilQuiet();
+        cluster.host("hub").kill();
+        cluster.host("north").kill();
+        cluster.host("north").start();
+        assertThat(cluster.host("north").engine().inquire(inserted).receipt())
+                .isEqualTo(new Receipt(Receipt.State.SHOWN, null));
     }
 
     private static void requireRowsBack(Cluster cluster, String peer) {
