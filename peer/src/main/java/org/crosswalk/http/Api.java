@@ -10,7 +10,9 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.crosswalk.client.Addresses;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.driver.Keeper;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The API's routes, and the server that offers them. */
 public final class Api {
     private static final int IDLE_SECONDS = 600;
+    private static final Duration LAST_ANSWERS = Duration.ofSeconds(5);
     private static final HttpDecoderConfig LIMITS = new HttpDecoderConfig()
             .setMaxInitialLineLength(64 << 10)
             .setMaxHeaderSize(64 << 10)
@@ -30,7 +33,7 @@ public final class Api {
     private final Keyring keyring;
     private final boolean plain;
     private final Upload.Budget budget = new Upload.Budget();
-    private volatile @Nullable Router router;
+    private volatile @Nullable Lobby lobby;
 
     Api(Keyring keyring, boolean plain) {
         this.keyring = keyring;
@@ -69,17 +72,28 @@ public final class Api {
         return api;
     }
 
-    /** Serves the peer's API until the sockets are closed. */
+    /** Serves the peer's API until the sockets are closed. It also ends a pause. */
     public void serve(Network network, String name, Keeper keeper) {
         serve(routes(network, name, keeper));
     }
 
     void serve(List<Route> routes) {
-        router = new Router(routes, keyring);
+        Router router = new Router(routes, keyring);
+        Lobby current = lobby;
+        if (current == null) {
+            lobby = new Lobby(router);
+        } else {
+            current.open(router);
+        }
+    }
+
+    /** Lets further requests wait, and gives those under way some seconds to end. */
+    public void pause() throws InterruptedException {
+        Objects.requireNonNull(lobby).close(LAST_ANSWERS);
     }
 
     void accept(Channel channel) {
-        Router ready = router;
+        Lobby ready = lobby;
         if (ready == null) {
             var _ = channel.close();
             return;

@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +33,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private record Admitted(HttpRequest head, QueryStringDecoder uri, Route route) {}
 
-    private final Router router;
+    private final Lobby lobby;
     private final Upload upload;
 
     /** What a client sent without waiting for the last answer. */
@@ -47,8 +46,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean lingering;
     private long droppedBytes;
 
-    ClientConnection(Router router, Upload.Budget budget) {
-        this.router = router;
+    ClientConnection(Lobby lobby, Upload.Budget budget) {
+        this.lobby = lobby;
         this.upload = new Upload(budget);
     }
 
@@ -110,6 +109,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         keepAlive = HttpUtil.isKeepAlive(head) && !waits;
         droppedBytes = 0;
         QueryStringDecoder uri = new QueryStringDecoder(head.uri());
+        Router router = lobby.router();
         shared = router.isShared(uri.rawPath());
         Route route = router.admit(head, uri.rawPath());
         try {
@@ -127,14 +127,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void answer(ChannelHandlerContext context, Admitted request) {
-        CompletableFuture<? extends Reply> reply;
-        try {
-            reply = request.route()
-                    .endpoint()
-                    .answer(new Request(request.uri(), request.head().headers(), upload.take()));
-        } catch (IOException | RuntimeException e) {
-            throw ApiError.of(e);
-        }
+        CompletableFuture<? extends Reply> reply = lobby.answer(
+                request.route(),
+                new Request(request.uri(), request.head().headers(), upload.take()),
+                context.executor());
         answering = true;
         var _ = reply.whenCompleteAsync(
                 (result, problem) -> {

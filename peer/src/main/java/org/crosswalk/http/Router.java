@@ -14,6 +14,16 @@ record Router(List<Route> routes, Keyring keyring) {
         return routes.stream().anyMatch(route -> route.shares(path));
     }
 
+    /** Every definition has the same methods and paths. */
+    Route successorOf(Route old) {
+        for (Route route : routes) {
+            if (route.path().equals(old.path()) && route.method().equals(old.method())) {
+                return route;
+            }
+        }
+        throw new IllegalArgumentException(old.path());
+    }
+
     Route admit(HttpRequest request, String path) {
         String method = request.method().name();
         String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");

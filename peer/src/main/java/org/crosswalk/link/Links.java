@@ -52,14 +52,22 @@ public final class Links {
     public static Links start(Network network, String name, Keyring keyring, Sockets sockets) throws IOException {
         Links links = new Links(sockets, keyring);
         Peer self = network.peer(name);
-        for (String neighbour : network.neighbours(name)) {
-            links.neighbours.put(neighbour, new Neighbour(self, network.peer(neighbour)));
-        }
+        links.define(network, name);
         if (self.link() != null) {
             sockets.listen(self.link(), channel -> links.attach(channel, null));
         }
         var _ = sockets.loop().scheduleWithFixedDelay(links::tick, TICK_MS, TICK_MS, MILLISECONDS);
         return links;
+    }
+
+    /** Replaces the neighbours. The links must be shut. */
+    public void define(Network network, String name) {
+        sockets.run(() -> {
+            neighbours.clear();
+            for (String neighbour : network.neighbours(name)) {
+                neighbours.put(neighbour, new Neighbour(network.peer(name), network.peer(neighbour)));
+            }
+        });
     }
 
     /** Lets connections in and out. Any that were made for another receiver are closed first. */
@@ -142,7 +150,10 @@ public final class Links {
     }
 
     private void attach(Channel channel, @Nullable Neighbour dialled) {
-        if (receiver == null || (dialled == null && connections.size() >= neighbours.size() + MAX_HANDSHAKES)) {
+        boolean isUnwanted = dialled == null
+                ? connections.size() >= neighbours.size() + MAX_HANDSHAKES
+                : !neighbours.containsValue(dialled);
+        if (receiver == null || isUnwanted) {
             var _ = channel.close();
             return;
         }

@@ -15,23 +15,36 @@ import org.crosswalk.link.Links;
 import org.crosswalk.link.Sockets;
 import org.crosswalk.network.Network;
 import org.crosswalk.rocks.DataFolder;
+import org.jspecify.annotations.Nullable;
 
 /** A peer with all its parts, running in this process. */
 public final class RunningPeer implements AutoCloseable {
     private static final Logger LOG = Logger.getLogger("peer");
 
+    private final String name;
+    private final Credentials credentials;
+    private final Keyring keyring;
     private final DataFolder data;
     private final Sockets sockets;
-    private final Keeper keeper;
-    private final Keyring keyring;
-    private final Thread watcher = Thread.ofPlatform().name("watcher").daemon().unstarted(this::watch);
-    private volatile boolean closing;
+    private final Links links;
+    private final Api api;
+    /** Null while it is paused. */
+    private volatile @Nullable Shift shift;
 
-    private RunningPeer(DataFolder data, Sockets sockets, Keeper keeper, Keyring keyring) {
+    /** What runs under one definition. */
+    private record Shift(Keeper keeper, Thread watcher) {}
+
+    /** Takes both addresses, so that a second copy of a peer stops before its engine has done anything. */
+    private RunningPeer(
+            Network network, String name, Credentials credentials, Keyring keyring, DataFolder data, Sockets sockets)
+            throws IOException {
+        this.name = name;
+        this.credentials = credentials;
+        this.keyring = keyring;
         this.data = data;
         this.sockets = sockets;
-        this.keeper = keeper;
-        this.keyring = keyring;
+        links = Links.start(network, name, keyring, sockets);
+        api = Api.listen(network.peer(name).api(), keyring, sockets);
     }
 
     /** Returns once the peer answers. */
@@ -44,14 +57,8 @@ public final class RunningPeer implements AutoCloseable {
         DataFolder data = DataFolder.open(dataFolder, name);
         Sockets sockets = new Sockets();
         try {
-            // Both addresses are taken first, so that a second copy of a peer stops before its engine has done
-            // anything.
-            Links links = Links.start(network, name, keyring, sockets);
-            Api api = Api.listen(network.peer(name).api(), keyring, sockets);
-            Keeper keeper = new Keeper(network, name, credentials, data, links);
-            api.serve(network, name, keeper);
-            RunningPeer peer = new RunningPeer(data, sockets, keeper, keyring);
-            peer.watcher.start();
+            RunningPeer peer = new RunningPeer(network, name, credentials, keyring, data, sockets);
+            peer.resume(network);
             LOG.info(name + " answers at " + Addresses.apiUri(network.peer(name)) + ", with its data in " + dataFolder);
             return peer;
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -61,15 +68,42 @@ public final class RunningPeer implements AutoCloseable {
         }
     }
 
-    /** Returns whether it has been closed, or can no longer be watched. */
-    boolean awaitEnd(Duration limit) throws InterruptedException {
-        return watcher.join(limit);
+    /** Closes its store. Clients stay connected, and their requests wait. */
+    void pause() throws IOException, InterruptedException {
+        api.pause();
+        endShift();
     }
 
-    private void watch() {
+    /** Opens its store under a definition that gives it the same addresses. If that fails, it stays paused. */
+    synchronized void resume(Network network) throws IOException, InterruptedException {
+        links.define(network, name);
+        Keeper keeper = new Keeper(network, name, credentials, data, links);
+        api.serve(network, name, keeper);
+        Thread watcher = Thread.ofPlatform().name("watcher").daemon().unstarted(() -> watch(keeper));
+        shift = new Shift(keeper, watcher);
+        watcher.start();
+    }
+
+    /** Returns whether it has been closed, or can no longer be watched. */
+    boolean awaitEnd(Duration limit) throws InterruptedException {
+        Shift current = shift;
+        return current == null || current.watcher().join(limit);
+    }
+
+    private synchronized void endShift() throws IOException, InterruptedException {
+        Shift ending = shift;
+        if (ending != null) {
+            shift = null;
+            ending.watcher().interrupt();
+            ending.watcher().join();
+            ending.keeper().stop();
+        }
+    }
+
+    private void watch(Keeper keeper) {
         String lastProblem = "";
         String lastState = "ready";
-        while (!closing) {
+        while (shift != null) {
             try {
                 keeper.watch();
                 String state = keeper.instance().lastStatus().state();
@@ -94,12 +128,9 @@ public final class RunningPeer implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        closing = true;
-        watcher.interrupt();
         try (data;
                 sockets) {
-            watcher.join();
-            keeper.stop();
+            endShift();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.logging.Logger;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
 import org.crosswalk.rocks.DataFolder;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one peer for the life of its process, and opens it anew whenever another definition is {@link Applied}. */
 public final class Service implements AutoCloseable {
@@ -77,16 +81,34 @@ public final class Service implements AutoCloseable {
     /** Returns why it has kept the old definition, or nothing. */
     private String reopen(Network next) throws IOException, InterruptedException {
         LOG.info("taking up a new definition");
-        peer.close();
+        boolean moves = !addresses(next).equals(addresses(network));
+        if (moves) {
+            peer.close();
+        } else {
+            peer.pause();
+        }
         try {
-            peer = RunningPeer.start(applied.folder(), next, name, data);
+            open(next, moves);
             network = next;
             return "";
         } catch (IOException | RuntimeException e) {
             LOG.severe("keeping the old definition: " + e.getMessage());
-            peer = RunningPeer.start(applied.folder(), network, name, data);
+            open(network, moves);
             return String.valueOf(e.getMessage());
         }
+    }
+
+    private void open(Network definition, boolean wasClosed) throws IOException, InterruptedException {
+        if (wasClosed) {
+            peer = RunningPeer.start(applied.folder(), definition, name, data);
+        } else {
+            peer.resume(definition);
+            LOG.info("answering again");
+        }
+    }
+
+    private List<Peer.@Nullable Address> addresses(Network definition) {
+        return Arrays.asList(definition.peer(name).api(), definition.peer(name).link());
     }
 
     @Override

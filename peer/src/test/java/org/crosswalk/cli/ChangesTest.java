@@ -9,6 +9,9 @@ import static org.crosswalk.process.TestNetwork.insertStudents;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.crosswalk.client.PeerClient;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
@@ -59,6 +62,36 @@ class ChangesTest {
         assertThat(site.pid("north")).isEqualTo(pid);
         assertThat(site.students("west")).isEqualTo(3);
         run(0, "sql", net, "north", "INSERT INTO note VALUES (1)");
+    }
+
+    @Test
+    void noEditIsRefusedWhileAPeerTakesUpAChange() throws Exception {
+        PeerClient north = site.client("north");
+        replace("peers/north/schema.sql", "NOT NULL);", "NOT NULL, year INTEGER NOT NULL DEFAULT 7);");
+        CompletableFuture<String> applying = CompletableFuture.supplyAsync(() -> run(0, "apply", net));
+        int students = 3;
+        while (!applying.isDone()) {
+            north.commit(insertStudents(++students, 1));
+            assertThat(north.query(List.of("SELECT count(*) FROM student"))
+                            .at("/0/rows/0/0")
+                            .asInt())
+                    .isEqualTo(students);
+        }
+        assertThat(applying.get()).contains("Running the new definition: north, south");
+        site.settle();
+        assertThat(site.students("south")).isEqualTo(students);
+        assertThat(site.rows("north", "SELECT DISTINCT year FROM student")).isEqualTo("[[7]]");
+    }
+
+    @Test
+    void aPeerMovesToOtherAddresses() throws IOException {
+        Files.writeString(
+                net.resolve("peers/south/peer.toml"),
+                "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(freePort(), freePort()));
+        assertThat(apply()).contains("Running the new definition: north, south");
+        site.client("north").commit(insertStudents(4, 1));
+        site.settle();
+        assertThat(site.students("south")).isEqualTo(4);
     }
 
     @Test
