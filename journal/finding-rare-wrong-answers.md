@@ -21,6 +21,7 @@ Every fault in exchange was a saving that is right for the values, but not for t
 | An echo was dropped if a better twin passed | In an alias, or without conversions, it passes in the same phase. A twin that is already free stays so by its echo. | Dropped only if it is equal, or restates a twin that was there from phase 0 |
 | A row archived the first adverts of a spell | How a spell began decides whether its entry is free and forceful. | Twins go together, and a late entry keeps its rivals |
 | An export dropped a derivation that an earlier one restates | A contradiction between them lets the later one pass. | Kept while contradicted |
+| The same, for an entry that had passed before | It goes on under any shadow, so it needs the derivation that takes over. | Never dropped for a shadow once it has passed |
 
 Keeping every echo was exact too, and left the same four seeds of 2,000 too slow. But a virtual week of 24 peers and 12,000 rows has 7,300 worse echoes, and the rule above keeps 1,700 of them.
 Changing the meaning, so that a worse twin never matters, was dropped: a twin may have opened the better one's route, and stopping it would make a dispute of an ordinary case (reasoned).

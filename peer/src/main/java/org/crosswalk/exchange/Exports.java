@@ -88,7 +88,14 @@ final class Exports {
                 return true;
             }
         }
-        return false;
+        return !offer.news().isEmpty() && offer.adverts().stream().anyMatch(advert -> mayGoOn(row, offer, advert));
+    }
+
+    /** Whether a derivation may pass and end, so that one which was dropped under a shadow would take over from it. */
+    private boolean mayGoOn(Row row, Delivery offer, Advert advert) {
+        return offer.news().stream().anyMatch(news -> advert.restsOn(news.token()))
+                && row.adverts.stream().anyMatch(kept -> Spares.shadows(kept.entry, advert.entry))
+                && !isCovered(row, advert);
     }
 
     private boolean hasEnded(Row row, Advert kept, Time by) {
@@ -100,7 +107,7 @@ final class Exports {
 
     private boolean isCovered(Row row, Advert advert) {
         for (Pass pass : row.passes) {
-            if (Spares.standsFor(pass.entry(), advert.entry)
+            if (Spares.standsFor(row, pass.entry(), advert.entry)
                     && !advert.born.next().isBefore(pass.born)
                     && pass.gate.isWithin(advert.gate, seals)
                     && row.end(pass, row.news.size(), _ -> true).equals(Time.NEVER)) {

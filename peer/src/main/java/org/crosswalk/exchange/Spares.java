@@ -26,12 +26,17 @@ final class Spares {
         new Spares(export, seals).drop();
     }
 
-    /** Whether the first entry, while it lasts, says all that the second would. */
-    static boolean standsFor(Entry kept, Entry later) {
+    /** Whether the first entry, while it lasts, says all that the second would. An entry that has passed goes on under any shadow. */
+    static boolean standsFor(Row export, Entry kept, Entry later) {
         return kept.equals(later)
-                || (kept.source().origin() == later.source().origin()
-                        && kept.source().isBefore(later.source())
-                        && Passing.restates(later, kept));
+                || (shadows(kept, later)
+                        && export.passes.stream().noneMatch(pass -> pass.entry().equals(later)));
+    }
+
+    static boolean shadows(Entry earlier, Entry later) {
+        return earlier.source().origin() == later.source().origin()
+                && earlier.source().isBefore(later.source())
+                && Passing.restates(later, earlier);
     }
 
     static boolean contradicts(Entry a, Entry b) {
@@ -53,7 +58,7 @@ final class Spares {
     }
 
     private boolean outlasts(Advert other, Advert advert) {
-        return standsFor(other.entry, advert.entry)
+        return standsFor(export, other.entry, advert.entry)
                 && !advert.born.isBefore(other.born)
                 && other.gate.isWithin(advert.gate, seals)
                 && ending(other).stream()

@@ -51,6 +51,7 @@ class SimulationTest {
                 3013489, // A link is seconds behind, with no fault.
                 3010877, // A later transaction derives an old insert again.
                 3062285, // An advert is void only with an unsealed edit, and must not be forgotten.
+                7348050, // An export goes on passing under a shadow, when its derivation is renewed a round later.
                 3015962 // An echo that could not be computed passes in a table.
             })
     void rareCasesMeanWhatTheReferenceSays(long seed) {
