@@ -36,7 +36,7 @@ final class Audit implements AutoCloseable {
         record = site.record();
         Network network = NetworkReader.read(site.network());
         for (Campus campus : consortium.campuses()) {
-            dossiers.add(new Dossier(campus, network.peer(campus.name()), peers.at(campus.index())));
+            dossiers.add(new Dossier(campus, network.peer(campus.name()), peers));
         }
         forAll(Dossier::begin);
     }

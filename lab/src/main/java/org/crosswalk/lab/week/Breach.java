@@ -6,6 +6,8 @@ record Breach(Kind kind, String evidence) {
         CONSTRAINT("broken constraints"),
         READ("reads unlike any current step"),
         SPLIT("split transactions"),
+        OVERTAKEN("transactions overtaken and not held"),
+        OWN_EDIT_LATE("own edits missing from a later read"),
         UNNAMED("steps that fail to name a cause"),
         NAMED_EARLY("transactions named before they show"),
         MISSING("deliveries that never showed"),

@@ -27,8 +27,9 @@ import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that one peer showed: its tables at the start, each step, and a fingerprint of each read. A read must equal the
- * tables after some step, and no earlier one than the stream had told of, so what holds for the steps holds for the reads.
+ * All that one peer showed: its tables at the start, each step, and the holds and a fingerprint of each read. A read
+ * must equal the tables after some step, and no earlier one than the stream had told of, so what holds for the steps
+ * holds for the reads.
  *
  * <p>A stream that cannot be resumed, as after the loss of a disk, leaves a gap. The next read is kept whole, and all
  * that happened up to it counts as one step.
@@ -37,7 +38,9 @@ final class Dossier {
     @SuppressWarnings("ArrayRecordComponent")
     record Event(byte[] json, long nanos) {}
 
-    private record Read(int stepsBefore, int stepsAfter, long fingerprint) {}
+    private record Read(int stepsBefore, int stepsAfter, long fingerprint, Listing holds) {}
+
+    private record Listing(int stepsBefore, long begunNanos, Set<String> held) {}
 
     /** The stream broke after {@code brokeAt} steps, and was last opened after {@code openedAt}. */
     private record Gap(int brokeAt, int openedAt) {}
@@ -50,6 +53,7 @@ final class Dossier {
     final Campus campus;
 
     private final Peer peer;
+    private final Peers peers;
     private final PeerClient client;
     private final List<Event> steps = new ArrayList<>();
     private final List<Read> reads = new ArrayList<>();
@@ -57,10 +61,11 @@ final class Dossier {
     private List<Step.Change> start = List.of();
     private volatile @Nullable Gap openGap;
 
-    Dossier(Campus campus, Peer peer, PeerClient client) {
+    Dossier(Campus campus, Peer peer, Peers peers) {
         this.campus = campus;
         this.peer = peer;
-        this.client = client.withTimeout(READ_LIMIT);
+        this.peers = peers;
+        client = peers.at(campus.index()).withTimeout(READ_LIMIT);
     }
 
     void begin() throws IOException {
@@ -70,10 +75,15 @@ final class Dossier {
     void read() throws IOException {
         Gap gap = openGap;
         int stepsBefore = steps();
+        long begunNanos = System.nanoTime();
+        // The holds come first, so that the rows tell by which step they were listed.
+        Set<String> held = Set.copyOf(peers.held(campus.index()).keySet());
+        int stepsBeforeRows = steps();
         List<Step.Change> rows = query();
         long fingerprint = rows.stream().mapToLong(Mirror::fingerprint).sum();
         synchronized (this) {
-            Read read = new Read(stepsBefore, steps.size(), fingerprint);
+            Read read =
+                    new Read(stepsBeforeRows, steps.size(), fingerprint, new Listing(stepsBefore, begunNanos, held));
             reads.add(read);
             if (gap != null && gap.equals(openGap)) {
                 bridges.add(new Bridge(gap, read, rows, System.nanoTime()));
@@ -149,6 +159,10 @@ final class Dossier {
                                         read.stepsBefore(),
                                         steps.size(),
                                         step < 0 ? "no step" : "step " + step)));
+            } else {
+                Listing holds = read.holds();
+                replay.timeline.looks.add(
+                        new Timeline.Look(holds.stepsBefore(), step, holds.begunNanos(), holds.held()));
             }
         }
         return replay.timeline;

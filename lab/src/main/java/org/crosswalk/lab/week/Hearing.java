@@ -4,11 +4,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.crosswalk.lab.week.Timeline.Change;
+import org.crosswalk.lab.week.Timeline.Look;
 import org.crosswalk.lab.week.Writes.Write;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds what one peer showed against what was written. A cell may change only to a later write's value, in a step that
@@ -44,6 +47,50 @@ final class Hearing {
     void judge() {
         timeline.cells().stream().filter(this::isJudged).forEach(this::judgeChanges);
         due.forEach(this::judgeDelivery);
+        Map<Campus, List<Transaction>> byOrigin =
+                due.keySet().stream().collect(Collectors.groupingBy(transaction -> transaction.origin));
+        byOrigin.values().forEach(this::judgeTurns);
+    }
+
+    /** Of one origin's transactions, each shows or is held before a later one shows, and at the origin once it is answered. */
+    private void judgeTurns(List<Transaction> inOrder) {
+        Transaction soonestLater = null;
+        for (Transaction transaction : inOrder.reversed()) {
+            if (firstWrite.containsKey(transaction)) {
+                judgeTurn(transaction, soonestLater);
+            }
+            if (soonestLater == null || shown(transaction) < shown(soonestLater)) {
+                soonestLater = transaction;
+            }
+        }
+    }
+
+    private void judgeTurn(Transaction transaction, @Nullable Transaction later) {
+        int shown = shown(transaction);
+        for (Look look : timeline.looks) {
+            boolean isAnswered = transaction.origin.equals(campus) && transaction.answeredNanos < look.nanos();
+            boolean isPassed = later != null && shown(later) <= look.first();
+            if (shown <= look.last() || !(isAnswered || isPassed) || look.held().contains(id(transaction))) {
+                continue;
+            }
+            Optional<Write> lacking = due.getOrDefault(transaction, List.of()).stream()
+                    .filter(write -> write.cell().topic().isFollowed())
+                    .filter(write -> isAnswered
+                            || writes.enrolments(write.cell().student()).isEmpty())
+                    .filter(write -> !shows(write, look.last()) && shows(write, shown))
+                    .findFirst();
+            if (lacking.isPresent()) {
+                report(
+                        isAnswered ? Breach.Kind.OWN_EDIT_LATE : Breach.Kind.OVERTAKEN,
+                        "a read at step %d neither shows nor lists %s, after %s"
+                                .formatted(
+                                        look.last(),
+                                        describe(transaction),
+                                        later != null && isPassed ? describe(later) : "its answer"),
+                        lacking.get().cell());
+                return;
+            }
+        }
     }
 
     /** An exam whose delete is held keeps its old faculty, and no later change of faculty touches it. */

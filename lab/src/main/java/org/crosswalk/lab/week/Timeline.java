@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Which transactions the steps of one peer named, and which cells they changed. Step 0 is the start. */
@@ -20,6 +21,11 @@ final class Timeline {
             return value + "@" + step;
         }
     }
+
+    /** The holds as listed at some moment from step {@code first} to step {@code last}, and no earlier than {@code nanos}. */
+    record Look(int first, int last, long nanos, Set<String> held) {}
+
+    final List<Look> looks = new ArrayList<>();
 
     private final ListMultimap<String, Integer> naming = ArrayListMultimap.create();
     private final Map<Cell, List<Change>> changes = new HashMap<>();

@@ -51,6 +51,42 @@ class HearingTest {
     }
 
     @Test
+    void aSheetThatIsOvertakenMustBeListedAsHeld() {
+        overtake();
+        timeline.looks.add(new Timeline.Look(1, 1, 0, Set.of("t1")));
+        assertThat(found()).isEmpty();
+        timeline.looks.add(new Timeline.Look(1, 1, 0, Set.of()));
+        assertThat(found()).containsExactly(Breach.Kind.OVERTAKEN);
+    }
+
+    @Test
+    void aListThatMayBeFromBeforeOrAfterTheHoldProvesNothing() {
+        overtake();
+        timeline.looks.add(new Timeline.Look(0, 1, 0, Set.of()));
+        timeline.looks.add(new Timeline.Look(1, 2, 0, Set.of()));
+        assertThat(found()).isEmpty();
+    }
+
+    private void overtake() {
+        send("t1", correct("ada", 95));
+        send("t2", correct("bao", 95));
+        step("t2", Map.of("bao", "A"));
+        step("t1", Map.of("ada", "A"));
+    }
+
+    @Test
+    void anOwnEditIsInEveryReadThatBeginsAfterItsAnswer() {
+        send("t1", correct("ada", 95));
+        sent.getFirst().answeredNanos = 10;
+        step("t1", Map.of("ada", "A"));
+        timeline.looks.add(new Timeline.Look(0, 0, 9, Set.of()));
+        timeline.looks.add(new Timeline.Look(0, 1, 11, Set.of()));
+        assertThat(found()).isEmpty();
+        timeline.looks.add(new Timeline.Look(0, 0, 11, Set.of()));
+        assertThat(found()).containsExactly(Breach.Kind.OWN_EDIT_LATE);
+    }
+
+    @Test
     void aStepMayNotNameWhatIsStillToCome() {
         send("t1", correct("ada", 95));
         step("t1", Map.of());
