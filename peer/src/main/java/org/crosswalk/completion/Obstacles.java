@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -100,6 +101,7 @@ final class Obstacles {
         Supplier<Boolean> takesMore = Suppliers.memoize(() -> contents.rows().stream()
                 .anyMatch(row -> Losses.hasAnyBy(
                         rows.get(row), claims.getFirst().carrier(), route -> reach.isCut(route, cuts))));
+        BiPredicate<Claim, Claim.Part> isOutrun = prospects.outrunAmong(claims);
         for (Claim claim : claims) {
             boolean hasAll = isOwn.test(claim.carrier());
             for (Claim.Part part : claim.parts()) {
@@ -109,7 +111,9 @@ final class Obstacles {
                 int edited = Gate.tableOf(part.edit());
                 List<Way> ways = hasHarmed
                         ? prospects.waysOf(claim, part)
-                        : hasAll ? List.of() : prospects.of(claim, part, !arrived.isEmpty());
+                        : hasAll
+                                ? List.of()
+                                : prospects.of(claim, part, !arrived.isEmpty() && isOutrun.test(claim, part));
                 for (Way way : ways) {
                     if (hasHarmed
                             || isNear.test(claim)

@@ -1,9 +1,14 @@
 package org.crosswalk.completion;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.Scope;
@@ -11,6 +16,7 @@ import org.crosswalk.exchange.Sightings;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Routing;
 import org.crosswalk.plan.Subject;
 import org.crosswalk.plan.Way;
 import org.crosswalk.plan.Ways;
@@ -24,6 +30,7 @@ final class Prospects {
     private final Sightings sightings;
 
     private final Supplier<Ways> ways;
+    private final Supplier<Set<Integer>> routing;
 
     private final Map<Start, List<Way>> starts = new HashMap<>();
     private final Map<Relation, List<Integer>> parentPositions = new HashMap<>();
@@ -33,6 +40,7 @@ final class Prospects {
         this.catalogue = catalogue;
         this.sightings = sightings;
         this.ways = ways;
+        routing = Suppliers.memoize(() -> Routing.tables(catalogue));
     }
 
     boolean hasWay(Claim claim, Claim.Part part) {
@@ -51,8 +59,45 @@ final class Prospects {
         }
     }
 
-    /** The ways that are open, to a peer that has some of the transaction or has none. */
-    List<Way> of(Claim claim, Claim.Part part, boolean hasSome) {
+    /**
+     * Tells the stuck rows that may let through a routing row of their own transaction which has got further. That cannot be if
+     * the claims name all of the subject's companions, since those that are meant for this peer then serve as scouts.
+     */
+    BiPredicate<Claim, Claim.Part> outrunAmong(List<Claim> claims) {
+        Supplier<SetMultimap<Integer, Long>> named = Suppliers.memoize(() -> companionsIn(claims));
+        return (claim, part) -> {
+            int companions = Gate.companionsOf(part.edit());
+            return companions == Gate.UNCOUNTED
+                    || named.get().get(subjectOf(claim, part)).size() < companions;
+        };
+    }
+
+    private SetMultimap<Integer, Long> companionsIn(List<Claim> claims) {
+        SetMultimap<Integer, Long> named = HashMultimap.create();
+        for (Claim claim : claims) {
+            for (Claim.Part part : claim.parts()) {
+                if (routing.get().containsAll(List.of(part.table(), Gate.tableOf(part.edit())))) {
+                    named.put(subjectOf(claim, part), Gate.wholeOf(part.edit()));
+                }
+            }
+        }
+        named.removeAll(Names.NO_TAG);
+        return named;
+    }
+
+    private int subjectOf(Claim claim, Claim.Part part) {
+        Relation table = catalogue.relation(part.table());
+        for (Way way : part.key().size() == table.table().key().size() ? waysOf(claim, part) : List.<Way>of()) {
+            Subject subject = way.subject();
+            if (subject != null) {
+                return Names.subjectOf(part.key().get(table.keyPosition(subject.column())));
+            }
+        }
+        return Names.NO_TAG;
+    }
+
+    /** The ways that are open. One that lets a routing row through is so only if that row may have outrun this one. */
+    List<Way> of(Claim claim, Claim.Part part, boolean isOutrun) {
         Relation table = catalogue.relation(part.table());
         boolean namesRow = part.key().size() == table.table().key().size();
         boolean isNarrow = namesRow && isNarrow(claim, part, table);
@@ -61,7 +106,7 @@ final class Prospects {
         for (Way way : waysOf(claim, part)) {
             Subject subject = way.subject();
             boolean isOpen = way.isIndirect()
-                    ? !isNarrow || (hasSome && way.manner() == Way.Manner.LETS_THROUGH)
+                    ? !isNarrow || (isOutrun && way.manner() == Way.Manner.LETS_THROUGH)
                     : !namesRow
                             || (subject == null
                                     ? mayHave(table, part, way.constants())

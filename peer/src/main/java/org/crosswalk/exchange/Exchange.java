@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
@@ -47,6 +48,7 @@ public final class Exchange {
     private final Sightings sightings;
     private final Scouts scouts;
     private final Restatements restatements;
+    private final Companions companions;
 
     public Exchange(String self, Parts parts, Plan plan, Names names, long nonce) {
         this.self = self;
@@ -66,6 +68,7 @@ public final class Exchange {
         sightings = new Sightings(parts.batch(), names, Spill.parentPositions(parts.catalogue(), self));
         scouts = new Scouts(self, parts, plan.identifiers(), sightings);
         restatements = new Restatements(self, parts.catalogue(), parts.batch());
+        companions = new Companions(parts.catalogue(), restatements::spillOf);
         resender = new Resender(parts, plan.rules(), indexes, conclusions, aliases, scouts);
         embargo = new Embargo(self, parts);
         inventories = new Inventories(parts, embargo);
@@ -138,10 +141,12 @@ public final class Exchange {
     /** Takes in the entries of an own transaction, by row. */
     public Result commit(Stamp stamp, Map<RowId, List<Entry>> writes) {
         Mail mail = new Mail();
+        ToIntFunction<RowId> count = companions.countAmong(writes.keySet());
         int index = 0;
         for (Map.Entry<RowId, List<Entry>> write : writes.entrySet()) {
             Scope scope = restatements.note(write.getKey(), write.getValue());
-            Gate gate = Gate.of(stamp, List.of(Gate.edit(write.getKey().owner(), index++, scope)));
+            long edit = Gate.edit(write.getKey().owner(), index++, scope, count.applyAsInt(write.getKey()));
+            Gate gate = Gate.of(stamp, List.of(edit));
             for (Entry entry : write.getValue()) {
                 Advert advert = new Advert(entry, new Time(stamp, 0), Advert.NO_TOKENS, List.of(), gate);
                 mail.to(self, Mail.address(write.getKey(), entry)).adverts().add(advert.by(Advert.Way.LOGGED));

@@ -20,9 +20,13 @@ import java.util.TreeSet;
 public record Gate(
         Stamp carrier, List<Stamp> needs, List<Long> edits, boolean returned, boolean visible, boolean crowded) {
     public static final Gate OPEN = new Gate(Stamp.FIRST, List.of(), List.of(), false, true);
+    /** For an edit whose origin could not count its {@link Companions}. */
+    public static final int UNCOUNTED = 15;
+
     private static final int MAX_EDITS = 8;
     private static final int INDEX_BITS = 30;
     private static final long SHARED = 1L << INDEX_BITS - 1;
+    private static final int COMPANIONS_SHIFT = INDEX_BITS - 5;
 
     public Gate(Stamp carrier, List<Stamp> needs, List<Long> edits, boolean returned, boolean visible) {
         this(carrier, needs, edits, returned, visible, false);
@@ -34,8 +38,15 @@ public record Gate(
     }
 
     /** Names the edit of one row by its table and its place in the transaction. */
-    public static long edit(int table, int index, Scope scope) {
-        return (long) table << 32 | (long) scope.ordinal() << INDEX_BITS | index;
+    public static long edit(int table, int index, Scope scope, int companions) {
+        return (long) table << 32
+                | (long) scope.ordinal() << INDEX_BITS
+                | (long) Math.min(companions, UNCOUNTED) << COMPANIONS_SHIFT
+                | index;
+    }
+
+    public static int companionsOf(long edit) {
+        return (int) edit >>> COMPANIONS_SHIFT & UNCOUNTED;
     }
 
     public static Scope scopeOf(long edit) {

@@ -13,6 +13,7 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the {@link Scope} of own edits. For that it remembers what they have said about each shared parent: an exam that
@@ -31,9 +32,15 @@ final class Restatements {
         spills = Suppliers.memoize(() -> Spill.of(catalogue, self));
     }
 
+    /** Null if the row has no subject. */
+    @Nullable
+    Spill spillOf(RowId row) {
+        return row.kind() == RowId.Kind.ALIAS ? null : spills.get().get(catalogue.relation(row.owner()));
+    }
+
     /** Takes note of an edit, and returns its scope. */
     Scope note(RowId row, List<Entry> entries) {
-        Spill spill = row.kind() == RowId.Kind.ALIAS ? null : spills.get().get(catalogue.relation(row.owner()));
+        Spill spill = spillOf(row);
         // An undo brings back values that its entries do not name.
         boolean isUndo = entries.stream().anyMatch(entry -> entry.kind() == Entry.Kind.UNDO);
         if (spill == null || isUndo || (!spill.columns().isEmpty() && !repeats(row, entries, spill))) {

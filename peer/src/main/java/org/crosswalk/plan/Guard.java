@@ -69,13 +69,15 @@ public record Guard(Body body, Body.Atom atom, int slot, int subject, Body.@Null
 
     /** Whether many subjects share this atom's rows as their parents, as the students of a course do. */
     boolean isShared(Body.Atom parent) {
-        return Subject.in(body, parent, subject) == null
-                && body.atoms().stream()
-                        .anyMatch(child -> child.relation().table().foreignKeys().stream()
-                                .anyMatch(key -> key.parent()
-                                                .equals(parent.relation()
-                                                        .table()
-                                                        .name())
+        return Subject.in(body, parent, subject) == null && isParent(body, parent);
+    }
+
+    /** Whether another atom of the body refers to this one by a foreign key. */
+    static boolean isParent(Body body, Body.Atom parent) {
+        return body.atoms().stream()
+                .anyMatch(child -> child.relation().table().foreignKeys().stream()
+                        .anyMatch(key ->
+                                key.parent().equals(parent.relation().table().name())
                                         && key.columns().stream()
                                                 .map(child::slotOf)
                                                 .allMatch(used -> used >= 0 && parent.columnOf(used) >= 0)));

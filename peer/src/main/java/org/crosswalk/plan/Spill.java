@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * What the rows of a table that is routed by subject can say about others.
  *
  * @param subject the position of the subject in the key
+ * @param role see {@link Subject}
  * @param columns the cells that some mapping carries into a shared parent, as an exam's credits may become its course's
  */
-public record Spill(int subject, List<Integer> columns) {
+public record Spill(int subject, long role, List<Integer> columns) {
     /** For those tables of a peer that its guards route. */
     public static Map<Relation, Spill> of(Catalogue catalogue, String peer) {
         Map<Column, List<Column>> sources = new HashMap<>();
@@ -50,7 +51,7 @@ public record Spill(int subject, List<Integer> columns) {
                         .filter(column -> table.keyPosition(column) < 0 && shared.contains(new Column(table, column)))
                         .boxed()
                         .toList();
-                spills.put(table, new Spill(table.keyPosition(subject.column()), cells));
+                spills.put(table, new Spill(table.keyPosition(subject.column()), subject.role(), cells));
             }
         });
         return spills;

@@ -4,10 +4,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosswalk.lab.sim.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OutageTest {
+    @Test
+    void littleIsHeldThatLacksNothing(@TempDir Path folder) throws IOException {
+        VirtualWeek troubled = new VirtualWeek(folder, 24, 30_000, 200, 1);
+        Host hub = troubled.host(3);
+        List<Host> offline = List.of(troubled.host(7), troubled.host(9));
+        offline.forEach(campus -> campus.setOffline(true));
+        troubled.run(15);
+        hub.kill();
+        troubled.run(15);
+        troubled.cluster.runFor(20_000);
+
+        BitSet down = new BitSet();
+        IntStream.of(3, 7, 9).forEach(down::set);
+        assertThat(troubled.heldWithNothingMissing(down)).isLessThan(0.1);
+
+        hub.start();
+        offline.forEach(campus -> campus.setOffline(false));
+        assertThat(troubled.audit()).isEmpty();
+    }
+
     @Test
     void whatShowsStaysWhileCampusesComeAndGo(@TempDir Path folder) throws IOException {
         VirtualWeek troubled = new VirtualWeek(folder, 16, 4_000, 100, 3);

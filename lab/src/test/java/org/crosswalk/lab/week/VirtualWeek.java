@@ -1,11 +1,14 @@
 package org.crosswalk.lab.week;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -146,6 +149,27 @@ final class VirtualWeek implements Observer {
         Map<String, Integer> counts = new TreeMap<>();
         cluster.hosts().forEach(host -> held(host).forEach(hold -> counts.merge(hold.reason(), 1, Integer::sum)));
         return counts;
+    }
+
+    /** The share of the deliveries with none of these campuses on their way that are held, as {@link Outage} counts it. */
+    double heldWithNothingMissing(BitSet down) {
+        int complete = 0;
+        int held = 0;
+        for (Campus campus : registers.consortium.campuses()) {
+            int index = campus.index();
+            Set<String> holds = new HashSet<>();
+            if (!down.get(index)) {
+                held(host(index)).forEach(hold -> holds.add(hold.transaction()));
+            }
+            for (Transaction transaction : sent) {
+                Flight flight = new Flight(transaction, requireNonNull(transaction.answer), 0, new Lane());
+                if (flight.stop(index, 0) && !flight.cutOff(index, down)) {
+                    complete++;
+                    held += holds.contains(flight.answer.transaction()) && !transaction.heldAt.get(index) ? 1 : 0;
+                }
+            }
+        }
+        return (double) held / complete;
     }
 
     @Override
