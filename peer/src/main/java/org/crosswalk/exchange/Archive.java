@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,6 +52,20 @@ final class Archive {
             row.prepend(part);
         }
         row.renumberNews();
+    }
+
+    /** From which transaction on an arriving advert needs the row's history. Archived news may have ended it before its birth. */
+    Stamp neededFrom(Row row, Advert advert) {
+        Stamp since = advert.entry.needsHistoryFrom(advert.born.stamp(), self);
+        for (long token : advert.witness) {
+            since = closedBy(row, token, since);
+        }
+        return since;
+    }
+
+    private Stamp closedBy(Row row, long token, Stamp atLatest) {
+        byte[] closed = batch.get(key(row, token));
+        return closed == null ? atLatest : Comparators.min(atLatest, Stamp.read(new Decoder(closed)));
     }
 
     void freeze(Row row) {
@@ -196,6 +211,10 @@ final class Archive {
                 || !isSettled(news.gate())
                 || !news.at().stamp().isBefore(horizon));
         part.news.addAll(all);
+        for (News news : all) {
+            Stamp closed = closedBy(row, news.token(), news.at().stamp());
+            batch.put(key(row, news.token()), closed.write(new Encoder()));
+        }
         row.forget(new HashSet<>(all)::contains);
         row.horizon = row.horizon.isBefore(horizon) ? horizon : row.horizon;
         Encoder out = new Encoder();
@@ -214,6 +233,10 @@ final class Archive {
 
     private static Cell cell(Advert advert) {
         return new Cell(advert.entry.column(), advert.entry.source());
+    }
+
+    private static Encoder key(Row row, long token) {
+        return row.id.write(Space.ARCHIVED_NEWS.key()).fixed64(token);
     }
 
     private static Encoder key(Row row) {

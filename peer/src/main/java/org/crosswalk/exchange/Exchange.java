@@ -194,7 +194,7 @@ public final class Exchange {
             Time since = Time.NEVER;
             for (Delivery delivery : next) {
                 Row row = parts.rows().get(delivery.row());
-                thaw(row, delivery);
+                parts.rows().thawFor(row, delivery);
                 int known = row.adverts.size();
                 if (take(row, delivery)) {
                     carrier = picker.pick(row, carrier);
@@ -213,19 +213,6 @@ public final class Exchange {
         Derivation afterwards = new Derivation(parts.seals(), carrier, Time.FIRST);
         mail.peers().forEach(neighbour -> outgoing.put(neighbour, aliases.dispatch(neighbour, afterwards, mail)));
         return new Result(arrivals, outgoing);
-    }
-
-    private void thaw(Row row, Delivery delivery) {
-        if (row.parts > 0) {
-            delivery.adverts()
-                    .forEach(advert -> parts.rows()
-                            .thaw(
-                                    row,
-                                    advert.entry.needsHistoryFrom(
-                                            advert.born.stamp(), parts.policy().self()),
-                                    advert.entry.source()));
-            delivery.news().forEach(news -> parts.rows().thaw(row, news.at().stamp(), Stamp.LAST));
-        }
     }
 
     /** Adds a delivery to its row. Returns false if it held nothing new, unless {@link Introductions} may have sent it. */

@@ -68,6 +68,14 @@ public final class Rows {
         return thaw(get(id), Stamp.FIRST, Stamp.FIRST);
     }
 
+    /** Brings back as much of its history as bears on a delivery. */
+    void thawFor(Row row, Delivery delivery) {
+        if (row.parts > 0) {
+            delivery.adverts().forEach(advert -> thaw(row, archive.neededFrom(row, advert), advert.entry.source()));
+            delivery.news().forEach(news -> thaw(row, news.at().stamp(), Stamp.LAST));
+        }
+    }
+
     /** Brings back its history from a transaction on, and the markers that name a source or later ones. */
     boolean thaw(Row row, Stamp since, Stamp marked) {
         boolean isArchived = row.isArchived(since, marked);

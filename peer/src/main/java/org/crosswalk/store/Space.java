@@ -12,6 +12,8 @@ public enum Space {
     ROW('r'),
     /** row id, number: a finished part of that row's history. */
     ARCHIVE('z'),
+    /** row id, token: the transaction in which it was closed, by news that has gone to the archive. */
+    ARCHIVED_NEWS('Z'),
     /** table, column, value, key: the row has passed this value at some time. */
     JOIN_INDEX('i'),
     /** row id, staged row id: the staged row was resolved by reading that row. */
