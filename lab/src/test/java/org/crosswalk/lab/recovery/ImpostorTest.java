@@ -33,11 +33,13 @@ class ImpostorTest {
             "mapping s: south.source(id: i) -> north.exam(id: i, campus: 'south', grade: i).";
     private static final String OTHERS = "mapping e: east.source(id: i) -> north.salary(id: i).";
 
+    private static final String FEED = "mapping f: east.source(id: i) -> south.source(id: i).";
+
     /** Where a hello has the fingerprint of its sender's definition. */
     private static final int FINGERPRINT = 3;
 
-    private final Network agreed = network(AGREED + "\n" + OTHERS);
-    private final Engine north = engine(agreed, "north");
+    private Network agreed = network(AGREED + "\n" + OTHERS);
+    private Engine north = engine(agreed, "north");
 
     @Test
     void whatTheMappingGivesIsTaken() {
@@ -70,10 +72,49 @@ class ImpostorTest {
         assertThat(rows()).isZero();
     }
 
-    /** Has the impostor commit a row, and carries its frames over south's link until north hangs up. */
+    /** North takes the unknown mapping for one that has just been removed, so it does not hang up. */
+    @Test
+    void aRowInTheNameOfAnOriginThatDoesNotFeedTheSenderIsDropped() {
+        carry(southWithARowOfAFakeEast());
+        assertThat(rows()).isZero();
+    }
+
+    /** The limit that the manual states: a relay computes what it passes on, so no signature of the origin could cover that. */
+    @Test
+    void aRelayCanInventRowsOfAnOriginThatFeedsIt() {
+        agreed = network(AGREED + "\n" + FEED);
+        north = engine(agreed, "north");
+        assertThat(carry(southWithARowOfAFakeEast())).isTrue();
+        assertThat(rows()).isEqualTo(1);
+    }
+
+    private static Engine southWithARowOfAFakeEast() {
+        Network doctored = network(AGREED + "\n" + FEED);
+        Engine east = engine(doctored, "east");
+        Engine south = engine(doctored, "south");
+        insert(east, doctored, "east");
+        east.connected("south", 1);
+        south.connected("east", 1);
+        for (long nowMs = -20_000; nowMs < 0; nowMs += 100) {
+            east.turn(nowMs, 1).frames().forEach(frame -> south.receive("east", 1, frame.bytes()));
+            south.turn(nowMs, 1).frames().forEach(frame -> east.receive("south", 1, frame.bytes()));
+        }
+        south.disconnected("east", 1);
+        return south;
+    }
+
     private boolean isTaken(Engine impostor, Network doctored, String name) {
-        Table source = Objects.requireNonNull(doctored.peer(name).tables().get("source"));
-        impostor.submit(1, null, List.of(new Edit.Insert(source, Map.of(0, new Value.Int(7)))));
+        insert(impostor, doctored, name);
+        return carry(impostor);
+    }
+
+    private static void insert(Engine engine, Network network, String name) {
+        Table source = Objects.requireNonNull(network.peer(name).tables().get("source"));
+        engine.submit(1, null, List.of(new Edit.Insert(source, Map.of(0, new Value.Int(7)))));
+    }
+
+    /** Carries the impostor's frames over south's link, and returns false if north hangs up. */
+    private boolean carry(Engine impostor) {
         impostor.connected("north", 1);
         north.connected("south", 1);
         byte[][] hellos = new byte[2][];
