@@ -81,9 +81,11 @@ final class Anchors {
         return wanted;
     }
 
+    /** A child that outlives the parent's support brings other support, so only an end that was decided here is final. */
     private void end(Pass anchor, Time at) {
-        boolean renews =
-                row.news.stream().anyMatch(item -> item.renews() && item.at().equals(at));
+        boolean renews = row.news.stream()
+                .anyMatch(item ->
+                        item.at().equals(at) && row.adverts.stream().anyMatch(advert -> advert.restsOn(item.token())));
         row.news.add(new News(anchor.token, at, world, renews));
     }
 

@@ -21,8 +21,10 @@ final class Derivation {
      * What holds for the passes up to one height of the stack.
      *
      * @param end when they end for a peer at which their gate, and nothing more, is open; if none is new, as far as it has been told
+     * @param isImplied see {@link org.crosswalk.plan.Rule.Read}
      */
-    private record Level(Row row, int role, Time born, Time end, Gate gate, boolean isNew, boolean isStirred) {}
+    private record Level(
+            Row row, int role, boolean isImplied, Time born, Time end, Gate gate, boolean isNew, boolean isStirred) {}
 
     private static final int LONG_HISTORY = 24;
 
@@ -77,8 +79,12 @@ final class Derivation {
 
     /** Adds a pass and returns true, unless it can never have been alive together with the others since the change. */
     boolean push(Row row, Pass pass, int role) {
+        return push(row, pass, role, false);
+    }
+
+    boolean push(Row row, Pass pass, int role, boolean isImplied) {
         Level top = levels.isEmpty()
-                ? new Level(row, role, Time.FIRST, Time.NEVER, carrier, false, false)
+                ? new Level(row, role, isImplied, Time.FIRST, Time.NEVER, carrier, false, false)
                 : levels.getLast();
         Time born = top.born().max(pass.born);
         if (isOver(born, top.end().min(knownEnd(row, pass)))) {
@@ -93,7 +99,7 @@ final class Derivation {
             return false;
         }
         passes.add(pass);
-        levels.add(new Level(row, role, born, end, gate, isNew, top.isStirred() || pass.isStirred));
+        levels.add(new Level(row, role, isImplied, born, end, gate, isNew, top.isStirred() || pass.isStirred));
         if (isNew && isNeedless(gate)) {
             pop();
             return false;
@@ -185,10 +191,8 @@ final class Derivation {
         for (int i = 0; i < passes.size(); i++) {
             Row row = levels.get(i).row();
             for (int n : row.ends(passes.get(i))) {
-                News item = row.news.get(n);
-                if (isNew
-                        ? !addsNothing(item, due, gate)
-                        : n >= row.oldNews && born.max(item.at()).isBefore(end(gate.and(item.gate(), seals), false))) {
+                News item = news(i, n);
+                if (isNew ? !addsNothing(item, due, gate) : n >= row.oldNews && !wasKnown(item, born, gate)) {
                     // A token is closed whatever the derivation needs, so one item serves all that rest on it.
                     Gate behind = carrier.causedBy(gate).and(item.gate(), seals);
                     due = due.isEmpty() ? new ArrayList<>() : due;
@@ -199,11 +203,35 @@ final class Derivation {
         return Renewals.ofOneDerivation(due);
     }
 
+    /** What the carrier implies is derived again when its support ends, or else the carrier has news of its own. */
+    private News news(int height, int position) {
+        Level level = levels.get(height);
+        News item = level.row().news.get(position);
+        return level.isImplied() && item.token() != passes.get(height).token ? item.renewing(true) : item;
+    }
+
     private boolean addsNothing(News item, List<News> due, Gate gate) {
-        return due.stream()
-                .anyMatch(known -> !item.at().isBefore(known.at())
-                        && (item.renews() || !known.renews())
-                        && known.gate().isWithin(gate, seals));
+        return due.stream().anyMatch(known -> covers(known, item, item.at(), gate));
+    }
+
+    private boolean wasKnown(News item, Time born, Gate gate) {
+        Gate world = gate.and(item.gate(), seals);
+        for (int i = 0; i < passes.size(); i++) {
+            Row row = levels.get(i).row();
+            for (int n : row.ends(passes.get(i))) {
+                if (n < row.oldNews && covers(news(i, n), item, born.max(item.at()), world)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** An end that may be renewed does not cover one that is final. */
+    private boolean covers(News known, News item, Time by, Gate world) {
+        return !by.isBefore(known.at())
+                && (item.renews() || !known.renews())
+                && known.gate().isWithin(world, seals);
     }
 
     /** What a repair derives may go on under the transaction that did it, so it names that one's edits if they are known. */

@@ -97,7 +97,7 @@ final class Firing implements Matcher.Sink {
                     ? next == 0 || !isFailed
                     : !(isFailed && rule.structural().get(read.slot()))
                             && matcher.bind(bound, read.slot(), pass.entry().value());
-            if (meets && derivation.push(row, pass, role)) {
+            if (meets && derivation.push(row, pass, role, read.isImplied())) {
                 choose(cell, next + 1, rows, bound, isTriggered || (pass.isStirred && read.atom() == trigger));
                 derivation.pop();
             }

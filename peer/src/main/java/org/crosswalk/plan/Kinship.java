@@ -69,6 +69,18 @@ public final class Kinship {
         });
     }
 
+    /** Whether one atom refers to another, which this column identifies. */
+    static boolean implies(Body.Atom child, Body.Atom parent, int column) {
+        Table table = parent.relation().table();
+        return (column == Relation.EXISTS || table.uniques().stream().anyMatch(unique -> unique.contains(column)))
+                && child.relation().table().foreignKeys().stream()
+                        .anyMatch(key -> key.parent().equals(table.name())
+                                && everyPair(
+                                        key,
+                                        (own, its) ->
+                                                child.slotOf(own) >= 0 && child.slotOf(own) == parent.slotOf(its)));
+    }
+
     private static boolean gives(Mapping.Atom child, Table.ForeignKey key, Mapping.Atom parent) {
         return identifies(child.table(), key, parent.table())
                 && everyPair(

@@ -54,10 +54,11 @@ public record Rule(
      * One cell of one body atom, and the slot that it binds: -1 for the row's existence.
      *
      * @param asParent the foreign keys by which the carrier's row refers to this one, if the cell is read only to find it
+     * @param isImplied whether the carrier cannot be without it: it is the existence of its row, or identifies a parent
      */
-    public record Read(int atom, int column, int slot, int asParent) {
+    public record Read(int atom, int column, int slot, int asParent, boolean isImplied) {
         Read(int atom, int column, int slot) {
-            this(atom, column, slot, 0);
+            this(atom, column, slot, 0, false);
         }
     }
 

@@ -147,14 +147,22 @@ final class Rules {
             }
         }
         return reads.stream()
-                .map(read -> read.atom() == carrier.atom() || !(read.slot() < 0 || structural.get(read.slot()))
+                .map(read -> read.equals(carrier) || !(read.slot() < 0 || structural.get(read.slot()))
                         ? read
-                        : new Read(
-                                read.atom(),
-                                read.column(),
-                                read.slot(),
-                                Kinship.between(atom(carrier.atom()), atom(read.atom()))))
+                        : related(read, carrier))
                 .toList();
+    }
+
+    private Read related(Read read, Read carrier) {
+        boolean isOwnRow = read.atom() == carrier.atom();
+        Body.Atom child = atom(carrier.atom());
+        Body.Atom parent = atom(read.atom());
+        return new Read(
+                read.atom(),
+                read.column(),
+                read.slot(),
+                isOwnRow ? 0 : Kinship.between(child, parent),
+                isOwnRow ? read.column() == EXISTS : Kinship.implies(child, parent, read.column()));
     }
 
     /** The cell that gives a slot its value. The source of a key column is that of its row. */
