@@ -18,8 +18,7 @@ public final class Losses {
             }
             if (advert.gate.carrier().equals(transaction)) {
                 byColumn.put(advert.entry.column(), false);
-            } else if (advert.gate.visible()
-                    && row.end(advert, Gate::visible).equals(Time.NEVER)
+            } else if (row.end(advert, Gate::visible).equals(Time.NEVER)
                     && row.end(advert, gate -> gate.carrier().equals(transaction))
                             .isBefore(Time.NEVER)) {
                 byColumn.merge(advert.entry.column(), isStuck.test(advert.route), Boolean::logicalAnd);
