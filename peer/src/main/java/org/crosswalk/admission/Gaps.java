@@ -13,7 +13,7 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 
-/** Finds the entries that one row would lose or lack in a step, although they are only hidden or on their way. */
+/** Finds the entries that one row would lose, lack or show too soon in a step, because others are hidden or on their way. */
 final class Gaps {
     private final Trial.Court court;
     private final Scene.Actor actor;
@@ -37,19 +37,26 @@ final class Gaps {
             if (isMet(entry)) {
                 continue;
             }
+            Unit source = new Unit(entry.source(), false);
+            Predicate<Spell> isItsOwn = spell -> spell.entry().equals(entry);
+            // An older transaction can end an entry before its birth, and then no spell names that.
+            Unit remover = actor.history.spells().stream().anyMatch(isItsOwn) ? actor.view.remover(isItsOwn) : source;
             if (goes(entry)) {
-                Predicate<Spell> isItsOwn = spell -> spell.entry().equals(entry);
-                // An older transaction can end an entry before its birth, and then no spell names that.
-                Unit remover = actor.history.spells().stream().anyMatch(isItsOwn)
-                        ? actor.view.remover(isItsOwn)
-                        : new Unit(entry.source(), false);
                 if (remover != null && isDueWith(remover.stamp(), entry)) {
                     found.add(fault(remover));
                 }
             } else if (openers.contains(entry.source())
                     && (actor.view.values() == null ? isToExist : lacks(entry))
-                    && isDueWith(entry.source(), entry)) {
-                found.add(fault(new Unit(entry.source(), false)));
+                    && isDueWith(View.later(remover, source).stamp(), entry)) {
+                found.add(fault(source));
+            }
+        }
+        for (int column = Relation.EXISTS;
+                column < actor.history.relation().table().columns().size();
+                column++) {
+            Spell spell = actor.view.shown(column);
+            if (spell != null && comes(column) && Renewals.renewsHidden(row, spell.entry(), court.isWaiting())) {
+                found.add(fault(spell.start()));
             }
         }
         if (actor.view.values() != null) {
@@ -86,6 +93,15 @@ final class Gaps {
         }
         return entry.value().equals(before.get(entry.column()))
                 && !entry.value().equals(after.get(entry.column()));
+    }
+
+    private boolean comes(int column) {
+        List<Value> before = actor.states.getFirst();
+        List<Value> after = actor.view.values();
+        return after != null
+                && (column == Relation.EXISTS
+                        ? before == null
+                        : before != null && !before.get(column).equals(after.get(column)));
     }
 
     /** Whether the cell shows an older value, or no real one. */

@@ -85,6 +85,21 @@ public final class Renewals {
                 .findFirst();
     }
 
+    /** Whether all that shows this entry only renews an advert that is hidden, because its transaction waits. */
+    public static boolean renewsHidden(Row row, Entry entry, Predicate<Stamp> isWaiting) {
+        return row.adverts.stream()
+                .filter(advert ->
+                        !advert.gate.visible() && advert.entry.equals(entry) && isWaiting.test(advert.bornIn()))
+                .anyMatch(hidden -> outlives(row, hidden, item -> !item.renews())
+                        && row.adverts.stream()
+                                .filter(advert -> advert.gate.visible() && advert.entry.equals(entry))
+                                .allMatch(shown -> !outlives(
+                                        row,
+                                        hidden,
+                                        item -> !shown.bornIn()
+                                                .isBefore(item.at().stamp()))));
+    }
+
     /** The transactions that have entered or ended something which is still hidden. */
     public static Stream<Stamp> authorsOfHidden(Row row) {
         return Stream.concat(
@@ -95,19 +110,20 @@ public final class Renewals {
     }
 
     /**
-     * Whether only older transactions have ended a cell's entry. A correction rests on its row, which may rest on the value
+     * Whether an older transaction has ended a cell's entry, and no later one for good. A correction rests on its row, which may rest on the value
      * that it corrects, by way of a grade scale. An older correction of that value then renews it at another peer.
      */
     private static boolean isUndercut(Row row, Advert advert, Predicate<News> counts) {
         Entry entry = advert.entry;
+        Predicate<News> isOlder = item -> item.at().stamp().isBefore(entry.source());
         return entry.column() != Relation.EXISTS
                 && !entry.isMarker()
                 && advert.gate.visible()
-                && !outlives(row, advert, counts)
+                && !outlives(row, advert, counts.and(isOlder))
                 && row.adverts.stream()
                         .filter(twin -> saysTheSame(twin, advert))
                         .allMatch(twin -> outlives(
-                                row, twin, counts.and(item -> !item.at().stamp().isBefore(entry.source()))));
+                                row, twin, counts.and(isOlder.or(News::renews).negate())));
     }
 
     /** Whether the same has come since by the same route, so that nothing more is to be awaited for it. */
