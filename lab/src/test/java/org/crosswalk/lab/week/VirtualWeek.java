@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.engine.Engine;
 import org.crosswalk.http.Bodies;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
@@ -46,6 +47,9 @@ final class VirtualWeek implements Observer {
 
     /** For a peer that has lost its disk and shown no step since, what a read would give, and since when. */
     private final Map<String, Read> firstReads = new HashMap<>();
+
+    /** The last step of each engine that is ahead of its readers, and so has holds that no client could see yet. */
+    private final Map<String, Long> unpublished = new HashMap<>();
 
     private record Read(List<Step.Change> rows, long nanos) {}
 
@@ -173,7 +177,13 @@ final class VirtualWeek implements Observer {
     }
 
     @Override
+    public void turned(String peer, Engine engine, List<Step> taken) {
+        taken.forEach(step -> unpublished.put(peer, step.number()));
+    }
+
+    @Override
     public void stepped(String peer, Step step, Tables tables) {
+        unpublished.remove(peer, step.number());
         shown.computeIfAbsent(peer, _ -> new HashSet<>()).addAll(step.transactions());
         if (replays.containsKey(peer)) {
             bridgeGap(peer);
@@ -223,6 +233,12 @@ final class VirtualWeek implements Observer {
     }
 
     private void lookAtHolds(Host host) {
+        if (!unpublished.containsKey(host.name())) {
+            bridgeGap(host.name());
+            int step = steps.count(host.name());
+            Set<String> listed = new HashSet<>(Lists.transform(held(host), Hold::transaction));
+            replays.get(host.name()).timeline.looks.add(new Timeline.Look(step, step, 0, listed));
+        }
         for (Hold hold : held(host)) {
             if (shown.getOrDefault(host.name(), new HashSet<>()).remove(hold.transaction())) {
                 breaches.add("second %d: %s holds %s again: %s"
