@@ -46,8 +46,15 @@ not been measured. The larger young generation made a third as many collections 
 
 Netty's three buffer allocators were within noise of each other, at 120 to 139 µs for a small commit, so the default stays.
 
-The serial collector shrinks its heap only after a full collection. A transaction of 100,000 edits grew the heap to 735 MB, so a peer
-now collects once its heap has stopped growing. That took it to 147 MB, and the process from 913 to 336 MB.
+## The heap
+
+The serial collector shrinks its heap only after a full collection. A transaction of 100,000 edits grew the heap to 735 MB, so at first a peer
+collected once its heap had stopped growing. That took it to 147 MB, and the process from 913 to 336 MB.
+
+Under a bulk load the heap never stops growing. The first attempt at 50 million rows ran all three machines out of memory after a sixth of the rows. With 24 peers and 4 million rows,
+each process had reached 1 GB on average after two minutes, and one had 1.7 GB of heap for 20 MB of live objects: the collector promotes until it meets `-Xmx`, and only then looks at the old
+generation. A peer now collects whenever its heap has grown by half, compacts fully, and trims the native heap. After a minute of such a load the processes had 260 MB on average, and
+full collections took 2% of the processor time.
 
 ## The optimising compiler for hubs alone
 

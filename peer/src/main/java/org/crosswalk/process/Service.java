@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Runs one peer for the life of its process, and opens it anew whenever another definition is {@link Applied}. */
 public final class Service implements AutoCloseable {
     private static final Logger LOG = Logger.getLogger("peer");
-    private static final int LOOKS_PER_HEAP_CHECK = 5;
 
     private final Applied applied;
     private final String name;
@@ -43,11 +42,9 @@ public final class Service implements AutoCloseable {
     /** Returns true when the peer is closed or retired, and false if it can no longer be watched. */
     public boolean run() throws IOException, InterruptedException {
         Heap heap = new Heap();
-        for (long looks = 1; !peer.awaitEnd(Duration.ofSeconds(1)); looks++) {
+        while (!peer.awaitEnd(Duration.ofSeconds(1))) {
             follow();
-            if (looks % LOOKS_PER_HEAP_CHECK == 0) {
-                heap.shrinkIfSlack();
-            }
+            heap.shrinkIfSlack();
         }
         synchronized (this) {
             return isClosed;
