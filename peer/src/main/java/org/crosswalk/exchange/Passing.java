@@ -31,19 +31,18 @@ final class Passing {
 
     private static void winners(RowId row, List<Candidate> contest, Policy policy, Distinctions distinctions) {
         boolean isTable = row.kind() == RowId.Kind.TABLE;
+        Lifetime bound = isTable ? Lifetime.NONE : bound(contest);
         List<Lifetime> force = new ArrayList<>(contest.size());
         for (Candidate candidate : contest) {
             Entry entry = candidate.entry;
-            // A changed entry waits a phase. If it is an echo, the original holds it back by then. One that has started
-            // is not stopped by a more direct twin, whose route it may itself have opened.
-            Lifetime ready =
-                    isTable && entry.conversions() + entry.depth() > 0 ? candidate.live.settled() : candidate.live;
+            Lifetime ready = isTable ? readyInTable(candidate) : readyInAlias(candidate, bound);
             Lifetime outdone = candidate.outdone.remembered();
             Lifetime clear = candidate.live.minus(outdone);
             Lifetime timely = clear.begunBefore(TIMELY_ROUNDS);
             Lifetime late = clear.minus(timely);
             Lifetime yielding =
                     late.isEmpty() ? late : late.and(opposed(entry, contest.subList(force.size() + 1, contest.size())));
+            // One that has started is not stopped by a more direct twin, whose route it may itself have opened.
             Lifetime free = ready.startingOutside(outdone.or(yielding));
             candidate.carries = entry.kind().staysHere() ? Lifetime.NONE : free;
             candidate.joins = entry.isMarker() ? Lifetime.NONE : free;
@@ -52,7 +51,7 @@ final class Passing {
                 if (!better.agreesWith(entry)
                         && !(isTable && isAsGood(entry, better, policy.relation(row), distinctions))) {
                     candidate.joins = candidate.joins.minus(force.get(i));
-                    if (policy.winsEverywhere(better.source(), entry.source())) {
+                    if (policy.winsEverywhere(row, better, entry)) {
                         candidate.carries = candidate.carries.minus(force.get(i));
                     }
                 }
@@ -61,6 +60,31 @@ final class Passing {
                 force.add(timely.and(candidate.standing).remembered());
             }
         }
+    }
+
+    /** A changed entry waits a phase. If it is an echo, the original holds it back by then. */
+    private static Lifetime readyInTable(Candidate candidate) {
+        return candidate.entry.conversions() + candidate.entry.depth() > 0 ? candidate.live.settled() : candidate.live;
+    }
+
+    /**
+     * The first bindings to other placeholders wait a phase, and by then the best holds the others back. Placeholders that
+     * meet are all bound to each other at once, and there would be a derivation for every path through their aliases.
+     */
+    private static Lifetime readyInAlias(Candidate candidate, Lifetime bound) {
+        return candidate.entry.kind() == Entry.Kind.VALUE
+                        && !candidate.entry.value().isReal()
+                ? candidate.live.and(bound)
+                : candidate.live;
+    }
+
+    /** The phases after those in which an alias has any binding. One that takes another's place must leave no gap. */
+    private static Lifetime bound(List<Candidate> alias) {
+        Lifetime bound = Lifetime.NONE;
+        for (Candidate candidate : alias) {
+            bound = candidate.entry.kind() == Entry.Kind.VALUE ? bound.or(candidate.live) : bound;
+        }
+        return bound.after();
     }
 
     /** When a late entry must leave the cell to a worse one, which it may well have come from. */

@@ -81,12 +81,14 @@ public final class Policy {
                         .distrusts(relation.table().name(), origin(stamp));
     }
 
-    /** Whether no peer's trust can turn round the order of values from these two sources. Otherwise the loser travels on too. */
-    boolean winsEverywhere(Stamp winner, Stamp loser) {
-        return winner.origin() == loser.origin()
-                || !(isDistrustedSomewhere(winner)
-                        || rankedSomewhere.contains(winner.origin())
-                        || rankedSomewhere.contains(loser.origin()));
+    /** Whether no peer's trust can turn round the order of these two. Otherwise the loser travels on too. */
+    boolean winsEverywhere(RowId row, Entry winner, Entry loser) {
+        int winners = winner.source().origin();
+        int losers = loser.source().origin();
+        boolean goesByRank = row.kind() != RowId.Kind.ALIAS || loser.value().isReal();
+        return winners == losers
+                || !(isDistrustedSomewhere(winner.source())
+                        || (goesByRank && (rankedSomewhere.contains(winners) || rankedSomewhere.contains(losers))));
     }
 
     private boolean isDistrustedSomewhere(Stamp stamp) {

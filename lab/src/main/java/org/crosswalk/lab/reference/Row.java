@@ -189,9 +189,11 @@ final class Row {
                     && (freeBefore.contains(entry)
                             || memories.stream().noneMatch(memory -> isShadowed(entry, memory.live())));
         }
-        boolean isReady = liveBefore.contains(entry)
-                || id.kind() == RowId.Kind.ALIAS
-                || (entry.conversions() == 0 && entry.depth() == 0);
+        boolean isReady = id.kind() == RowId.Kind.ALIAS
+                ? entry.kind() == Entry.Kind.DEFAULT
+                        || entry.value().isReal()
+                        || liveBefore.stream().anyMatch(other -> other.kind() != Entry.Kind.DEFAULT)
+                : liveBefore.contains(entry) || (entry.conversions() == 0 && entry.depth() == 0);
         boolean mayStart = clear.containsKey(entry)
                 && (clear.getOrDefault(entry, false)
                         || !remembers(other -> beats(entry, other) && !Order.agree(entry, other)));
@@ -220,9 +222,7 @@ final class Row {
         return beats(by, entry)
                 && !Order.agree(by, entry)
                 && !isAsGood(entry, by)
-                && !(asCarrier
-                        && !sameOrigin(by, entry)
-                        && mayBeJudgedOtherwise(site.originOf(by), site.originOf(entry)));
+                && !(asCarrier && !sameOrigin(by, entry) && mayBeJudgedOtherwise(by, entry));
     }
 
     private boolean isAsGood(Entry entry, Entry by) {
@@ -273,13 +273,17 @@ final class Row {
     }
 
     /** Whether some peer's trust could prefer the loser's origin. */
-    private boolean mayBeJudgedOtherwise(String winner, String loser) {
+    private boolean mayBeJudgedOtherwise(Entry better, Entry worse) {
+        String winner = site.originOf(better);
+        String loser = site.originOf(worse);
+        boolean ranksCount = id.kind() != RowId.Kind.ALIAS || worse.value().isReal();
         return site.catalogue().network().peers().values().stream()
                 .flatMap(peer ->
                         Stream.concat(Stream.of(peer.trust().general()), peer.trust().tables().values().stream()))
                 .anyMatch(rules -> rules.distrust().contains(winner)
-                        || rules.rank().containsKey(winner)
-                        || rules.rank().containsKey(loser));
+                        || (ranksCount
+                                && (rules.rank().containsKey(winner)
+                                        || rules.rank().containsKey(loser))));
     }
 
     private static boolean sameOrigin(Entry one, Entry other) {

@@ -52,6 +52,8 @@ class SimulationTest {
                 3010877, // A later transaction derives an old insert again.
                 3062285, // An advert is void only with an unsealed edit, and must not be forgotten.
                 7348050, // An export goes on passing under a shadow, when its derivation is renewed a round later.
+                3092579, // Many placeholders are all bound to each other at once.
+                7016572, // The same round a cycle, where some peer gives ranks.
                 3015962 // An echo that could not be computed passes in a table.
             })
     void rareCasesMeanWhatTheReferenceSays(long seed) {
