@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.RowId;
@@ -44,11 +45,13 @@ public final class Admission {
     private final Disputes disputes;
     private final Trial.Court court;
 
-    public Admission(Exchange.Parts parts, Tables tables, Holds holds, Predicate<Stamp> isWaiting) {
+    public Admission(
+            Exchange.Parts parts, Tables tables, Holds holds, Predicate<Stamp> isWaiting, BooleanSupplier isInOutage) {
         this.parts = parts;
         this.holds = holds;
         disputes = new Disputes(parts.batch());
-        court = new Trial.Court(tables, parts.rows(), parts.policy(), new Touched(parts.batch()), isWaiting);
+        court = new Trial.Court(
+                tables, parts.rows(), parts.policy(), new Touched(parts.batch()), isWaiting, isInOutage);
     }
 
     public Screening screening() {

@@ -2,7 +2,6 @@ package org.crosswalk.admission;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Advert;
@@ -10,6 +9,7 @@ import org.crosswalk.exchange.Candidate;
 import org.crosswalk.exchange.Candidates;
 import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.Lifetime;
+import org.crosswalk.exchange.News;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
@@ -31,17 +31,16 @@ record History(
         Stamp arrivingInsert,
         List<Row.Overtaking> overtakings,
         Supplier<List<Spell>> sequel) {
-    /** What a waiting transaction ends for good counts already, as a held end, so that a later one can deal with the cell. */
-    static History of(
-            Relation relation, Row row, Policy policy, Predicate<Stamp> isWaiting, Supplier<List<Spell>> sequel) {
+    /**
+     * What is hidden counts only in an outage, when arrivals are screened. Otherwise it is about to show, and the step is
+     * to be what the meaning says without it.
+     */
+    static History of(Trial.Court court, RowId id, Supplier<List<Spell>> sequel) {
+        Row row = court.rows().get(id);
+        Policy policy = court.policy();
+
         List<Spell> spells = new ArrayList<>();
-        for (Candidate candidate : Candidates.of(
-                row,
-                policy,
-                Gate::visible,
-                news -> isWaiting.test(news.at().stamp())
-                        ? !news.renews() && (news.gate().visible() || !row.isOvertaken(news))
-                        : news.gate().visible())) {
+        for (Candidate candidate : Candidates.of(row, policy, Gate::visible, news -> isHeard(news, row, court))) {
             Stamp source = candidate.entry().source();
             Lifetime life = candidate.standing().byTransaction();
             for (int i = 0; i < life.spells() && !candidate.entry().isMarker(); i++) {
@@ -54,15 +53,32 @@ record History(
                         end.equals(Stamp.LAST) ? null : new Unit(end, candidate.wasOverriddenBy(end))));
             }
         }
+        return new History(
+                court.tables().relation(id), id, spells, arrivingInsert(row, court), row.overtakings(), sequel);
+    }
+
+    /** What a waiting transaction ends for good counts already, as a held end, so that a later one can deal with the cell. */
+    private static boolean isHeard(News news, Row row, Trial.Court court) {
+        if (!court.isWaiting().test(news.at().stamp())) {
+            return news.gate().visible();
+        }
+        return !news.renews()
+                && (news.gate().visible() || (court.isInOutage().getAsBoolean() && !row.isOvertaken(news)));
+    }
+
+    private static Stamp arrivingInsert(Row row, Trial.Court court) {
         Stamp arriving = Stamp.LAST;
         for (Advert advert : row.adverts()) {
             boolean inserts = advert.entry().column() == Relation.EXISTS
                     && !advert.entry().isMarker();
-            arriving = inserts && !advert.gate().visible() && advert.bornIn().isBefore(arriving)
-                    ? advert.bornIn()
-                    : arriving;
+            if (inserts
+                    && !advert.gate().visible()
+                    && advert.bornIn().isBefore(arriving)
+                    && court.isInOutage().getAsBoolean()) {
+                arriving = advert.bornIn();
+            }
         }
-        return new History(relation, row.id(), spells, arriving, row.overtakings(), sequel);
+        return arriving;
     }
 
     Stream<Value> valuesEver(int column) {

@@ -10,39 +10,24 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.crosswalk.exchange.Candidates;
-import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
-import org.crosswalk.exchange.Rows;
-import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 
 /** Follows a row with a placeholder in its key to the rows that bindings have moved it to, where its history goes on. */
 final class Moves {
-    private final Tables tables;
-    private final Rows rows;
-    private final Policy policy;
-    private final Predicate<Stamp> isWaiting;
+    private final Trial.Court court;
     private final Map<RowId, List<Spell>> sequels = new HashMap<>();
     private final SetMultimap<RowId, RowId> cameFrom = LinkedHashMultimap.create();
 
     Moves(Trial.Court court) {
-        tables = court.tables();
-        rows = court.rows();
-        policy = court.policy();
-        isWaiting = court.isWaiting();
+        this.court = court;
     }
 
     History history(RowId row) {
-        return History.of(
-                tables.relation(row),
-                rows.get(row),
-                policy,
-                isWaiting,
-                () -> sequels.computeIfAbsent(row, this::follow));
+        return History.of(court, row, () -> sequels.computeIfAbsent(row, this::follow));
     }
 
     /** The rows that some row has been followed to. */
@@ -61,7 +46,7 @@ final class Moves {
     }
 
     private List<Spell> follow(RowId row) {
-        Relation relation = tables.relation(row);
+        Relation relation = court.tables().relation(row);
         List<List<Value>> choices = new ArrayList<>();
         for (int column : relation.table().key()) {
             Set<Value> values = new LinkedHashSet<>();
@@ -81,7 +66,7 @@ final class Moves {
 
     private void addWithAliases(Value value, Set<Value> values) {
         if (values.add(value) && Names.isBindable(value)) {
-            Candidates.of(rows.get(RowId.alias(value)), policy, _ -> true)
+            Candidates.of(court.rows().get(RowId.alias(value)), court.policy(), _ -> true)
                     .forEach(candidate -> addWithAliases(candidate.entry().value(), values));
         }
     }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.crosswalk.exchange.Policy;
@@ -26,7 +27,13 @@ import org.crosswalk.exchange.Stamp;
  */
 final class Trial {
     /** What every trial works with. A transaction that waits for a peer is hidden like a held one, but has no appeal. */
-    record Court(Tables tables, Rows rows, Policy policy, Touched touched, Predicate<Stamp> isWaiting) {}
+    record Court(
+            Tables tables,
+            Rows rows,
+            Policy policy,
+            Touched touched,
+            Predicate<Stamp> isWaiting,
+            BooleanSupplier isInOutage) {}
 
     final Scene scene;
     private final Court court;

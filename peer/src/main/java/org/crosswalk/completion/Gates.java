@@ -101,7 +101,7 @@ public final class Gates {
         docket.forget();
     }
 
-    boolean isInOutage() {
+    public boolean isInOutage() {
         return waiting.count() > parking.waiting() || Obstacles.areAny(parts.batch()) || docket.keepsAnyWaiting();
     }
 

@@ -1,5 +1,8 @@
 package org.crosswalk.lab.simulation;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -11,6 +14,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
+import org.crosswalk.lab.simulation.script.Case;
+import org.crosswalk.lab.simulation.script.CaseReader;
 import org.crosswalk.lab.simulation.script.Feature;
 import org.crosswalk.lab.simulation.script.Menu;
 import org.jspecify.annotations.Nullable;
@@ -58,18 +63,26 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--print", description = "Print each case in full, as it was played.")
     private boolean print;
 
+    @Option(
+            names = "--replay",
+            paramLabel = "FILE",
+            description = "Play this printed case, from its own seed on. Each seed gives it other delays.")
+    private @Nullable Path replay;
+
     @Override
-    public Integer call() throws InterruptedException, ExecutionException {
+    public Integer call() throws InterruptedException, ExecutionException, IOException {
         Set<Feature> allowed = only.isEmpty() ? EnumSet.allOf(Feature.class) : EnumSet.copyOf(only);
         without.forEach(allowed::remove);
         Menu menu = new Menu(allowed, Set.copyOf(with));
-        long first = Objects.requireNonNullElse(firstSeed, 0L);
+        Case kept = replay == null ? null : CaseReader.read(Files.readString(replay));
+        long first = Objects.requireNonNullElse(firstSeed, kept == null ? 0L : kept.seed());
         int count = Objects.requireNonNullElse(seeds, firstSeed == null ? 1_000 : 1);
         Findings findings = new Findings(shrink);
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
             for (long from = first; from < first + count; from += SEEDS_AT_A_TIME) {
                 List<Future<Verdict>> verdicts = LongStream.range(from, Math.min(from + SEEDS_AT_A_TIME, first + count))
-                        .mapToObj(seed -> pool.submit(() -> Trial.play(seed, menu)))
+                        .mapToObj(seed ->
+                                pool.submit(() -> Trial.play(kept == null ? Case.drawn(seed, menu) : kept.with(seed))))
                         .toList();
                 for (Future<Verdict> verdict : verdicts) {
                     findings.add(verdict.get());

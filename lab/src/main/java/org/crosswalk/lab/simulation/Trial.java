@@ -45,8 +45,11 @@ final class Trial {
     }
 
     static Verdict play(long seed, Menu menu) {
-        Case drawn = Case.drawn(seed, menu);
-        return play(drawn, drawn.blueprint().read(), MOST_ENGINE_MS);
+        return play(Case.drawn(seed, menu));
+    }
+
+    static Verdict play(Case plan) {
+        return play(plan, plan.blueprint().read(), MOST_ENGINE_MS);
     }
 
     static Verdict play(Case plan, Network network, long mostEngineMs) {

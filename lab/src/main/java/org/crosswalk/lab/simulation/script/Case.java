@@ -33,6 +33,11 @@ public record Case(long seed, Set<Feature> features, Blueprint blueprint, List<A
         return new Case(seed, dice.features(), blueprint, script);
     }
 
+    /** The same network and script under other delays. Edits that name a placeholder then miss it. */
+    public Case with(long otherSeed) {
+        return new Case(otherSeed, features, blueprint, script);
+    }
+
     public Case with(List<Action> other) {
         return new Case(seed, features, blueprint, other);
     }
