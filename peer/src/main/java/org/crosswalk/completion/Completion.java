@@ -98,6 +98,7 @@ public final class Completion {
     public void setTime(long now) {
         nowMs = now;
         launcher.setTime(now);
+        gatekeeper.setTime(now);
     }
 
     public void connected(String neighbour) {
@@ -223,7 +224,7 @@ public final class Completion {
             notary.close();
         }
         notary.seal(new Stamp(Math.min(launcher.seal().clock(), openRepair - 1), self));
-        gatekeeper.tick(nowMs, id -> links.containsKey(id) && links.get(id).isTalking(nowMs));
+        gatekeeper.tick(id -> links.containsKey(id) && links.get(id).isTalking(nowMs));
     }
 
     /** Sends what is due, and returns whether the turn's writes must be durable before that leaves. */

@@ -324,9 +324,13 @@ public final class Gatekeeper {
         }
     }
 
-    /** Lists as held what came by a link that is now down, or has long had no seal. */
-    void tick(long now, IntPredicate talking) {
+    /** Must come first in a turn, or what arrives after a long sleep would be overdue at once. */
+    void setTime(long now) {
         nowMs = now;
+    }
+
+    /** Lists as held what came by a link that is now down, or has long had no seal. */
+    void tick(IntPredicate talking) {
         isTalking = talking;
         crowds.takeKeptBack().forEach(this::sealed);
         for (int neighbour : List.copyOf(awaitingBacklog.keySet())) {
@@ -337,8 +341,8 @@ public final class Gatekeeper {
         for (NavigableMap<Stamp, Pending> ofOrigin : pending.values()) {
             Pending last = ofOrigin.lastEntry().getValue();
             Link link = last.cameBy;
-            long patienceMs = link != null && link.isAbsent(now) ? 3 * Link.GRACE_MS : OVERDUE_MS;
-            if (!last.isListed && now - last.lastNewsMs >= patienceMs) {
+            long patienceMs = link != null && link.isAbsent(nowMs) ? 3 * Link.GRACE_MS : OVERDUE_MS;
+            if (!last.isListed && nowMs - last.lastNewsMs >= patienceMs) {
                 ofOrigin.forEach(this::listOverdue);
             }
         }

@@ -67,6 +67,17 @@ class SlowPeerTest implements Observer {
         assertThat(shownAtFar).hasSize(1);
     }
 
+    @Test
+    void whatArrivesAfterALongRestIsNotOverdue() {
+        cluster.startAll();
+        cluster.runFor(40_000);
+        cluster.commit("home", null, List.of(grade(0)));
+
+        assertThat(cluster.runUntil(() -> cluster.host("far").engine().status().held() > 0, 10_000))
+                .isFalse();
+        assertThat(shownAtFar).containsExactly(5);
+    }
+
     private Edit grade(int id) {
         return new Edit.Insert(network.peer("home").tables().get("grade"), Map.of(0, new Value.Int(id)));
     }
