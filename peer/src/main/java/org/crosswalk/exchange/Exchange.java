@@ -23,7 +23,7 @@ public final class Exchange {
     /** Something has arrived in a row of a table, and may be shown once its gate opens. */
     public record Arrival(RowId row, Gate gate) {}
 
-    public record Result(Set<Arrival> arrivals, Map<String, List<Delivery>> outgoing) {}
+    public record Result(Set<Arrival> arrivals, Map<String, List<Delivery>> outgoing, List<Amendment> amendments) {}
 
     /** The parts of a peer that exchange shares with others. */
     public record Parts(Catalogue catalogue, Batch batch, Rows rows, Policy policy, Seals seals) {}
@@ -142,17 +142,21 @@ public final class Exchange {
     public Result commit(Stamp stamp, Map<RowId, List<Entry>> writes) {
         Mail mail = new Mail();
         ToIntFunction<RowId> count = companions.countAmong(writes.keySet());
+        List<Amendment> amendments = new ArrayList<>(0);
         int index = 0;
         for (Map.Entry<RowId, List<Entry>> write : writes.entrySet()) {
             Scope scope = restatements.note(write.getKey(), write.getValue());
             long edit = Gate.edit(write.getKey().owner(), index++, scope, count.applyAsInt(write.getKey()));
+            Amendment.of(parts.rows().get(write.getKey()), write.getValue(), edit, parts.policy())
+                    .ifPresent(amendments::add);
             Gate gate = Gate.of(stamp, List.of(edit));
             for (Entry entry : write.getValue()) {
                 Advert advert = new Advert(entry, new Time(stamp, 0), Advert.NO_TOKENS, List.of(), gate);
                 mail.to(self, Mail.address(write.getKey(), entry)).adverts().add(advert.by(Advert.Way.LOGGED));
             }
         }
-        return run(Gate.of(stamp, List.of()), mail);
+        Result result = run(Gate.of(stamp, List.of()), mail);
+        return new Result(result.arrivals(), result.outgoing(), amendments);
     }
 
     /** Takes in what a neighbour has sent under one transaction. */
@@ -212,7 +216,7 @@ public final class Exchange {
         Map<String, List<Delivery>> outgoing = new LinkedHashMap<>();
         Derivation afterwards = new Derivation(parts.seals(), carrier, Time.FIRST);
         mail.peers().forEach(neighbour -> outgoing.put(neighbour, aliases.dispatch(neighbour, afterwards, mail)));
-        return new Result(arrivals, outgoing);
+        return new Result(arrivals, outgoing, List.of());
     }
 
     /** Adds a delivery to its row. Returns false if it held nothing new, unless {@link Introductions} may have sent it. */
