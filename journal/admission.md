@@ -15,6 +15,10 @@ facts about its rows, and is tried again, whole, when a change probes one. A Blo
 changing that parent's existence are different facts, or one popular course would tie all holds together. The cost is that a
 dispute of n transactions is tried in full each time that it grows. [Parking](parking.md) keeps an outage from making such disputes.
 
+Looking for a parent that is not there first counted as having a part in that row. So all exams of an unrecognised course were one dispute. Holds that came in
+large steps hid that. When 100,000 exams were entered one at a time, a real peer had listed 2,900 after six minutes, and that origin's sound edits waited behind the rest.
+Missing a row is now a fact of its own, which only a change of that row probes. The same peer then listed the remaining 97,000 in 25 s, its restart included.
+
 ## Lending a parent
 
 An export sends a course once, with its first exam. If that transaction is held, every later exam in the course would be held for a missing parent, although

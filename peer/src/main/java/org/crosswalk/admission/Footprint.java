@@ -3,6 +3,7 @@ package org.crosswalk.admission;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
@@ -13,12 +14,15 @@ import org.crosswalk.value.Value;
 
 /**
  * How a part of a trial bears on the rest of the tables, as two sets of hashed facts. Two parts are independent unless one
- * probes what the other watches. Merely sharing a parent does not tie them, or a popular course would tie everything.
+ * probes what the other watches. Merely sharing a parent, or missing the same one, does not tie them, or a popular course
+ * would tie everything.
  */
 record Footprint(Set<Long> watches, Set<Long> probes) {
     private enum Kind {
         ORIGIN,
         ROW,
+        /** A row has been looked for, and was never there. */
+        MISSED,
         /** A row is in this slot at some times and not at others. */
         FILLED,
         /** A child needs a parent in this slot. */
@@ -43,7 +47,15 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
     void add(Scene.Actor actor, Tables tables) {
         RowId row = actor.history.id();
         Relation relation = actor.history.relation();
-        addBoth(hash(row.write(start(Kind.ROW))));
+        long itself = hash(row.write(start(Kind.ROW)));
+        long missed = hash(row.write(start(Kind.MISSED)));
+        probes.add(itself);
+        if (isOnlyMissed(actor)) {
+            watches.add(missed);
+            return;
+        }
+        watches.add(itself);
+        probes.add(missed);
         for (List<Value> state : actor.states) {
             for (List<Integer> unique : relation.table().uniques()) {
                 Slot slot = Slot.of(relation, unique, state);
@@ -73,6 +85,13 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
                 }
             }
         }
+    }
+
+    /** A row with a placeholder in its key also depends on those that it has moved to. */
+    private static boolean isOnlyMissed(Scene.Actor actor) {
+        return !actor.isAtStake
+                && actor.states.stream().allMatch(Objects::isNull)
+                && actor.history.id().key().stream().allMatch(Value::isReal);
     }
 
     private void add(Slot slot, Kind watched, Kind probed) {

@@ -17,6 +17,8 @@ final class Scene {
         final History history;
         final List<@Nullable List<Value>> states = new ArrayList<>(2);
         View view;
+        /** Whether it has changed or is an accused's. Any other has only been looked at. */
+        boolean isAtStake;
 
         private Actor(History history, @Nullable List<Value> visible, View view) {
             this.history = history;

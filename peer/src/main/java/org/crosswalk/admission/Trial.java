@@ -60,6 +60,8 @@ final class Trial {
                 hasLifted |= appeal(unit);
             }
         }
+        rows.forEach(row -> scene.actor(row).isAtStake = true);
+        accused.keySet().forEach(unit -> rowsOf(unit.stamp()).forEach(row -> scene.actor(row).isAtStake = true));
         Map<RowId, View> lent = new Inspector(scene, court.policy(), borrowers).lent();
         Map<RowId, View> views = new LinkedHashMap<>();
         scene.actors().forEach((row, actor) -> views.put(row, lent.getOrDefault(row, actor.view)));

@@ -1,0 +1,50 @@
+package org.crosswalk.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.completion.Limits;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.network.Network;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.Test;
+
+/** North enters exams one by one, in a course that west does not have. */
+class StandingHoldsTest implements Observer {
+    private static final int EXAMS = 300;
+    private static final Value COURSE = new Value.Int(1);
+    /** Work that touches more keys than this becomes a job. */
+    private static final int ACCESSES_PER_TASK = 500;
+
+    private final Network network = NetworkReader.read(Map.of(
+            "peers/north/peer.toml", "api = \"north:7001\"\nlink = \"north:8001\"",
+            "peers/west/peer.toml", "api = \"west:7001\"\nlink = \"west:8001\"",
+            "peers/north/schema.sql", "CREATE TABLE exam (id INT PRIMARY KEY, course INT);",
+            "peers/west/schema.sql",
+                    "CREATE TABLE course (id INT PRIMARY KEY); CREATE TABLE exam (id INT PRIMARY KEY, course INT REFERENCES course);",
+            "mappings/all.map", "mapping m: north.exam(id: i, course: c) -> west.exam(id: i, course: c)."));
+    private final Cluster cluster = new Cluster(
+            network, 1, new Timing(2, 10, 40, 500, 8_000, new Limits(10, 30, 100, 1_024, 64, ACCESSES_PER_TASK)), this);
+
+    @Test
+    void aHoldIsNotTriedAgainForAnotherThatMissesTheSameParent() {
+        cluster.startAll();
+        Host west = cluster.host("west");
+        for (int id = 0; id < EXAMS; id++) {
+            insert("north", "exam", Map.of(0, new Value.Int(id), 1, COURSE));
+            assertThat(cluster.runUntil(west::isAtAJob, 1_000)).isFalse();
+        }
+        assertThat(west.engine().status().held()).isEqualTo(EXAMS);
+
+        insert("west", "course", Map.of(0, COURSE));
+        assertThat(west.engine().status().held()).isZero();
+        assertThat(west.tables().rows("exam")).hasSize(EXAMS);
+    }
+
+    private void insert(String peer, String table, Map<Integer, Value> cells) {
+        cluster.commit(
+                peer, null, List.of(new Edit.Insert(network.peer(peer).tables().get(table), cells)));
+    }
+}
