@@ -7,6 +7,7 @@ import java.util.Map;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** An entry with one whole derivation. It lives from {@code born} until {@link News} closes a token of its witness. */
 public final class Advert {
@@ -32,6 +33,8 @@ public final class Advert {
 
     /** The foreign keys whose parents the same match has given, as bits. See {@link Anchors}. */
     int parents;
+
+    Endings.@Nullable Found ends;
 
     Advert(Entry entry, Time born, long[] witness, List<Integer> route, Gate gate) {
         this.entry = entry;

@@ -51,7 +51,6 @@ final class Archive {
             batch.delete(key);
             row.prepend(part);
         }
-        row.renumberNews();
     }
 
     /** From which transaction on an arriving advert needs the row's history. Archived news may have ended it before its birth. */

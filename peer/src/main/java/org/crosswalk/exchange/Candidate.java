@@ -28,6 +28,22 @@ public final class Candidate {
         this.entry = entry;
     }
 
+    /** The adverts are kept by birth, and then by the length of their witness. */
+    void add(Advert advert, Lifetime life) {
+        int at = adverts.size();
+        while (at > 0 && precedes(advert, adverts.get(at - 1))) {
+            at--;
+        }
+        adverts.add(at, advert);
+        lives.add(at, life);
+        live = live.or(life);
+    }
+
+    private static boolean precedes(Advert a, Advert b) {
+        int order = a.born.compareTo(b.born);
+        return order != 0 ? order < 0 : a.witness.length < b.witness.length;
+    }
+
     public Entry entry() {
         return entry;
     }

@@ -23,35 +23,23 @@ public final class Candidates {
 
     /** The same, with a test of its own for news. */
     public static List<Candidate> of(Row row, Policy policy, Predicate<Gate> counts, Predicate<News> isHeard) {
-        Map<Long, Time> closed = row.news.isEmpty() ? Map.of() : new HashMap<>();
-        for (News news : row.news) {
-            if (isHeard.test(news)) {
-                closed.merge(news.token(), news.at(), Time::min);
-            }
-        }
-        Comparator<Entry> order = policy.order(row.id);
-        List<Advert> adverts = new ArrayList<>(row.adverts);
-        adverts.removeIf(advert -> !counts.test(advert.gate));
-        adverts.sort((a, b) -> {
-            int byEntry = order.compare(a.entry, b.entry);
-            int byBirth = byEntry != 0 ? byEntry : a.born.compareTo(b.born);
-            return byBirth != 0 ? byBirth : Integer.compare(a.witness.length, b.witness.length);
-        });
-        List<Candidate> candidates = new ArrayList<>(adverts.size());
+        List<Candidate> candidates = new ArrayList<>(row.adverts.size());
+        Map<Entry, Candidate> byEntry = HashMap.newHashMap(row.adverts.size());
         boolean hasMarkers = false;
-        for (Advert advert : adverts) {
-            Lifetime life = Lifetime.of(row.start(advert), advert.end(closed));
-            if (!life.isEmpty()) {
-                if (candidates.isEmpty() || !candidates.getLast().entry.equals(advert.entry)) {
-                    candidates.add(new Candidate(advert.entry));
+        for (Advert advert : row.adverts) {
+            Time start = row.start(advert);
+            Time end = row.earliest(row.ends(advert), row.news.size(), isHeard);
+            if (start.isBefore(end) && counts.test(advert.gate)) {
+                Candidate candidate = byEntry.computeIfAbsent(advert.entry, Candidate::new);
+                if (candidate.adverts.isEmpty()) {
+                    candidates.add(candidate);
                 }
-                Candidate candidate = candidates.getLast();
-                candidate.adverts.add(advert);
-                candidate.lives.add(life);
-                candidate.live = candidate.live.or(life);
+                candidate.add(advert, Lifetime.of(start, end));
                 hasMarkers |= advert.entry.isMarker();
             }
         }
+        Comparator<Entry> order = policy.order(row.id);
+        candidates.sort((a, b) -> order.compare(a.entry, b.entry));
         if (hasMarkers && row.id.kind() != RowId.Kind.EXPORT) {
             cut(row.id, candidates, policy);
         }

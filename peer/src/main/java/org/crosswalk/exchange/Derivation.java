@@ -2,7 +2,6 @@ package org.crosswalk.exchange;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +117,7 @@ final class Derivation {
 
     /** When the pass ends for every peer that gets what is now derived from it, as far as they have been told. */
     private Time knownEnd(Row row, Pass pass) {
-        if (row.ends(pass).isEmpty()) {
+        if (row.ends(pass).length == 0) {
             return Time.NEVER;
         }
         if (pass.endKnownTo != this) {
@@ -160,7 +159,7 @@ final class Derivation {
             for (int i = 0; i < witness.length; i++) {
                 witness[i] = passes.get(i).token;
             }
-            Arrays.sort(witness);
+            witness = Tokens.of(witness);
             for (Pass pass : passes) {
                 witness = Tokens.union(pass.witness(), witness);
             }

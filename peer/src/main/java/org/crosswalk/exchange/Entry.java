@@ -113,6 +113,6 @@ public record Entry(
 
     @Override
     public int hashCode() {
-        return (source.hashCode() * 31 + column) * 31 + target.hashCode();
+        return ((source.hashCode() * 31 + column) * 31 + target.hashCode()) * 31 + conversions + 251 * value.hashCode();
     }
 }

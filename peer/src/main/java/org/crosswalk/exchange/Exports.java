@@ -99,10 +99,7 @@ final class Exports {
     }
 
     private boolean hasEnded(Row row, Advert kept, Time by) {
-        return row.news.stream()
-                .anyMatch(news -> kept.restsOn(news.token())
-                        && news.at().isBefore(by)
-                        && news.gate().isSealed(seals));
+        return row.isEndedBy(kept, news -> news.at().isBefore(by) && news.gate().isSealed(seals));
     }
 
     private boolean isCovered(Row row, Advert advert) {

@@ -24,6 +24,7 @@ public record Gate(
     public static final int UNCOUNTED = 15;
 
     private static final int MAX_EDITS = 8;
+    private static final int FLAG_BITS = 7;
     private static final int INDEX_BITS = 30;
     private static final long SHARED = 1L << INDEX_BITS - 1;
     private static final int COMPANIONS_SHIFT = INDEX_BITS - 5;
@@ -51,6 +52,16 @@ public record Gate(
 
     public static Scope scopeOf(long edit) {
         return Scope.of((int) edit >>> INDEX_BITS);
+    }
+
+    /** All of an edit's name but its table, as a small number. */
+    public static long placeOf(long edit) {
+        return Integer.toUnsignedLong(Integer.rotateLeft((int) edit, FLAG_BITS));
+    }
+
+    /** The inverse of {@link #tableOf} and {@link #placeOf}. */
+    public static long edit(int table, long place) {
+        return (long) table << 32 | Integer.toUnsignedLong(Integer.rotateRight((int) place, FLAG_BITS));
     }
 
     public static int tableOf(long edit) {
@@ -169,6 +180,6 @@ public record Gate(
 
     @Override
     public int hashCode() {
-        return carrier.hashCode() * 31 + edits.hashCode();
+        return (carrier.hashCode() * 31 + edits.hashCode()) * 31 + needs.hashCode();
     }
 }

@@ -1,38 +1,44 @@
 package org.crosswalk.exchange;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
-/**
- * A set of times, as spells that neither touch nor overlap.
- *
- * @param bounds the start of each spell and then the first time after it, in order
- */
-public record Lifetime(List<Time> bounds) {
-    static final Lifetime NONE = new Lifetime(List.of());
+/** A set of times, as spells that neither touch nor overlap. */
+public final class Lifetime {
+    static final Lifetime NONE = new Lifetime();
+
+    /** The start of each spell and then the first time after it, in order. */
+    private final Time[] bounds;
+
+    private Lifetime(Time... bounds) {
+        this.bounds = bounds;
+    }
+
+    private static Lifetime of(Time[] bounds, int size) {
+        return size == 0 ? NONE : new Lifetime(size == bounds.length ? bounds : Arrays.copyOf(bounds, size));
+    }
 
     private interface Combination {
         boolean holds(boolean inThis, boolean inOther);
     }
 
     static Lifetime of(Time start, Time end) {
-        return start.isBefore(end) ? new Lifetime(List.of(start, end)) : NONE;
+        return start.isBefore(end) ? new Lifetime(start, end) : NONE;
     }
 
     public boolean isEmpty() {
-        return bounds.isEmpty();
+        return bounds.length == 0;
     }
 
     public int spells() {
-        return bounds.size() / 2;
+        return bounds.length / 2;
     }
 
     public Time start(int spell) {
-        return bounds.get(2 * spell);
+        return bounds[2 * spell];
     }
 
     public Time end(int spell) {
-        return bounds.get(2 * spell + 1);
+        return bounds[2 * spell + 1];
     }
 
     Lifetime or(Lifetime other) {
@@ -52,8 +58,8 @@ public record Lifetime(List<Time> bounds) {
         if (isEmpty()) {
             return this;
         }
-        List<Time> later = new ArrayList<>(bounds.size());
-        bounds.forEach(time -> later.add(time.next()));
+        Time[] later = new Time[bounds.length];
+        Arrays.setAll(later, i -> bounds[i].next());
         return new Lifetime(later);
     }
 
@@ -80,17 +86,18 @@ public record Lifetime(List<Time> bounds) {
         if (isEmpty()) {
             return this;
         }
-        List<Time> later = new ArrayList<>(bounds.size());
+        Time[] later = new Time[bounds.length];
+        int size = 0;
         for (int i = 0; i < spells(); i++) {
             Time start = start(i).next();
-            if (later.isEmpty() || later.getLast().isBefore(start)) {
-                later.add(start);
+            if (size == 0 || later[size - 1].isBefore(start)) {
+                later[size++] = start;
             } else {
-                later.removeLast();
+                size--;
             }
-            later.add(end(i).nextRound());
+            later[size++] = end(i).nextRound();
         }
-        return new Lifetime(later);
+        return of(later, size);
     }
 
     /** The spells that begin before this round of their transaction. */
@@ -127,25 +134,39 @@ public record Lifetime(List<Time> bounds) {
     private boolean isApartFrom(Lifetime other) {
         return isEmpty()
                 || other.isEmpty()
-                || !bounds.getFirst().isBefore(other.bounds.getLast())
-                || !other.bounds.getFirst().isBefore(bounds.getLast());
+                || !bounds[0].isBefore(other.bounds[other.bounds.length - 1])
+                || !other.bounds[0].isBefore(bounds[bounds.length - 1]);
     }
 
     private Lifetime combine(Lifetime other, Combination combination) {
-        List<Time> result = new ArrayList<>(4);
+        Time[] result = new Time[bounds.length + other.bounds.length];
+        int size = 0;
         int i = 0;
         int j = 0;
-        while (i < bounds.size() || j < other.bounds.size()) {
-            int order = i == bounds.size()
-                    ? 1
-                    : j == other.bounds.size() ? -1 : bounds.get(i).compareTo(other.bounds.get(j));
-            Time time = order <= 0 ? bounds.get(i) : other.bounds.get(j);
+        while (i < bounds.length || j < other.bounds.length) {
+            int order = i == bounds.length ? 1 : j == other.bounds.length ? -1 : bounds[i].compareTo(other.bounds[j]);
+            Time time = order <= 0 ? bounds[i] : other.bounds[j];
             i += order <= 0 ? 1 : 0;
             j += order >= 0 ? 1 : 0;
-            if (combination.holds(i % 2 == 1, j % 2 == 1) != (result.size() % 2 == 1)) {
-                result.add(time);
+            if (combination.holds(i % 2 == 1, j % 2 == 1) != (size % 2 == 1)) {
+                result[size++] = time;
             }
         }
-        return new Lifetime(result);
+        return of(result, size);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Lifetime life && Arrays.equals(bounds, life.bounds);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bounds);
+    }
+
+    @Override
+    public String toString() {
+        return Arrays.toString(bounds);
     }
 }

@@ -1,12 +1,9 @@
 package org.crosswalk.exchange;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Clears a crowded row of wrong guesses: the adverts and passes that were taken back from their very birth. Left in, they would be
@@ -26,30 +23,17 @@ final class Litter {
                 pass -> !pass.born.isBefore(row.end(pass, row.news.size(), gate -> gate.isWithin(pass.gate, seals))));
         Set<Advert> passed = new HashSet<>();
         row.passes.forEach(pass -> passed.add(pass.advert));
-        Map<Long, List<News>> closed = new HashMap<>();
-        row.news.forEach(news ->
-                closed.computeIfAbsent(news.token(), _ -> new ArrayList<>(1)).add(news));
         boolean isTable = row.id.kind() == RowId.Kind.TABLE;
         // A table keeps one advert of every entry, by which Renewals knows that another may come.
         Map<Entry, Advert> last = new HashMap<>();
         row.adverts.stream().filter(_ -> isTable).forEach(advert -> last.put(advert.entry, advert));
-        row.adverts.removeIf(advert -> !passed.contains(advert)
-                && !advert.equals(last.get(advert.entry))
-                && isVoid(
+        row.adverts.removeIf(advert -> row.isEndedBy(
                         advert,
-                        closed,
-                        gate -> gate.isWithin(advert.gate, seals) && (!isTable || showsNoLater(gate, advert.gate))));
-    }
-
-    private static boolean isVoid(Advert advert, Map<Long, List<News>> closed, Predicate<Gate> counts) {
-        for (long token : advert.witness) {
-            for (News news : closed.getOrDefault(token, List.of())) {
-                if (!advert.born.isBefore(news.at()) && counts.test(news.gate())) {
-                    return true;
-                }
-            }
-        }
-        return false;
+                        news -> !advert.born.isBefore(news.at())
+                                && news.gate().isWithin(advert.gate, seals)
+                                && (!isTable || showsNoLater(news.gate(), advert.gate)))
+                && !passed.contains(advert)
+                && !advert.equals(last.get(advert.entry)));
     }
 
     /** A table shows an advert until the news against it shows, whatever is sealed. */

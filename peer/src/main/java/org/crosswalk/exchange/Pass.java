@@ -1,6 +1,5 @@
 package org.crosswalk.exchange;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One peer's passing an advert on, from {@code born} until news closes its token or one that the advert rests on. */
@@ -31,10 +30,7 @@ final class Pass {
     /** It was made, or has had news, in the current round. */
     boolean isStirred;
 
-    /** The positions of the row's news that end it, as far as the first {@code heard} of those go. */
-    List<Integer> ends = List.of();
-
-    int heard;
+    Endings.@Nullable Found ends;
 
     /** A search asks for its end very often, so the answer is kept for as long as the same one asks. */
     @Nullable
@@ -60,10 +56,6 @@ final class Pass {
 
     boolean isRelievedIn(Gate world, Seals seals) {
         return relieved != null && relieved.isWithin(world, seals);
-    }
-
-    boolean isEndedBy(News news) {
-        return news.token() == token || (roles != ANCHORS && advert.restsOn(news.token()));
     }
 
     long[] witness() {

@@ -105,7 +105,8 @@ final class Picker {
     }
 
     private static boolean endsAnAdvert(Row row, int firstNews) {
-        return row.news.subList(firstNews, row.news.size()).stream()
-                .anyMatch(news -> row.adverts.stream().anyMatch(advert -> advert.restsOn(news.token())));
+        return row.adverts.stream()
+                .map(row::ends)
+                .anyMatch(ends -> ends.length > 0 && ends[ends.length - 1] >= firstNews);
     }
 }

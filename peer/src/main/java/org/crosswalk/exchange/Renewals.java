@@ -150,7 +150,7 @@ public final class Renewals {
     }
 
     private static boolean outlives(Row row, Advert advert, Predicate<News> counts) {
-        return row.news.stream().noneMatch(item -> advert.restsOn(item.token()) && counts.test(item));
+        return !row.isEndedBy(advert, counts);
     }
 
     private static boolean lasts(Lifetime life) {

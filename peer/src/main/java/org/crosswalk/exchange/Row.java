@@ -1,6 +1,11 @@
 package org.crosswalk.exchange;
 
+import com.google.common.collect.Comparators;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +45,8 @@ public final class Row {
     boolean isStored;
     /** The news from this position on came in the current round. */
     int oldNews;
+
+    private @Nullable Endings endings;
 
     Row(RowId id) {
         this.id = id;
@@ -82,30 +89,42 @@ public final class Row {
     public record Overtaking(Stamp hidden, Stamp later) {}
 
     public List<Overtaking> overtakings() {
-        List<Overtaking> found = new ArrayList<>(0);
+        // For each hidden transaction, the earliest time from which it has done so.
+        Map<Stamp, Stamp> hidden = new LinkedHashMap<>(0);
         for (Advert advert : news.isEmpty() ? List.<Advert>of() : adverts) {
             if (advert.entry.column() == Relation.EXISTS && !advert.entry.isMarker()) {
                 if (!advert.gate.visible()) {
                     // What a later transaction derives again from an old insert has overtaken nothing before that one.
-                    addOvertakings(advert.entry.source(), advert.bornIn(), found);
+                    hidden.merge(advert.entry.source(), advert.bornIn(), Comparators::min);
                 }
-                news.stream()
-                        .filter(item -> !item.gate().visible() && advert.restsOn(item.token()))
-                        .forEach(item ->
-                                addOvertakings(item.at().stamp(), item.at().stamp(), found));
+                for (int i : ends(advert)) {
+                    if (!news.get(i).gate().visible()) {
+                        hidden.merge(news.get(i).at().stamp(), news.get(i).at().stamp(), Comparators::min);
+                    }
+                }
             }
         }
+        List<Overtaking> found = new ArrayList<>(0);
+        Set<Stamp> enders = hidden.isEmpty() ? Set.of() : endersOfNothingShown();
+        hidden.forEach((transaction, done) -> enders.stream()
+                .filter(later -> later.origin() == transaction.origin() && done.isBefore(later))
+                .forEach(later -> found.add(new Overtaking(transaction, later))));
         return found;
     }
 
-    private void addOvertakings(Stamp hidden, Stamp done, List<Overtaking> found) {
-        news.stream()
-                .filter(item -> item.gate().visible()
-                        && item.at().stamp().origin() == hidden.origin()
-                        && done.isBefore(item.at().stamp()))
-                .filter(item ->
-                        adverts.stream().noneMatch(advert -> advert.gate.visible() && advert.restsOn(item.token())))
-                .forEach(item -> found.add(new Overtaking(hidden, item.at().stamp())));
+    /** The transactions of the news whose gate is open, and which ends no advert whose gate is. */
+    private Set<Stamp> endersOfNothingShown() {
+        BitSet ending = new BitSet();
+        adverts.stream()
+                .filter(advert -> advert.gate.visible())
+                .forEach(advert -> Arrays.stream(ends(advert)).forEach(ending::set));
+        Set<Stamp> enders = new LinkedHashSet<>();
+        for (int i = ending.nextClearBit(0); i < news.size(); i = ending.nextClearBit(i + 1)) {
+            if (news.get(i).gate().visible()) {
+                enders.add(news.get(i).at().stamp());
+            }
+        }
+        return enders;
     }
 
     void hearFrom(int mapping, Time from) {
@@ -142,27 +161,25 @@ public final class Row {
 
     /** Whether no news, shown or not, has ended an advert by this time. */
     boolean hasLasted(Advert advert, Time until) {
-        return news.stream().noneMatch(item -> !until.isBefore(item.at()) && advert.restsOn(item.token()));
+        return !isEndedBy(advert, item -> !until.isBefore(item.at()));
     }
 
     /** Whether news whose gate is open has ended, later on, something that this ends too. */
     public boolean isOvertaken(News hidden) {
         return adverts.stream()
-                .filter(advert -> advert.restsOn(hidden.token()))
-                .anyMatch(advert -> news.stream()
-                        .anyMatch(item -> item.gate().visible()
-                                && !item.renews()
-                                && hidden.at().isBefore(item.at())
-                                && advert.restsOn(item.token())));
+                .anyMatch(advert -> advert.restsOn(hidden.token())
+                        && isEndedBy(
+                                advert,
+                                item -> item.gate().visible()
+                                        && !item.renews()
+                                        && hidden.at().isBefore(item.at())));
     }
 
     /** Adds news, unless the row already has as much behind no more of a gate. */
     boolean hear(News item, int among, Seals seals) {
-        for (int i = 0; i < among; i++) {
+        for (int i : among == 0 ? Endings.NONE : endings().of(item.token())) {
             News known = news.get(i);
-            if (known.token() == item.token()
-                    && !item.at().isBefore(known.at())
-                    && known.gate().isWithin(item.gate(), seals)) {
+            if (i < among && !item.at().isBefore(known.at()) && known.gate().isWithin(item.gate(), seals)) {
                 return false;
             }
         }
@@ -170,34 +187,48 @@ public final class Row {
     }
 
     /** The positions of the news that ends a pass, in order. */
-    List<Integer> ends(Pass pass) {
-        for (; pass.heard < news.size(); pass.heard++) {
-            if (pass.isEndedBy(news.get(pass.heard))) {
-                pass.ends = pass.ends.isEmpty() ? new ArrayList<>(2) : pass.ends;
-                pass.ends.add(pass.heard);
+    int[] ends(Pass pass) {
+        return news.isEmpty() ? Endings.NONE : endings().of(pass);
+    }
+
+    /** The same for an advert. */
+    int[] ends(Advert advert) {
+        return news.isEmpty() ? Endings.NONE : endings().of(advert);
+    }
+
+    /** Whether any news that ends the advert passes the test. */
+    boolean isEndedBy(Advert advert, Predicate<News> counts) {
+        for (int i : ends(advert)) {
+            if (counts.test(news.get(i))) {
+                return true;
             }
         }
-        return pass.ends;
+        return false;
     }
 
     /** When the advert ends, by the news that the test lets through. */
     Time end(Advert advert, Predicate<Gate> counts) {
-        Time end = Time.NEVER;
-        for (News item : news) {
-            end = advert.restsOn(item.token()) && counts.test(item.gate()) ? end.min(item.at()) : end;
-        }
-        return end;
+        return earliest(ends(advert), news.size(), item -> counts.test(item.gate()));
     }
 
     /** When the pass ends, by the first {@code among} news and of those only what the test lets through. */
     Time end(Pass pass, int among, Predicate<Gate> counts) {
+        return earliest(ends(pass), among, item -> counts.test(item.gate()));
+    }
+
+    /** The earliest time of the news at these positions that is among the first so many, and passes the test. */
+    Time earliest(int[] positions, int among, Predicate<News> counts) {
         Time end = Time.NEVER;
-        List<Integer> ends = ends(pass);
-        for (int i = 0; i < ends.size() && ends.get(i) < among; i++) {
-            News item = news.get(ends.get(i));
-            end = item.at().isBefore(end) && counts.test(item.gate()) ? item.at() : end;
+        for (int i = 0; i < positions.length && positions[i] < among; i++) {
+            News item = news.get(positions[i]);
+            end = item.at().isBefore(end) && counts.test(item) ? item.at() : end;
         }
         return end;
+    }
+
+    private Endings endings() {
+        endings = endings == null ? new Endings(news) : endings;
+        return endings;
     }
 
     /** Drops news, which must not be from the current round unless it ends no pass. */
@@ -223,14 +254,12 @@ public final class Row {
         horizon = part.horizon;
         lastMarked = part.lastMarked;
         advertsWhenFrozen = 0;
+        renumberNews();
     }
 
-    /** Must follow any change to the positions of news. */
+    /** Must follow any change to the positions of news, or to a witness. */
     void renumberNews() {
-        for (Pass pass : passes) {
-            pass.ends = List.of();
-            pass.heard = 0;
-        }
+        endings = null;
     }
 
     void forEachGate(Consumer<Gate> action) {

@@ -1,9 +1,9 @@
 package org.crosswalk.exchange;
 
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -15,7 +15,6 @@ final class Spares {
     private final Row export;
     private final Seals seals;
     private final Set<Advert> kept = new LinkedHashSet<>();
-    private final Map<Advert, List<News>> endings = new HashMap<>();
 
     private Spares(Row export, Seals seals) {
         this.export = export;
@@ -53,16 +52,20 @@ final class Spares {
             }
         }
         export.adverts.retainAll(kept);
-        export.forget(news -> kept.stream().noneMatch(advert -> advert.restsOn(news.token()))
-                && export.passes.stream().noneMatch(pass -> pass.token == news.token()));
+        BitSet needed = new BitSet();
+        kept.forEach(advert -> Arrays.stream(export.ends(advert)).forEach(needed::set));
+        export.passes.forEach(pass -> Arrays.stream(export.ends(pass)).forEach(needed::set));
+        Set<Long> tokens = new HashSet<>();
+        needed.stream().forEach(i -> tokens.add(export.news.get(i).token()));
+        export.forget(news -> !tokens.contains(news.token()));
     }
 
     private boolean outlasts(Advert other, Advert advert) {
         return standsFor(export, other.entry, advert.entry)
                 && !advert.born.isBefore(other.born)
                 && other.gate.isWithin(advert.gate, seals)
-                && ending(other).stream()
-                        .noneMatch(news -> news.at().isBefore(end(advert, advert.gate.and(news.gate(), seals))))
+                && !export.isEndedBy(
+                        other, news -> news.at().isBefore(end(advert, advert.gate.and(news.gate(), seals))))
                 && (other.entry.equals(advert.entry)
                         || kept.stream().noneMatch(rival -> comesBetween(rival, other, advert)));
     }
@@ -79,17 +82,6 @@ final class Spares {
     }
 
     private Time end(Advert advert, Gate world) {
-        return ending(advert).stream()
-                .filter(news -> news.gate().isWithin(world, seals))
-                .map(News::at)
-                .reduce(Time.NEVER, Time::min);
-    }
-
-    private List<News> ending(Advert advert) {
-        return endings.computeIfAbsent(
-                advert,
-                _ -> export.news.stream()
-                        .filter(news -> advert.restsOn(news.token()))
-                        .toList());
+        return export.end(advert, gate -> gate.isWithin(world, seals));
     }
 }

@@ -17,6 +17,14 @@ public record Time(Stamp stamp, int phase) implements Comparable<Time> {
         return phase >> ROUND_BITS;
     }
 
+    int phaseInRound() {
+        return phase & (1 << ROUND_BITS) - 1;
+    }
+
+    static Time of(Stamp stamp, int round, int phaseInRound) {
+        return new Time(stamp, round << ROUND_BITS | phaseInRound);
+    }
+
     /** The first phase of the next round. */
     Time nextRound() {
         return equals(NEVER) || equals(FIRST) ? this : new Time(stamp, (round() + 1) << ROUND_BITS);

@@ -1,15 +1,21 @@
 package org.crosswalk.exchange;
 
 import java.util.Arrays;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
 
-/** The tokens of one row, written once and then referred to by position. A peer numbers its tokens, so gaps are small. */
+/** Sorted sets of tokens. */
 final class Tokens {
-    private final long[] sorted;
+    private Tokens() {}
 
-    private Tokens(long[] sorted) {
-        this.sorted = sorted;
+    /** Sorts them in place, and returns each once. */
+    static long[] of(long[] tokens) {
+        Arrays.sort(tokens);
+        int size = 0;
+        for (long token : tokens) {
+            if (size == 0 || tokens[size - 1] != token) {
+                tokens[size++] = token;
+            }
+        }
+        return size == tokens.length ? tokens : Arrays.copyOf(tokens, size);
     }
 
     static long[] union(long[] a, long[] b) {
@@ -34,35 +40,15 @@ final class Tokens {
         return found == some.length;
     }
 
-    /** Sorts the given tokens in place, and writes each once. */
-    static Tokens write(long[] tokens, Encoder out) {
-        Arrays.sort(tokens);
-        int size = 0;
-        for (long token : tokens) {
-            if (size == 0 || tokens[size - 1] != token) {
-                tokens[size++] = token;
-            }
+    /** How many are in both. */
+    static int shared(long[] a, long[] b) {
+        int shared = 0;
+        for (int i = 0, j = 0; i < a.length && j < b.length; ) {
+            int order = Long.compare(a[i], b[j]);
+            shared += order == 0 ? 1 : 0;
+            i += order <= 0 ? 1 : 0;
+            j += order >= 0 ? 1 : 0;
         }
-        out.number(size);
-        for (int i = 0; i < size; i++) {
-            out.number(i == 0 ? tokens[0] : tokens[i] - tokens[i - 1]);
-        }
-        return new Tokens(Arrays.copyOf(tokens, size));
-    }
-
-    static Tokens read(Decoder in) {
-        long[] sorted = new long[in.count()];
-        for (int i = 0; i < sorted.length; i++) {
-            sorted[i] = (i == 0 ? 0 : sorted[i - 1]) + in.number();
-        }
-        return new Tokens(sorted);
-    }
-
-    int position(long token) {
-        return Arrays.binarySearch(sorted, token);
-    }
-
-    long at(int position) {
-        return sorted[position];
+        return shared;
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Value;
 
 /** Encodes entries, deliveries and rows, for the store and for the wire alike. {@link Reader} is its mirror. */
 public final class Writer {
@@ -13,6 +14,10 @@ public final class Writer {
     private final Repeats<Stamp> stamps = new Repeats<>();
     private final Repeats<Gate> gates = new Repeats<>();
     private final Repeats<List<Integer>> routes = new Repeats<>();
+    private final Repeats<Entry> entries = new Repeats<>();
+    private final Repeats<Integer> ids = new Repeats<>();
+    private final Repeats<Value> placeholders = new Repeats<>();
+    private final TokenCode tokens = new TokenCode();
 
     public Writer(Encoder out) {
         this.out = out;
@@ -20,8 +25,15 @@ public final class Writer {
 
     public void entry(Entry entry) {
         out.number(entry.column() + 1L);
-        out.octet(entry.kind().ordinal() | entry.sharing().ordinal() << 3 | (entry.patch() ? 1 : 0) << 5);
-        out.value(entry.value()).number(entry.conversions()).number(entry.depth());
+        boolean isChanged = entry.conversions() + entry.depth() > 0;
+        out.octet(entry.kind().ordinal()
+                | entry.sharing().ordinal() << 3
+                | (entry.patch() ? 32 : 0)
+                | (isChanged ? 64 : 0));
+        value(entry.value());
+        if (isChanged) {
+            out.number(entry.conversions()).number(entry.depth());
+        }
         stamp(entry.source());
         if (entry.isMarker()) {
             stamp(entry.target());
@@ -29,8 +41,10 @@ public final class Writer {
     }
 
     public void delivery(Delivery delivery) {
-        delivery.row().write(out);
-        arrivals(delivery.adverts(), delivery.news(), List.of(), gate -> gate);
+        out.octet(delivery.row().kind().ordinal());
+        id(delivery.row().owner());
+        out.list(delivery.row().key(), this::value);
+        arrivals(delivery.adverts(), delivery.news(), gate -> gate);
     }
 
     /** Gates that have done their work are left out. */
@@ -50,16 +64,11 @@ public final class Writer {
         }
         Map<Advert, Integer> positions = new HashMap<>();
         row.adverts.forEach(advert -> positions.put(advert, positions.size()));
-        Tokens tokens = arrivals(
-                row.adverts,
-                row.news,
-                row.passes,
-                gate -> isTable && !gate.visible() ? gate : unlessSealed.apply(gate));
+        arrivals(row.adverts, row.news, gate -> isTable && !gate.visible() ? gate : unlessSealed.apply(gate));
         out.list(row.passes, pass -> {
-            out.number((long) positions.getOrDefault(pass.advert, 0) << 4
-                            | (pass.relieved == null ? 0 : 8)
-                            | pass.roles)
-                    .number(tokens.position(pass.token));
+            out.number(
+                    (long) positions.getOrDefault(pass.advert, 0) << 4 | (pass.relieved == null ? 0 : 8) | pass.roles);
+            tokens.write(pass.token, out);
             time(pass.born);
             gate(unlessSealed.apply(pass.gate));
             if (pass.relieved != null) {
@@ -68,46 +77,25 @@ public final class Writer {
         });
     }
 
-    private Tokens arrivals(List<Advert> adverts, Collection<News> news, List<Pass> passes, UnaryOperator<Gate> kept) {
-        Tokens tokens = Tokens.write(tokensOf(adverts, news, passes), out);
+    private void arrivals(List<Advert> adverts, Collection<News> news, UnaryOperator<Gate> kept) {
         out.list(adverts, advert -> {
-            entry(advert.entry);
-            time(advert.born);
-            out.octet(advert.way.ordinal() | advert.parents << 2).number(advert.witness.length);
-            for (long token : advert.witness) {
-                out.number(tokens.position(token));
+            if (entries.isNew(advert.entry, out)) {
+                entry(advert.entry);
             }
+            time(advert.born);
+            out.octet(advert.way.ordinal() | advert.parents << 2);
+            tokens.writeWitness(advert.witness, out);
             if (routes.isNew(advert.route, out)) {
-                out.list(advert.route, out::fixed32);
+                out.list(advert.route, this::id);
             }
             gate(kept.apply(advert.gate));
         });
         out.list(news, item -> {
-            out.number(tokens.position(item.token()));
+            tokens.write(item.token(), out);
             time(item.at());
             gate(kept.apply(item.gate()));
             out.flag(item.renews());
         });
-        return tokens;
-    }
-
-    private static long[] tokensOf(List<Advert> adverts, Collection<News> news, List<Pass> passes) {
-        int size = news.size() + passes.size();
-        for (Advert advert : adverts) {
-            size += advert.witness.length;
-        }
-        long[] all = new long[size];
-        for (Advert advert : adverts) {
-            size -= advert.witness.length;
-            System.arraycopy(advert.witness, 0, all, size, advert.witness.length);
-        }
-        for (News item : news) {
-            all[--size] = item.token();
-        }
-        for (Pass pass : passes) {
-            all[--size] = pass.token;
-        }
-        return all;
     }
 
     private void gate(Gate gate) {
@@ -117,19 +105,44 @@ public final class Writer {
                     (isOpen ? 1 : 0) | (gate.returned() ? 2 : 0) | (gate.visible() ? 4 : 0) | (gate.crowded() ? 8 : 0));
             if (!isOpen) {
                 stamp(gate.carrier());
-                out.list(gate.needs(), this::stamp).list(gate.edits(), out::fixed64);
+                out.list(gate.needs(), this::stamp).list(gate.edits(), this::edit);
             }
         }
     }
 
+    private void edit(long edit) {
+        id(Gate.tableOf(edit));
+        out.number(Gate.placeOf(edit));
+    }
+
     private void time(Time time) {
         stamp(time.stamp());
-        out.number(time.phase());
+        out.number(2L * time.phaseInRound() + (time.round() == 0 ? 0 : 1));
+        if (time.round() != 0) {
+            out.number(time.round());
+        }
     }
 
     private void stamp(Stamp stamp) {
         if (stamps.isNew(stamp, out)) {
-            stamp.write(out);
+            // A job's blank clock is later found by these eight bytes.
+            out.fixed64(stamp.clock());
+            id(stamp.origin());
+        }
+    }
+
+    /** Of a peer, a table or a mapping. */
+    private void id(int id) {
+        if (ids.isNew(id, out)) {
+            out.fixed32(id);
+        }
+    }
+
+    private void value(Value value) {
+        if (!(value instanceof Value.Placeholder placeholder)) {
+            out.value(value);
+        } else if (placeholders.isNew(value, out.octet(Encoder.PLACEHOLDER))) {
+            out.fixed64(placeholder.high()).fixed64(placeholder.low());
         }
     }
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * connection. After that, both send the engine's frames, and a ping when they have had nothing to send.
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
-    static final int VERSION = 3;
+    static final int VERSION = 4;
     static final int MAX_FRAME_BYTES = 64 << 20;
 
     private static final byte HELLO = 1;

@@ -16,7 +16,7 @@ import org.crosswalk.credentials.PrivateFiles;
 /** One peer's data folder, locked for as long as this is open. A label in it gives its format and the peer's name. */
 public final class DataFolder implements AutoCloseable {
     static final String LABEL = "crosswalk-data";
-    private static final String FORMAT = "3";
+    private static final String FORMAT = "4";
 
     private final Path path;
     private final FileChannel lock;

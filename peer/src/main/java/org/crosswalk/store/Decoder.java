@@ -76,7 +76,11 @@ public final class Decoder {
 
     /** The number of things that follow, each of which takes a byte at least. */
     public int count() {
-        long count = number();
+        return within(number());
+    }
+
+    /** The same for a number that has been read. */
+    public int within(long count) {
         if (count < 0 || count > bytes.length - position) {
             throw new IllegalArgumentException("a count of " + count + " runs past the end");
         }
@@ -96,7 +100,11 @@ public final class Decoder {
     }
 
     public Value value() {
-        int tag = octet();
+        return value(octet());
+    }
+
+    /** The value whose first byte has been read. */
+    public Value value(int tag) {
         return switch (tag) {
             case Encoder.NULL -> Value.NULL;
             case Encoder.INT -> new Value.Int(signed());

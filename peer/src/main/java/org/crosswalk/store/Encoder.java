@@ -19,7 +19,7 @@ public final class Encoder {
     static final int TRUE = 6;
     static final int DATE = 7;
     static final int TIMESTAMP = 8;
-    static final int PLACEHOLDER = 9;
+    public static final int PLACEHOLDER = 9;
 
     private byte[] bytes = new byte[64];
     private int size;
