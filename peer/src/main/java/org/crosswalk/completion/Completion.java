@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Network;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -339,13 +341,28 @@ public final class Completion {
     private List<Launcher.Letter> letters(Message.Wave wave, Map<String, List<Delivery>> outgoing) {
         List<Launcher.Letter> letters = new ArrayList<>();
         outgoing.forEach((neighbour, deliveries) -> {
-            for (List<Delivery> some : Lists.partition(
-                    link(neighbour).isMuted ? List.<Delivery>of() : deliveries, limits.deliveriesPerMessage())) {
+            for (List<Delivery> some : cutUp(neighbour, link(neighbour).isMuted ? List.of() : deliveries)) {
                 Message message = new Message(wave, some);
                 letters.add(new Launcher.Letter(Ids.of(neighbour), message, message.toBytes()));
             }
         });
         return letters;
+    }
+
+    /**
+     * A link may fail between two messages, so what a row needs goes before it. An exam that lay at the neighbour without its
+     * course would be in no claim, and nobody would wait for it.
+     */
+    private List<List<Delivery>> cutUp(String neighbour, List<Delivery> deliveries) {
+        List<Delivery> ordered = deliveries;
+        if (deliveries.size() > limits.deliveriesPerMessage()) {
+            List<Integer> tables =
+                    catalogue.parentsFirst(neighbour).stream().map(Relation::id).toList();
+            ordered = new ArrayList<>(deliveries);
+            ordered.sort(Comparator.comparingInt(
+                    delivery -> tables.indexOf(delivery.row().owner())));
+        }
+        return Lists.partition(ordered, limits.deliveriesPerMessage());
     }
 
     private Claim send(Launcher.Letter letter) {
