@@ -40,7 +40,8 @@ record Explainer(View view, Row row, Catalogue catalogue, Policy policy, Holds h
                         relation.table().columns().get(column).name(), sources(column)));
             }
         }
-        return new Explanation(relation.table(), row.id().key(), row.shown(), sources(EXISTS), cells);
+        return new Explanation(
+                relation.table(), row.id().key(), relation.table().widen(row.shown()), sources(EXISTS), cells);
     }
 
     private List<Explanation.Source> sources(int column) {

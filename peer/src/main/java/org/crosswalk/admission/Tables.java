@@ -50,7 +50,8 @@ public final class Tables {
     }
 
     public @Nullable List<Value> get(RowId row) {
-        return rows.get(row).shown();
+        List<Value> shown = rows.get(row).shown();
+        return shown == null ? null : relation(row).table().widen(shown);
     }
 
     public List<Reference> toParents(Relation child) {

@@ -3,11 +3,9 @@ package org.crosswalk.engine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.crosswalk.exchange.Defaults;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Inventories;
-import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Shelf;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Transaction;
@@ -15,10 +13,6 @@ import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.recovery.Chores;
 import org.crosswalk.recovery.Chores.Chore;
-import org.crosswalk.store.Chunks;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Space;
-import org.crosswalk.value.Value;
 
 /**
  * Decides again what the tables show, after one of them has changed. No read may see a half-way state, so it is done while the peer
@@ -27,20 +21,15 @@ import org.crosswalk.value.Value;
 record Readmission(Core core, Exchange.Parts parts, String self) {
     private static final int TRANSACTIONS_AT_A_TIME = 100;
 
+    /** More would not fit in a reader's memory, so readers must then copy the tables anew. */
+    private static final int MOST_CHANGES = 100_000;
+
     void run(long nonce) {
         Chores chores = new Chores(core.batch);
+        if (!chores.has(Chore.READMIT)) {
+            return;
+        }
         List<Relation> tables = parts.catalogue().parentsFirst(self);
-        if (chores.has(Chore.READMIT)) {
-            readmit(tables, chores);
-        }
-        if (chores.has(Chore.WIDEN)) {
-            tables.forEach(this::widen);
-            core.steps.startOver(nonce);
-            chores.remove(Chore.WIDEN);
-        }
-    }
-
-    private void readmit(List<Relation> tables, Chores chores) {
         Shelf shelf = new Shelf(parts, tables, core.steps.last());
         shelf.recover();
         giveDefaults(tables.stream().filter(chores::needsDefaults).toList());
@@ -49,29 +38,9 @@ record Readmission(Core core, Exchange.Parts parts, String self) {
         shelf.takeAll();
         core.admission.startOver();
         shelf.putBack(rows -> core.admission.admit(rows, List.of()));
-        if (!chores.has(Chore.WIDEN)) {
-            publishChanges(shelf);
-        }
+        publishChanges(shelf, nonce);
         chores.remove(Chore.READMIT);
         shelf.clear();
-    }
-
-    private void widen(Relation table) {
-        int width = table.table().columns().size();
-        Chunks.forEachChunk(core.batch, RowId.prefix(Space.ROW, RowId.Kind.TABLE, table.id()), chunk -> {
-            for (Chunks.Stored stored : chunk) {
-                RowId row = RowId.read(Decoder.ofKey(stored.key()));
-                List<Value> shown = core.tables.get(row);
-                if (shown != null && shown.size() < width) {
-                    core.rows.show(
-                            row,
-                            Stream.concat(shown.stream(), Stream.generate(() -> Value.NULL))
-                                    .limit(width)
-                                    .toList());
-                }
-            }
-            core.rows.save();
-        });
     }
 
     private void giveDefaults(List<Relation> tables) {
@@ -99,11 +68,14 @@ record Readmission(Core core, Exchange.Parts parts, String self) {
         core.gatekeeper.gates().openOwn(repair, result.arrivals());
     }
 
-    private void publishChanges(Shelf shelf) {
+    private void publishChanges(Shelf shelf, long nonce) {
         List<Step.Change> changes = new ArrayList<>();
         shelf.forEachChange((row, values) ->
-                changes.add(new Step.Change(core.tables.relation(row).table(), row.key(), values)));
-        if (!changes.isEmpty()) {
+                changes.add(new Step.Change(core.tables.relation(row).table(), row.key(), values))
+                        && changes.size() <= MOST_CHANGES);
+        if (changes.size() > MOST_CHANGES) {
+            core.steps.startOver(nonce);
+        } else if (!changes.isEmpty()) {
             core.steps.add(new Showing(Set.of(), changes, Set.of(), Set.of()));
         }
     }

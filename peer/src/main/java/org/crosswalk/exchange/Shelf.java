@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Batch;
@@ -47,7 +47,7 @@ public final class Shelf {
         for (Relation table : tables) {
             Chunks.forEach(batch, RowId.prefix(Space.ROW, RowId.Kind.TABLE, table.id()), (key, value) -> {
                 RowId id = RowId.read(Decoder.ofKey(key));
-                List<Value> shown = new Reader(new Decoder(value)).row(id).shown;
+                List<Value> shown = table.table().widen(new Reader(new Decoder(value)).row(id).shown);
                 if (!isNoted) {
                     batch.put(id.write(shownBefore()), new Encoder().values(shown == null ? List.of() : shown));
                 }
@@ -77,15 +77,14 @@ public final class Shelf {
         }
     }
 
-    /** Visits the rows that show something else than they did. */
-    public void forEachChange(BiConsumer<RowId, @Nullable List<Value>> visitor) {
+    /** Visits the rows that show something else than they did, while the visitor returns true. */
+    public void forEachChange(BiPredicate<RowId, @Nullable List<Value>> visitor) {
         Encoder prefix = shownBefore();
-        batch.forEach(prefix, (key, value) -> {
+        batch.scan(prefix, prefix, (key, value) -> {
             RowId id = RowId.read(new Decoder(key, prefix.size()));
             List<Value> shown = rows.get(id).shown;
-            if (!new Decoder(value).values().equals(Objects.requireNonNullElse(shown, List.of()))) {
-                visitor.accept(id, shown);
-            }
+            return new Decoder(value).values().equals(Objects.requireNonNullElse(shown, List.of()))
+                    || visitor.test(id, shown);
         });
     }
 

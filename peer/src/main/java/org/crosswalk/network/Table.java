@@ -1,9 +1,11 @@
 package org.crosswalk.network;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table of a peer's schema. Names are in lower case, and columns are referred to by position.
@@ -37,6 +39,15 @@ public record Table(
         CASCADE,
         SET_NULL,
         SET_DEFAULT
+    }
+
+    /** A row that was stored before columns were added has NULL in those. */
+    public @Nullable List<Value> widen(@Nullable List<Value> row) {
+        return row == null || row.size() >= columns.size()
+                ? row
+                : Stream.concat(row.stream(), Stream.generate(() -> Value.NULL))
+                        .limit(columns.size())
+                        .toList();
     }
 
     /** The position of the column with this name in any letter case, or -1. */

@@ -9,5 +9,9 @@ import org.jspecify.annotations.Nullable;
 public record Step(long number, List<String> transactions, List<Change> changes) {
     /** {@code row} has every column, or is null for a removed row. */
     public record Change(
-            Table table, List<Value> key, @Nullable List<Value> row) {}
+            Table table, List<Value> key, @Nullable List<Value> row) {
+        public Change {
+            row = table.widen(row);
+        }
+    }
 }

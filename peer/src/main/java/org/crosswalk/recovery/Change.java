@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
 
 /** What a new definition would change. Tables are named as {@code peer.table}. */
 public record Change(Network before, Network after) {
@@ -42,12 +43,16 @@ public record Change(Network before, Network after) {
 
     /** Of the peers that stay. */
     public Difference tables() {
+        return compareTables(Definition::meaning);
+    }
+
+    private Difference compareTables(Function<Table, Object> aspect) {
         return compare(network -> {
             Map<String, Object> tables = new TreeMap<>();
             staying()
                     .forEach(peer -> network.peer(peer)
                             .tables()
-                            .forEach((name, table) -> tables.put(peer + "." + name, Definition.meaning(table))));
+                            .forEach((name, table) -> tables.put(peer + "." + name, aspect.apply(table))));
             return tables;
         });
     }
@@ -70,9 +75,11 @@ public record Change(Network before, Network after) {
                 .toList();
     }
 
-    /** The peers that go through their rows before they answer again, since one of their tables changes. */
+    /** The peers that go through their rows before they answer again, since a default or a constraint changes. */
     public SortedSet<String> rechecks() {
-        return tables().changed().stream().map(Change::peerOf).collect(Collectors.toCollection(TreeSet::new));
+        return compareTables(Definition::constraints).changed().stream()
+                .map(Change::peerOf)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** The tables whose rows may change: those that the change names, and all that mappings lead to from there. */

@@ -21,9 +21,7 @@ public record Chores(Batch batch) {
         /** Take back what is under embargo. */
         WITHDRAW,
         /** Admit all rows again, under new constraints. */
-        READMIT,
-        /** Give the rows that show a new column, and begin a new series of steps. */
-        WIDEN
+        READMIT
     }
 
     public boolean has(Chore chore) {
@@ -67,7 +65,6 @@ public record Chores(Batch batch) {
             case EXPORT, READING -> add(Chore.FOLLOW_PLAN);
             case CONSTRAINTS -> add(Chore.READMIT, isOld);
             case DEFAULTS -> batch.count(defaults(fact.subject()), isOld ? 1 : 0);
-            case WIDTH -> add(Chore.WIDEN, isOld);
             case TRUST -> batch.setCounter(Admission.HAS_NEW_TRUST, 1);
         }
     }

@@ -95,9 +95,13 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
         return List.of(table.name(), table.columns(), constraints(table));
     }
 
-    /** Apart from those of single columns. */
+    /** All that admission goes by. A column that may be NULL and has no default is no part of that. */
     static List<Object> constraints(Table table) {
         return List.of(
+                table.columns().stream()
+                        .filter(column ->
+                                column.notNull() || column.defaultValue().isReal())
+                        .toList(),
                 table.key(),
                 table.uniques(),
                 table.foreignKeys(),

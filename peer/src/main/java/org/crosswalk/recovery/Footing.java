@@ -43,7 +43,6 @@ record Footing(Map<Fact, Long> hashes) {
         READING,
         CONSTRAINTS,
         DEFAULTS,
-        WIDTH,
         TRUST
     }
 
@@ -83,11 +82,9 @@ record Footing(Map<Fact, Long> hashes) {
             Table table = relation.table();
             said.put(
                     new Fact(Kind.READING, id, relation.id()), spills.get(relation) + " " + parents.get(relation.id()));
-            // A column that may be NULL and has no default changes nothing but the width.
-            List<Table.Column> strict = table.columns().stream()
-                    .filter(column -> column.notNull() || column.defaultValue().isReal())
-                    .toList();
-            said.put(new Fact(Kind.CONSTRAINTS, id, relation.id()), strict + " " + Definition.constraints(table));
+            said.put(
+                    new Fact(Kind.CONSTRAINTS, id, relation.id()),
+                    Definition.constraints(table).toString());
             for (Table.ForeignKey key : table.foreignKeys()) {
                 Relation parent = catalogue.relation(self, key.parent());
                 if (!key.parentColumns().equals(parent.table().key())) {
@@ -99,14 +96,11 @@ record Footing(Map<Fact, Long> hashes) {
             }
             said.put(
                     new Fact(Kind.DEFAULTS, id, relation.id()),
-                    strict.stream()
+                    table.columns().stream()
                             .filter(column -> column.defaultValue().isReal())
                             .map(column -> column.name() + " " + column.defaultValue())
                             .toList()
                             .toString());
-            said.put(
-                    new Fact(Kind.WIDTH, id, relation.id()),
-                    String.valueOf(table.columns().size()));
         }
         said.put(
                 new Fact(Kind.TRUST, id, 0),

@@ -9,13 +9,19 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.sql.layout.Layout;
+import org.crosswalk.sql.syntax.SqlText;
 import org.crosswalk.value.Value;
 import org.sqlite.SQLiteConfig;
 
@@ -66,14 +72,65 @@ final class Copy implements AutoCloseable {
         }
     }
 
-    /** The step that it shows, or {@link #UNFINISHED} if it is a copy of something else. */
-    long step(Peer peer, long series) throws SQLException {
-        try (PreparedStatement statement =
-                connection.prepareStatement("SELECT step FROM progress WHERE layout = ? AND series = ?")) {
+    /** Gives it what the schema has gained. Returns the step that it shows, or {@link #UNFINISHED} if it is a copy of something else. */
+    long adapt(Peer peer, long series) throws SQLException, IOException {
+        List<String> layout = texts("SELECT layout FROM progress WHERE step >= 0 AND series = " + series);
+        if (layout.isEmpty() || !Layout.canGrowInto(layout.getFirst(), peer)) {
+            return UNFINISHED;
+        }
+        long step = step(connection);
+        List<String> statements = alterations(peer);
+        if (!statements.isEmpty()) {
+            begin();
+            for (String statement : statements) {
+                Sqlite.execute(connection, statement);
+            }
+            noteLayout(peer);
+            commit(step);
+        }
+        return step;
+    }
+
+    private List<String> alterations(Peer peer) throws SQLException {
+        List<String> statements = new ArrayList<>();
+        Set<String> indexes = new LinkedHashSet<>();
+        for (Table table : peer.tables().values()) {
+            int width = texts("PRAGMA table_info(" + Layout.name(table) + ")").size();
+            statements.addAll(
+                    width == 0
+                            ? List.of(Layout.createTable(table))
+                            : IntStream.range(width, table.columns().size())
+                                    .mapToObj(position -> Layout.addColumn(table, position))
+                                    .toList());
+            indexes.addAll(Layout.createIndexes(table));
+        }
+        String ofIndexes = " FROM sqlite_schema WHERE type = 'index' AND sql IS NOT NULL ORDER BY name";
+        Iterator<String> names = texts("SELECT name" + ofIndexes).iterator();
+        for (String present : texts("SELECT sql" + ofIndexes)) {
+            String name = names.next();
+            if (!indexes.remove(present)) {
+                statements.add("DROP INDEX " + SqlText.name(name));
+            }
+        }
+        statements.addAll(indexes);
+        return statements;
+    }
+
+    private List<String> texts(String query) throws SQLException {
+        List<String> firstColumn = new ArrayList<>();
+        try (Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery(query)) {
+            while (rows.next()) {
+                firstColumn.add(rows.getString(1));
+            }
+        }
+        return firstColumn;
+    }
+
+    private void noteLayout(Peer peer) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement("UPDATE progress SET layout = ?")) {
             statement.setString(1, Layout.fingerprint(peer));
-            statement.setLong(2, series);
-            ResultSet row = statement.executeQuery();
-            return row.next() ? row.getLong(1) : UNFINISHED;
+            statement.executeUpdate();
         }
     }
 
@@ -83,11 +140,8 @@ final class Copy implements AutoCloseable {
             Sqlite.execute(connection, Layout.createTable(table));
         }
         Sqlite.execute(connection, "CREATE TABLE progress (step, series, layout)");
-        try (PreparedStatement statement = connection.prepareStatement("INSERT INTO progress VALUES (NULL, ?, ?)")) {
-            statement.setLong(1, series);
-            statement.setString(2, Layout.fingerprint(peer));
-            statement.executeUpdate();
-        }
+        Sqlite.execute(connection, "INSERT INTO progress (series) VALUES (" + series + ")");
+        noteLayout(peer);
         commit(UNFINISHED);
         checkpoint();
     }

@@ -52,7 +52,7 @@ final class Follower implements Runnable {
     void adopt(long lastStep) throws IOException {
         try {
             if (Files.exists(file)) {
-                applied = copy().step(peer, series);
+                applied = copy().adapt(peer, series);
             }
         } catch (SQLException e) {
             warn("the copy of the tables cannot be read, and will be rebuilt", e);

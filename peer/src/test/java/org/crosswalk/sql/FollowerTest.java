@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.process.TestNetwork;
@@ -147,6 +149,33 @@ class FollowerTest {
         try (Tables tables = other.open(folder, north, 2, LIMIT)) {
             assertThat(ask(tables, COUNT, "SELECT * FROM account")).isEqualTo("[[1]] []");
         }
+    }
+
+    @Test
+    void itGainsATableAColumnAndAnIndexWithoutBeingRebuilt() throws Exception {
+        String student = "CREATE TABLE student (id INT PRIMARY KEY, name TEXT";
+        Peer before = peerWith(student + "); CREATE INDEX i ON student (name);");
+        Peer after = peerWith(student + ", year INT UNIQUE); CREATE TABLE note (id INT PRIMARY KEY);");
+        List<Value> ada = List.of(new Value.Int(1), new Value.Text("Ada"));
+        try (Tables tables = engine.open(folder, before, 1, LIMIT)) {
+            tables.publish(engine.step(new Step.Change(before.tables().get("student"), ada.subList(0, 1), ada)));
+            TestNetwork.await("it is in the file", () -> tables.durableStep() == 1);
+        }
+        engine.betweenPages = () -> {
+            throw new IllegalStateException("it is being rebuilt");
+        };
+        for (int opening = 0; opening < 2; opening++) {
+            try (Tables tables = engine.open(folder, after, 1, LIMIT)) {
+                assertThat(ask(tables, "SELECT name FROM student WHERE year IS NULL", "SELECT * FROM note"))
+                        .isEqualTo("[[\"Ada\"]] []");
+            }
+        }
+    }
+
+    private static Peer peerWith(String schema) {
+        return NetworkReader.read(
+                        Map.of("peers/north/peer.toml", "api = \"north:1\"", "peers/north/schema.sql", schema))
+                .peer("north");
     }
 
     @Test

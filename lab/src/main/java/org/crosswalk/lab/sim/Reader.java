@@ -30,7 +30,6 @@ final class Reader {
     void redefined(Peer other) {
         sameDisk &= other.tables().keySet().equals(peer.tables().keySet());
         peer = other;
-        tables = tables.copyFor(other);
     }
 
     void diskReplaced() {
@@ -39,6 +38,7 @@ final class Reader {
 
     /** Catches up with the steps that reached the disk but were not published before the peer stopped. */
     void opened(Engine engine) {
+        tables = tables.peer().equals(peer) ? tables : tables.copyFor(peer);
         if (!sameDisk || wasRecovering || isRecovering(engine) || engine.stepSeries() != series) {
             startOver(engine).run();
             return;

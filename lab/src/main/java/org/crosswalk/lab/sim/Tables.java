@@ -40,12 +40,18 @@ public final class Tables {
     }
 
     public Tables copy() {
-        return copyFor(peer);
+        Tables copy = new Tables(peer);
+        rows.forEach((table, byKey) -> copy.rows.put(table, new LinkedHashMap<>(byKey)));
+        return copy;
     }
 
+    /** No step tells a reader that a new column is NULL. */
     Tables copyFor(Peer definition) {
         Tables copy = new Tables(definition);
-        rows.forEach((table, byKey) -> copy.rows.put(table, new LinkedHashMap<>(byKey)));
+        definition
+                .tables()
+                .forEach((name, table) ->
+                        rows(name).forEach((key, row) -> copy.apply(List.of(new Step.Change(table, key, row)))));
         return copy;
     }
 

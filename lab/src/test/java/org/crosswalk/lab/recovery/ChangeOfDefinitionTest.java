@@ -90,7 +90,16 @@ class ChangeOfDefinitionTest {
     @Test
     void aPlainColumnIsNullInOldRows() {
         begin();
+        long series = cluster.host("north").engine().stepSeries();
         redefine(network(ALL, ", note TEXT", FROM_EAST + TO_SOUTH), "east", "north", "south");
+        Engine north = cluster.host("north").engine();
+        assertThat(north.stepSeries()).isEqualTo(series);
+        assertThat(north.steps(0, 10).orElseThrow())
+                .flatMap(Step::changes)
+                .map(Step.Change::row)
+                .containsExactlyInAnyOrderElementsOf(
+                        cluster.host("north").read().rows("exam").values());
+        assertThat(why("north", 1).row()).hasSize(3);
         assertThat(cluster.host("north").tables().rows("exam").values())
                 .hasSize(2)
                 .allMatch(row -> row.size() == 3 && row.getLast().equals(Value.NULL));

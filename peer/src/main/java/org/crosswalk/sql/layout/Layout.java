@@ -2,6 +2,8 @@ package org.crosswalk.sql.layout;
 
 import static java.util.stream.Collectors.joining;
 
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,16 +23,32 @@ public final class Layout {
 
     private Layout() {}
 
-    /** Two copies can stand in for each other exactly if this is the same. */
+    /** One line for each table. A new column only lengthens its line. */
     public static String fingerprint(Peer peer) {
-        StringBuilder text = new StringBuilder().append(VERSION);
+        StringBuilder text = new StringBuilder();
         for (Table table : peer.tables().values()) {
-            text.append(createTable(table)).append(createIndexes(table));
-            for (Table.Column column : table.columns()) {
-                text.append(column.name()).append(' ').append(column.type().kind());
-            }
+            text.append(VERSION).append(quoted(table.name())).append(table.key());
+            table.columns()
+                    .forEach(column -> text.append(quoted(column.name()))
+                            .append(column.type().kind())
+                            .append(','));
+            text.append('\n');
         }
         return text.toString();
+    }
+
+    /** Whether a copy with this fingerprint lacks nothing but tables, last columns and indexes. */
+    public static boolean canGrowInto(String fingerprint, Peer peer) {
+        List<String> wanted = fingerprint(peer).lines().toList();
+        return fingerprint.lines().allMatch(old -> wanted.stream().anyMatch(line -> line.startsWith(old)));
+    }
+
+    private static String quoted(String name) {
+        return " " + URLEncoder.encode(name, StandardCharsets.UTF_8) + " ";
+    }
+
+    public static String addColumn(Table table, int position) {
+        return "ALTER TABLE " + name(table) + " ADD " + column(position);
     }
 
     public static String name(Table table) {
