@@ -47,6 +47,16 @@ Exchange takes messages in any order. Only claims and closings count on a link's
 *express*. One that is acknowledged early leaves a blank in its place, or a claim on it could never be closed. The receiver likewise goes on with later messages while one is a job.
 Feeding a large transaction into the outbox bit by bit was the alternative, but wills, claims and closings would all have had to know of the rest.
 
+## Overtaking
+
+A small transaction may show while a large one, sealed before it, is still being admitted. But a relay that knew of the seal has not sent what the large one made needless, such as
+a new grade for an exam that it deletes. The old grade then shows beside the rest of the sheet. No receiver can tell, and the sender would have to keep every world for good.
+
+| option | outcome |
+|---|---|
+| Nothing overtakes for a second | An edit of an unrelated table took over the two seconds that `LargeWorkTest` allows. |
+| **Nothing overtakes for a second in the same table** | A case written for it failed under 4 of 2,000 seeds before, and none after. Longer jobs keep the gap. |
+
 ## Wrong guesses
 
 - A job first failed if a counter that it had seen as zero had risen. The tasks that waited for it raised one themselves, so a fan-out ran three times. A job now takes no such short cut.

@@ -137,6 +137,7 @@ public final class Engine {
         hasTurned = true;
         this.wallMs = wallMs;
         core.completion.setTime(nowMs - startMs);
+        core.usher.setTime(nowMs - startMs);
         while (!events.isEmpty()) {
             events.remove().run();
         }
@@ -166,8 +167,11 @@ public final class Engine {
                 (neighbour, connection, frame) -> frames.add(new Ready.Frame(neighbour, connection, frame)));
         core.rows.save();
         core.batch.commit();
-        long sleepMs = submissions.isEmpty() && !core.recovery.isDue() && !core.foreman.isDue() && !core.usher.isDue()
-                ? Math.clamp(core.completion.wakeAtMs() - (nowMs - startMs), 0, LONGEST_SLEEP_MS)
+        long sleepMs = submissions.isEmpty() && !core.recovery.isDue() && !core.foreman.isDue()
+                ? Math.clamp(
+                        Math.min(core.completion.wakeAtMs(), core.usher.wakeAtMs()) - (nowMs - startMs),
+                        0,
+                        LONGEST_SLEEP_MS)
                 : 0;
         Ready ready = new Ready(mustSync, shown, List.copyOf(answers), frames, core.foreman.endTurn(), nowMs + sleepMs);
         answers.clear();

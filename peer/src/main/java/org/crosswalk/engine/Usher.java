@@ -1,22 +1,41 @@
 package org.crosswalk.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.crosswalk.completion.Cleared;
 import org.crosswalk.completion.Docket;
 import org.crosswalk.completion.Gatekeeper;
+import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 
 /**
  * Takes cleared transactions through admission: all of a turn together if that is quick, and else one by one from the
- * docket. Only its origin's later ones wait for a transaction. A repair is never put off, since it is judged row by row.
+ * docket. Only its origin's later ones wait long for a transaction. A repair is never put off, since it is judged row by row.
  */
 final class Usher {
+    /**
+     * For a short while, an item is not overtaken in the tables that it changes. What was derived after its seal takes it for
+     * granted, and may lack there what it has made needless.
+     */
+    private record Place(Set<Integer> tables, long keptUntilMs) {
+        private static final long KEPT_MS = 1_000;
+
+        static Place of(Docket.Item item, long nowMs) {
+            return new Place(
+                    item.cleared().rows().stream().map(RowId::owner).collect(Collectors.toSet()), nowMs + KEPT_MS);
+        }
+    }
+
     private final Bench bench;
     private final Gatekeeper gatekeeper;
     private final Foreman foreman;
@@ -25,7 +44,10 @@ final class Usher {
     /** The serial numbers of the items that the foreman has. */
     private final Set<Long> submitted = new HashSet<>();
 
-    private boolean isDue;
+    private final Map<Long, Place> places = new HashMap<>();
+
+    private long nowMs;
+    private long wakeAtMs = Long.MAX_VALUE;
 
     Usher(Bench bench, Gatekeeper gatekeeper, Foreman foreman, Consumer<Showing> publish) {
         this.bench = bench;
@@ -35,8 +57,12 @@ final class Usher {
         bench.gates().docket().items().forEach(item -> items.put(item.serial(), item));
     }
 
-    boolean isDue() {
-        return isDue;
+    void setTime(long now) {
+        nowMs = now;
+    }
+
+    long wakeAtMs() {
+        return wakeAtMs;
     }
 
     boolean isIdle() {
@@ -75,14 +101,20 @@ final class Usher {
     }
 
     private void goThroughDocket() {
-        isDue = false;
+        wakeAtMs = Long.MAX_VALUE;
+        places.keySet().retainAll(items.keySet());
+        items.forEach((serial, item) -> places.computeIfAbsent(serial, _ -> Place.of(item, nowMs)));
         boolean isFirst = true;
         Set<Integer> waitingOrigins = new HashSet<>();
+        Set<Integer> awaitedTables = new HashSet<>();
         for (Docket.Item item : List.copyOf(items.values())) {
             Stamp transaction = item.cleared().transaction();
-            if (!waitingOrigins.contains(transaction.origin()) && !submitted.contains(item.serial())) {
+            Place place = requireNonNull(places.get(item.serial()));
+            if (!waitingOrigins.contains(transaction.origin())
+                    && !submitted.contains(item.serial())
+                    && Collections.disjoint(awaitedTables, place.tables())) {
                 if (!isFirst && !foreman.hasTime()) {
-                    isDue = true;
+                    wakeAtMs = nowMs;
                     return;
                 }
                 isFirst = false;
@@ -90,6 +122,10 @@ final class Usher {
             }
             if (items.containsKey(item.serial())) {
                 waitingOrigins.add(transaction.origin());
+                if (nowMs < place.keptUntilMs()) {
+                    awaitedTables.addAll(place.tables());
+                    wakeAtMs = Math.min(wakeAtMs, place.keptUntilMs());
+                }
             }
         }
     }
