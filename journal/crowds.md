@@ -30,7 +30,16 @@ With a limit of 4, 8 and 16 sets, sixteen campuses made 14,523, 16,336 and 20,37
 
 The limit was set to one, so that every meeting made a crowd. Of 2,000 seeds without faults, two showed a transaction in two steps: a step that was too large for a turn admitted the
 newcomer before its rivals. A crowd's gate now opens once they are judged. Of 3,000 seeds with faults, two more did, and one was traced. A transaction's news went on alone, its replacement met the crowd a
-message later and was needless there, and so nothing told the next peer to wait. Seals that name a transaction's crowd would close that. It is not built.
+message later and was needless there, and so nothing told the next peer to wait. With the real limit that was about one seed in 200,000.
+
+| option | outcome |
+|---|---|
+| A higher limit | Rarer, but not gone, and dearer. |
+| A notice that travels downstream under the newcomer | Its seal would wait for peers that get nothing of it (reasoned). |
+| Delay the acknowledgement until the crowd is sealed | Two newcomers in two rows would wait for each other (reasoned). |
+| **Gossip the meeting, ahead of acknowledgements and seals** | The traced case failed under 29 of 61 seeds before, and 4 after. In the one of those that we traced, the crowd took more than the eight seconds. |
+
+Meetings are kept only in memory, so a peer that restarts relies on the crowded gates alone.
 
 ## Other things that multiplied
 

@@ -335,6 +335,7 @@ public final class Completion {
         if (!isGathering || !wave.carrier().isRepair()) {
             gatekeeper.arrive(wave.carrier(), result.arrivals(), edits, link);
         }
+        result.crowds().stream().map(Meeting::of).forEach(gatekeeper::met);
         letters(wave.next(), result.outgoing()).forEach(this::send);
     }
 

@@ -24,14 +24,31 @@ final class Crowds {
     private final NavigableMap<Stamp, Set<Stamp>> met = new TreeMap<>(Crowds::byOrigin);
 
     private final Set<Integer> keptBack = new HashSet<>();
+    private final Meetings meetings = new Meetings();
+    private List<Stamp> sealedLastTime = List.of();
+    private long prunedAtMs;
 
     Crowds(Seals seals) {
         this.seals = seals;
     }
 
-    void note(Gate gate) {
-        if (gate.crowded()) {
-            met.computeIfAbsent(gate.carrier(), _ -> new HashSet<>()).addAll(gate.needs());
+    Meetings meetings() {
+        return meetings;
+    }
+
+    void note(Meeting meeting, long nowMs) {
+        if (met.computeIfAbsent(meeting.newcomer(), _ -> new HashSet<>()).addAll(meeting.crowd())) {
+            meetings.add(meeting, nowMs);
+        }
+    }
+
+    /** Now and then drops the newcomers that have long been sealed. One that brings nothing here is never judged. */
+    void prune(long nowMs, long patienceMs) {
+        if (nowMs - prunedAtMs >= patienceMs) {
+            prunedAtMs = nowMs;
+            meetings.forgetBefore(nowMs - patienceMs);
+            sealedLastTime.forEach(met::remove);
+            sealedLastTime = met.keySet().stream().filter(seals::has).toList();
         }
     }
 

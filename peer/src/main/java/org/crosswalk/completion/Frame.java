@@ -8,7 +8,7 @@ import org.crosswalk.store.Encoder;
 
 /**
  * What one peer tells a neighbour in one turn. It is taken in field by field, so that no peer learns of an acknowledgement
- * or a seal before the claims that it rests on.
+ * or a seal before the claims and meetings that it rests on.
  *
  * @param received the last of the neighbour's messages that has come in its turn on this connection
  * @param taken the last of those that has been taken in
@@ -22,6 +22,7 @@ record Frame(
         long unsent,
         List<Claim> claims,
         List<Closing> closings,
+        List<Meeting> meetings,
         List<Stamp> seals,
         List<Long> acknowledged,
         List<Claim> wills,
@@ -43,6 +44,7 @@ record Frame(
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
+                new ArrayList<>(),
                 new ArrayList<>());
     }
 
@@ -54,6 +56,7 @@ record Frame(
                 in.number(),
                 in.list(() -> Claim.read(in)),
                 in.list(() -> Closing.read(in)),
+                in.list(() -> Meeting.read(in)),
                 in.list(() -> Stamp.read(in)),
                 in.list(in::number),
                 in.list(() -> Claim.read(in)),
@@ -67,6 +70,7 @@ record Frame(
                 .number(unsent)
                 .list(claims, claim -> claim.write(out))
                 .list(closings, closing -> closing.write(out))
+                .list(meetings, meeting -> meeting.write(out))
                 .list(seals, seal -> seal.write(out))
                 .list(acknowledged, out::number)
                 .list(wills, will -> will.write(out))

@@ -69,6 +69,7 @@ final class Framer {
                 wire.send(link.name, part.write(new Encoder()));
             }
         });
+        gossip.tellMeetings(link, frame);
         if (mayHearSeals(link)) {
             gossip.tellSeals(link, frame);
         }

@@ -240,7 +240,7 @@ public final class Gatekeeper {
             if (arrival.gate().crowded()
                     && isHidden(arrival.gate().carrier())
                     && !waiting.has(arrival.gate().carrier())) {
-                crowds.note(arrival.gate());
+                crowds.note(Meeting.of(arrival.gate()), nowMs);
             }
             for (Stamp need : arrival.gate().needs()) {
                 if ((link == null || !need.equals(carrier)) && !gates.isShown(need, arrival.gate())) {
@@ -280,6 +280,17 @@ public final class Gatekeeper {
     private Stream<Stamp> hiddenAuthors(RowId row) {
         return Renewals.authorsOfHidden(parts.rows().get(row))
                 .filter(source -> !source.isRepair() && parts.seals().has(source) && isHidden(source));
+    }
+
+    /** Once the newcomer's seal is known, it is too late to wait for its crowd. */
+    void met(Meeting meeting) {
+        if (!parts.seals().has(meeting.newcomer())) {
+            crowds.note(meeting, nowMs);
+        }
+    }
+
+    Meetings meetings() {
+        return crowds.meetings();
     }
 
     /** A transaction that has been shown stays shown, whatever is claimed afterwards. */
@@ -332,6 +343,7 @@ public final class Gatekeeper {
     /** Lists as held what came by a link that is now down, or has long had no seal. */
     void tick(IntPredicate talking) {
         isTalking = talking;
+        crowds.prune(nowMs, OVERDUE_MS);
         crowds.takeKeptBack().forEach(this::sealed);
         for (int neighbour : List.copyOf(awaitingBacklog.keySet())) {
             if (!talking.test(neighbour)) {

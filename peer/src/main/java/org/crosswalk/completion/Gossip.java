@@ -25,6 +25,7 @@ final class Gossip {
 
     private final Seals seals;
     private final Board board;
+    private final Meetings meetings;
     private final long leisureMs;
     private final int fewClaims;
 
@@ -34,7 +35,8 @@ final class Gossip {
     private final Map<Integer, NavigableMap<Long, Set<Link>>> awaited = new HashMap<>();
     private long last;
 
-    Gossip(Seals seals, Board board, int links, int fewClaims) {
+    Gossip(Seals seals, Board board, Meetings meetings, int links, int fewClaims) {
+        this.meetings = meetings;
         this.fewClaims = fewClaims;
         this.seals = seals;
         this.board = board;
@@ -57,6 +59,10 @@ final class Gossip {
 
     void await(Link link, Stamp transaction) {
         link.follow(transaction.origin());
+        hurry(link, transaction);
+    }
+
+    private void hurry(Link link, Stamp transaction) {
         if (!seals.has(transaction) && transaction.origin() != link.id) {
             awaited.computeIfAbsent(transaction.origin(), _ -> new TreeMap<>())
                     .computeIfAbsent(transaction.clock(), _ -> new HashSet<>())
@@ -67,6 +73,7 @@ final class Gossip {
     /** When the link is to get a frame just for what it has not been told; never if that is nothing. */
     long dueAtMs(Link link, boolean mayHearSeals) {
         boolean hasNews = link.boardTold < board.last()
+                || meetings.hasNewsFor(link)
                 || !link.newlyFollowed.isEmpty()
                 || (mayHearSeals && (sealsTold(link) < last || !(link.closings.isEmpty() || link.isKeptInTheDark())));
         return !link.isConnected || !hasNews ? Long.MAX_VALUE : link.awaitsNews ? 0 : link.toldAtMs + leisureMs;
@@ -89,6 +96,16 @@ final class Gossip {
         link.newlyFollowed.stream().filter(link.skipped::containsKey).forEach(tellPage);
         link.newlyFollowed.clear();
         link.boardTold = board.last();
+    }
+
+    /** Whoever may have a part of a newcomer waits for the seals of its crowd, and so is told those at once. */
+    void tellMeetings(Link link, Frame frame) {
+        meetings.tell(link, meeting -> {
+            frame.meetings().add(meeting);
+            if (link.follows(meeting.newcomer().origin())) {
+                meeting.crowd().forEach(member -> hurry(link, member));
+            }
+        });
     }
 
     /** A seal means nothing without its origin's page, so this must follow {@link #tellBoard}. */

@@ -60,6 +60,7 @@ final class Link {
     /** The closings that are to go with the next seals. */
     final List<Closing> closings = new ArrayList<>();
 
+    long meetingsTold;
     long sealsTold;
     /** As far as this, a leaf that is behind has been told the seals that it may hear. */
     long someSealsTold;
@@ -127,6 +128,7 @@ final class Link {
         heardAtMs = nowMs;
         claimedAtMs = nowMs;
         boardTold = 0;
+        meetingsTold = 0;
         sealsTold = 0;
         someSealsTold = 0;
         willsTold = 0;

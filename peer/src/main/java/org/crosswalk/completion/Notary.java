@@ -38,7 +38,7 @@ final class Notary {
         this.sightings = sightings;
         this.gatekeeper = gatekeeper;
         board = new Board(parts.batch());
-        gossip = new Gossip(parts.seals(), board, links.size(), limits.fewClaims());
+        gossip = new Gossip(parts.seals(), board, gatekeeper.meetings(), links.size(), limits.fewClaims());
         estate = new Estate(self, parts.seals());
         closer = new Closer(self, board, debts, links.values());
     }
@@ -96,6 +96,7 @@ final class Notary {
     void hear(Frame frame) {
         frame.claims().forEach(this::publish);
         frame.closings().forEach(this::publish);
+        frame.meetings().forEach(gatekeeper::met);
         frame.seals().forEach(this::seal);
         frame.wills().forEach(estate::add);
     }

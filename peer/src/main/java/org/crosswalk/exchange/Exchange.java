@@ -23,7 +23,12 @@ public final class Exchange {
     /** Something has arrived in a row of a table, and may be shown once its gate opens. */
     public record Arrival(RowId row, Gate gate) {}
 
-    public record Result(Set<Arrival> arrivals, Map<String, List<Delivery>> outgoing, List<Amendment> amendments) {}
+    /** {@code crowds} has the gate of each crowd that the carrier has joined. */
+    public record Result(
+            Set<Arrival> arrivals,
+            Map<String, List<Delivery>> outgoing,
+            List<Amendment> amendments,
+            List<Gate> crowds) {}
 
     /** The parts of a peer that exchange shares with others. */
     public record Parts(Catalogue catalogue, Batch batch, Rows rows, Policy policy, Seals seals) {}
@@ -130,6 +135,7 @@ public final class Exchange {
     public void forget() {
         parts.rows().forget();
         exports.forget();
+        picker.takeCrowds();
         sightings.forget();
         stops.load();
     }
@@ -156,7 +162,7 @@ public final class Exchange {
             }
         }
         Result result = run(Gate.of(stamp, List.of()), mail);
-        return new Result(result.arrivals(), result.outgoing(), amendments);
+        return new Result(result.arrivals(), result.outgoing(), amendments, result.crowds());
     }
 
     /** Takes in what a neighbour has sent under one transaction. */
@@ -216,7 +222,7 @@ public final class Exchange {
         Map<String, List<Delivery>> outgoing = new LinkedHashMap<>();
         Derivation afterwards = new Derivation(parts.seals(), carrier, Time.FIRST);
         mail.peers().forEach(neighbour -> outgoing.put(neighbour, aliases.dispatch(neighbour, afterwards, mail)));
-        return new Result(arrivals, outgoing, List.of());
+        return new Result(arrivals, outgoing, List.of(), picker.takeCrowds());
     }
 
     /** Adds a delivery to its row. Returns false if it held nothing new, unless {@link Introductions} may have sent it. */

@@ -1,6 +1,7 @@
 package org.crosswalk.exchange;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -15,6 +16,7 @@ final class Picker {
     private final Policy policy;
     private final Distinctions distinctions;
     private final Seals seals;
+    private final Set<Gate> crowds = new LinkedHashSet<>();
     private long lastToken;
 
     Picker(Policy policy, Distinctions distinctions, Seals seals, long nonce) {
@@ -46,7 +48,19 @@ final class Picker {
                 pickWithin(row, world);
             } while (heard < row.news.size() && endsAnAdvert(row, heard));
         }
-        return worlds.getFirst().crowded() ? worlds.getFirst().asCrowd() : carrier;
+        if (!worlds.getFirst().crowded()) {
+            return carrier;
+        }
+        Gate crowd = worlds.getFirst().asCrowd();
+        crowds.add(crowd);
+        return crowd;
+    }
+
+    /** The crowds that carriers have joined since the last call. */
+    List<Gate> takeCrowds() {
+        List<Gate> taken = List.copyOf(crowds);
+        crowds.clear();
+        return taken;
     }
 
     private void pickWithin(Row row, Gate world) {
