@@ -35,3 +35,17 @@ In admission, two things were read but not watched: a parent that came and went 
 An undo that a binding had moved could be archived without the marker that it undoes. A marker that a binding brings late changed who had ended a spell.
 
 Three differences were slips of the reference, and two seeds of a checker: an edit may lift a hold that brings back exactly what it removed, and there is then no step to say so.
+
+## Wrong steps
+
+Once the final tables were right, about 3 seeds in 100,000 still showed a step that no whole transactions give, with no fault at all. A seed stops showing its fault when any
+timing changes. So a shrunk case is now kept as text and replayed under many seeds, which also tells how often it fails before and after a change.
+
+| cause | cure | its case failed, before and after |
+|---|---|---|
+| An unsealed insert held a later edit of its row, even one that already showed. | Only in an outage. | 56 and 0 of 200 |
+| News of a transaction on the docket counted as a held end. Before an entry's birth, that leaves no spell to linger. | Only in an outage, when screening notices it. | 10 and 0 of 1,000 |
+| A transaction overtook one on the docket that it took for granted. | [A second's wait](large-work.md#overtaking) | 4 and 0 of 2,000 |
+| Nothing told a peer of a crowd. | [Gossip](crowds.md#how-exact-it-is) | 3 and 0 of 100 |
+
+For the first we tried ignoring only the inserts whose end shows. That mended one seed, and the next had an insert that lasts.
