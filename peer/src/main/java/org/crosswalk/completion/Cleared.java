@@ -11,11 +11,10 @@ import org.crosswalk.exchange.Stamp;
  * @param isLate it was cleared before, and these rows have come since
  * @param mayPark false once nothing is left that it could wait for
  */
-public record Cleared(
-        Stamp transaction, Set<RowId> rows, boolean hasWaited, boolean wasParked, boolean isLate, boolean mayPark) {
+public record Cleared(Stamp transaction, Set<RowId> rows, boolean hasWaited, boolean isLate, boolean mayPark) {
     /** While it was on the docket, it hid what others had brought of it, as a waiting transaction does. */
     public Cleared offTheDocket() {
-        return new Cleared(transaction, rows, hasWaited || !isLate, wasParked, isLate, mayPark);
+        return new Cleared(transaction, rows, hasWaited || !isLate, isLate, mayPark);
     }
 
     /** The same with what has been cleared of it afterwards. */
@@ -24,7 +23,6 @@ public record Cleared(
                 transaction,
                 Sets.union(rows, more.rows),
                 hasWaited || more.hasWaited,
-                wasParked || more.wasParked,
                 isLate && more.isLate,
                 mayPark && more.mayPark);
     }

@@ -38,8 +38,7 @@ public final class Docket {
             Stamp transaction = Stamp.read(in);
             Set<RowId> rows = new LinkedHashSet<>(in.list(() -> RowId.read(in)));
             items.add(new Item(
-                    Decoder.ofKey(key).fixed64(),
-                    new Cleared(transaction, rows, in.flag(), in.flag(), in.flag(), in.flag())));
+                    Decoder.ofKey(key).fixed64(), new Cleared(transaction, rows, in.flag(), in.flag(), in.flag())));
         });
         return items;
     }
@@ -49,7 +48,6 @@ public final class Docket {
         Encoder out = cleared.transaction().write(new Encoder());
         out.list(cleared.rows(), row -> row.write(out))
                 .flag(cleared.hasWaited())
-                .flag(cleared.wasParked())
                 .flag(cleared.isLate())
                 .flag(cleared.mayPark());
         batch.put(Space.DOCKET.key().fixed64(item.serial()), out);

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -62,6 +63,7 @@ public final class Gatekeeper {
     private final Obstacles obstacles;
     private final Waiting waiting;
     private final Parking parking;
+    private final Reviews reviews;
     private final Gates gates;
     private final Map<Integer, NavigableMap<Stamp, Pending>> pending = new HashMap<>();
     /** The first pending transaction of each origin, if it is sealed. Repairs go first, since they may bring parts of others. */
@@ -90,6 +92,7 @@ public final class Gatekeeper {
         this.parts = parts;
         this.waiting = waiting;
         parcels = new Parcels(parts.batch());
+        reviews = new Reviews(parking, parcels);
         gates = new Gates(parts, waiting, this::isUnjudged, this::isRepairStuck);
         crowds = new Crowds(parts.seals());
         repairs = new Repairs(parts, gates);
@@ -142,7 +145,7 @@ public final class Gatekeeper {
             Set<RowId> behind = judge(transaction, hasWaited || wasParked);
             rows += behind == null ? 1 : behind.size() + 1;
             if (behind != null) {
-                cleared.add(new Cleared(transaction, behind, hasWaited, wasParked, isLate, mayPark));
+                cleared.add(new Cleared(transaction, behind, hasWaited, isLate, mayPark));
                 changed(wasParked ? Set.of() : behind);
             } else if (!waiting.has(transaction)) {
                 parking.withhold(transaction);
@@ -156,6 +159,17 @@ public final class Gatekeeper {
     public void changed(Collection<RowId> rows) {
         if (!parking.isEmpty()) {
             rows.forEach(row -> parking.watching(row).forEach(this::pend));
+        }
+    }
+
+    /** Has some of what is parked shown in one step, as far as it can be, if {@linkplain Reviews it is time} and nothing else is due. */
+    public void review(Consumer<List<Cleared>> show) {
+        if (due.isEmpty() && !isPaused) {
+            reviews.take(nowMs).forEach(this::pend);
+            if (!due.isEmpty()) {
+                show.accept(next());
+                reviews.end();
+            }
         }
     }
 
@@ -211,9 +225,10 @@ public final class Gatekeeper {
         return !due.isEmpty();
     }
 
-    /** Whether a seal is awaited that is not yet overdue. */
+    /** Whether a seal is awaited that is not yet overdue, or something else that only time brings. */
     boolean isExpecting() {
         return !awaitingBacklog.isEmpty()
+                || reviews.isWanted()
                 || crowds.keepsAnyBack()
                 || pending.values().stream()
                         .anyMatch(ofOrigin -> !ofOrigin.lastEntry().getValue().isListed);

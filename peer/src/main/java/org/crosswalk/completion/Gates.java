@@ -27,10 +27,10 @@ public final class Gates {
      * @param rows those whose history has grown, and the transactions that this is due to
      * @param released the transactions that had waited
      * @param closed what has stayed behind its gate in the rows that were tried
-     * @param unparked the rows of the transactions that had been parked
+     * @param tried the rows of the transactions that now show, changed or not
      */
     public record Opening(
-            Map<RowId, Rows.Opened> rows, List<Stamp> released, Set<Exchange.Arrival> closed, Set<RowId> unparked) {
+            Map<RowId, Rows.Opened> rows, List<Stamp> released, Set<Exchange.Arrival> closed, Set<RowId> tried) {
         Opening() {
             this(new LinkedHashMap<>(), new ArrayList<>(), new LinkedHashSet<>(), new LinkedHashSet<>());
         }
@@ -129,7 +129,7 @@ public final class Gates {
         cleared.forEach((transaction, each) -> {
             each.rows().forEach(row -> open(row, transaction, opening));
             opening.released().addAll(each.hasWaited() ? List.of(transaction) : List.of());
-            opening.unparked().addAll(each.wasParked() ? each.rows() : Set.of());
+            opening.tried().addAll(each.rows());
         });
         left.stream()
                 .filter(arrival -> mayOpen(arrival.gate()))

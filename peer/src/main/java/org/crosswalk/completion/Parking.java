@@ -14,6 +14,7 @@ import org.crosswalk.store.Space;
 final class Parking {
     private static final String ALL = "parked";
     private static final String WAITING = "parked and waiting";
+    private static final String OBJECTIONS = "objections";
 
     private final Batch batch;
 
@@ -30,12 +31,18 @@ final class Parking {
         return batch.counter(WAITING);
     }
 
+    /** How often anything has been parked for an objection. */
+    long objections() {
+        return batch.counter(OBJECTIONS);
+    }
+
     void add(Stamp transaction, boolean isWaiting, Set<RowId> watched) {
         remove(transaction);
         Encoder out = new Encoder().flag(isWaiting);
         batch.put(key(transaction), out.list(watched, row -> row.write(out)));
         watched.forEach(row -> batch.put(transaction.write(prefix(row)), Batch.NOTHING));
         batch.count(ALL, 1);
+        batch.count(OBJECTIONS, watched.isEmpty() ? 0 : 1);
         batch.count(WAITING, isWaiting ? 1 : 0);
     }
 
@@ -65,6 +72,18 @@ final class Parking {
 
     List<Stamp> all() {
         return stampsAfter(Space.PARKED.key());
+    }
+
+    /** All but those that are only {@linkplain #withhold withheld}, the oldest first. */
+    List<Stamp> objectedTo() {
+        List<Stamp> found = new ArrayList<>();
+        batch.forEach(Space.PARKED.key(), (key, value) -> {
+            Decoder in = new Decoder(value);
+            if (in.flag() || !in.list(() -> RowId.read(in)).isEmpty()) {
+                found.add(Stamp.read(Decoder.ofKey(key)));
+            }
+        });
+        return found;
     }
 
     List<Stamp> watching(RowId row) {

@@ -74,7 +74,7 @@ record Bench(
 
     Showing show(Gates.Opening opening) {
         return opening.rows().isEmpty() && opening.released().isEmpty()
-                ? new Showing(Set.of(), List.of(), opening.unparked(), opening.closed())
+                ? new Showing(Set.of(), List.of(), opening.tried(), opening.closed())
                 : describe(admission.admit(opening.rows(), opening.released()), opening);
     }
 
@@ -88,9 +88,6 @@ record Bench(
     private Showing describe(Admission.Result result, Gates.Opening opening) {
         result.transactions().removeIf(Stamp::isRepair);
         return new Showing(
-                result.transactions(),
-                result.changes(),
-                Sets.union(result.rows(), opening.unparked()),
-                opening.closed());
+                result.transactions(), result.changes(), Sets.union(result.rows(), opening.tried()), opening.closed());
     }
 }

@@ -74,6 +74,7 @@ final class Usher {
         if (items.isEmpty()) {
             // Behind a docket, they would be admitted one by one.
             gatekeeper.unpark();
+            gatekeeper.review(cleared -> publish.accept(bench.show(cleared, Set.of())));
         }
     }
 
