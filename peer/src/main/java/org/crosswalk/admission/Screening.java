@@ -45,7 +45,14 @@ public final class Screening {
                 new ArrayList<>(new Inspector(scene, court.policy(), scene.refresh(openers.keySet())).faults());
         faults.removeIf(fault -> !takesBack(fault, openers, isLate)
                 && fault.involved().stream().noneMatch(row -> isIncomplete(scene.actor(row).history)));
-        openers.forEach((row, stamps) -> faults.addAll(new Gaps(court, scene.actor(row), stamps).faults()));
+        Scene lifted = new Scene(court, this::isWaiting);
+        openers.forEach((row, stamps) -> {
+            boolean isHeld = isHeld(scene.actor(row));
+            if (isHeld) {
+                faults.removeIf(fault -> fault.involved().equals(List.of(row)));
+            }
+            faults.addAll(new Gaps(court, (isHeld ? lifted : scene).actor(row), stamps).faults());
+        });
         Map<Stamp, Objection> objections = new LinkedHashMap<>();
         for (Fault fault : faults) {
             Violation violation = fault.violation();
@@ -62,6 +69,15 @@ public final class Screening {
                             .addAll(fault.involved()));
         }
         return objections;
+    }
+
+    /** Whether a trial has held the row's insert. Only another trial can tell whether an edit of the row lifts that hold. */
+    private boolean isHeld(Scene.Actor actor) {
+        return actor.view.values() == null
+                && actor.history.spells().stream()
+                        .anyMatch(spell -> spell.column() == Relation.EXISTS
+                                && holds.has(spell.start())
+                                && !isWaiting(spell.start()));
     }
 
     /** Whether a trial would hold something that shows for want of a parent or a value, which may be on its way. */
