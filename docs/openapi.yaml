@@ -407,7 +407,7 @@ components:
               writes: {$ref: "#/components/schemas/Names"}
     Status:
       type: object
-      required: [peer, state, waiting_for, definition, behind, ahead, offline, held, placeholders, stopped, on_one_disk, idle, activity, links]
+      required: [peer, state, waiting_for, definition, behind, ahead, changing, offline, held, placeholders, stopped, on_one_disk, idle, activity, links]
       properties:
         peer: {type: string}
         state: {enum: [ready, recovering, failed]}
@@ -416,6 +416,7 @@ components:
         definition: {type: string}
         behind: {$ref: "#/components/schemas/Names"}
         ahead: {$ref: "#/components/schemas/Names"}
+        changing: {type: boolean}
         offline: {type: boolean}
         held: {type: integer}
         placeholders: {type: integer}

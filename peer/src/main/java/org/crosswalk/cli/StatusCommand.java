@@ -47,6 +47,9 @@ final class StatusCommand implements Callable<Integer> {
         if (!problem.isEmpty() && !status.state().equals("recovering")) {
             notes.add(problem);
         }
+        if (status.changing()) {
+            notes.add("following a change");
+        }
         note(notes, "waits for", status.waitingFor());
         note(notes, "older definition at", behind(status, sweep));
         note(notes, "newer definition at", status.ahead());

@@ -186,6 +186,7 @@ public final class Engine {
                 core.recovery.definition(),
                 core.recovery.behind(),
                 core.recovery.ahead(),
+                core.recovery.isChanging(),
                 isOffline,
                 core.holds.count(),
                 core.tables.placeholders(),

@@ -88,6 +88,10 @@ public final class Inventories {
         return batch.get(tick(inventory, row, advert)) != null;
     }
 
+    public boolean isAnyOpen() {
+        return batch.counter(OPEN) != 0;
+    }
+
     /** What replaces the rest must show before that goes. */
     public boolean isAnyComplete(Predicate<Stamp> isShown) {
         return !complete(isShown).isEmpty();

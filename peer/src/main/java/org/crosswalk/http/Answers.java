@@ -70,6 +70,7 @@ final class Answers {
         out.writeStringField("definition", status.definition());
         Json.writeStrings(out, "behind", status.behind());
         Json.writeStrings(out, "ahead", status.ahead());
+        out.writeBooleanField("changing", status.changing());
         out.writeBooleanField("offline", status.offline());
         out.writeNumberField("held", status.held());
         out.writeNumberField("placeholders", status.placeholders());

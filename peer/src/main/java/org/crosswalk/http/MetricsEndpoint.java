@@ -40,6 +40,7 @@ final class MetricsEndpoint {
         boolean ready = keeper.problem() == null && status.state().equals("ready");
         return MetricSnapshots.of(
                 gauge("ready", "1 if the peer takes edits and answers queries.", ready ? 1 : 0),
+                gauge("changing", "1 while the peer follows a change of definition.", status.changing() ? 1 : 0),
                 gauge("offline", "1 if the peer has been told to work offline.", status.offline() ? 1 : 0),
                 gauge("held_transactions", "Transactions that are held here.", status.held()),
                 gauge("placeholders", "Visible cells that hold a placeholder.", status.placeholders()),

@@ -10,6 +10,7 @@ import java.util.List;
  * @param definition the same text at all peers that have the same definition
  * @param behind the neighbours that have not yet been there with this peer's definition
  * @param ahead the neighbours that are there with a definition which this peer has never had
+ * @param changing whether a change of definition has left work, other than for neighbours that are away
  * @param placeholders how many visible cells hold a placeholder
  * @param stopped the mappings at which the chase was stopped
  * @param onOneDisk how many acknowledged transactions no other peer has yet
@@ -23,6 +24,7 @@ public record Status(
         String definition,
         List<String> behind,
         List<String> ahead,
+        boolean changing,
         boolean offline,
         long held,
         long placeholders,

@@ -170,6 +170,10 @@ public final class Recovery {
         return names(neighbour -> runsOther(neighbour, false));
     }
 
+    public boolean isChanging() {
+        return revision.isUnderWay();
+    }
+
     public long onOneDisk() {
         return depositor.onOneDisk();
     }

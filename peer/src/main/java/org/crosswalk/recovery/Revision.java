@@ -88,6 +88,14 @@ final class Revision {
         }
     }
 
+    boolean isUnderWay() {
+        return overhaul.isDue()
+                || refit.inventories().isAnyOpen()
+                || !instalments.haveArrived()
+                || !served.isEmpty()
+                || (!owed.isEmpty() && !waiting().isEmpty());
+    }
+
     boolean isDue() {
         return isOverhaulDue() || isRoundDue();
     }

@@ -87,6 +87,7 @@ class QuietTest {
                 "",
                 List.of(),
                 List.of(),
+                false,
                 offline,
                 0,
                 0,

@@ -123,6 +123,27 @@ class ChangeOfDefinitionTest {
     }
 
     @Test
+    void statusSaysWhenAChangeHasBeenFollowedWhileEditsGoOn() {
+        cluster.startAll();
+        IntStream.range(0, 1_000).forEach(id -> insert("east", id, 5));
+        cluster.runUntilQuiet();
+        for (String peer : ALL) {
+            cluster.host(peer).redefine(network(ALL, "", FROM_EAST.replace("grade: g).", "grade: g + 1).") + TO_SOUTH));
+            cluster.host(peer).start();
+        }
+        int id = 1_000;
+        while (cluster.hosts().stream()
+                .map(host -> host.engine().status())
+                .anyMatch(status -> status.changing() || !status.behind().isEmpty())) {
+            assertThat(id).isLessThan(10_000);
+            insert("east", id++, 5);
+        }
+        // The last seal may still be on its way.
+        cluster.runFor(200);
+        assertThat(rows("south")).hasSizeGreaterThan(1_000).allMatch(row -> row.endsWith(" 6"));
+    }
+
+    @Test
     void aRowThatAChangedMappingLeavesAloneKeepsItsDerivation() {
         begin();
         insert("east", 3, 9);
