@@ -146,14 +146,17 @@ public final class Gates {
         // Under strict order, later transactions would wait behind it as if for a peer.
         objections
                 .keySet()
-                .removeIf(stamp -> stamp.isRepair()
-                        || parts.policy().isStrict(stamp)
+                .removeIf(stamp -> (!stamp.isRepair() && parts.policy().isStrict(stamp))
                         || !requireNonNull(cleared.get(stamp)).mayPark());
         if (objections.isEmpty()) {
             return false;
         }
         opening.rows().values().forEach(row -> row.closing().forEach(Runnable::run));
         objections.forEach((transaction, objection) -> {
+            if (transaction.isRepair()) {
+                cleared.put(transaction, putOff(requireNonNull(cleared.get(transaction)), objection.involved()));
+                return;
+            }
             Cleared parked = requireNonNull(cleared.remove(transaction));
             boolean isLate = parked.isLate() || parts.policy().isOwn(transaction);
             parcels.add(transaction, parked.rows(), List.of());
@@ -164,6 +167,20 @@ public final class Gates {
             }
         });
         return true;
+    }
+
+    /** Returns a repair without those of these rows in which it swaps. They stay as they are until the outage is over. */
+    private Cleared putOff(Cleared repair, Set<RowId> involved) {
+        List<RowId> swapping = involved.stream()
+                .filter(repair.rows()::contains)
+                .filter(swaps::isSwapping)
+                .toList();
+        Stamp later = Stamp.sealedRepair(parts.policy().self());
+        if (!swapping.isEmpty()) {
+            parcels.add(later, swapping, List.of());
+            parking.withhold(later);
+        }
+        return repair.without(swapping);
     }
 
     /** A gate that needs nothing but its carrier and repairs is opened with that carrier, even if it has come late. */

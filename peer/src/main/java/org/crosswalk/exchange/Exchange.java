@@ -205,6 +205,7 @@ public final class Exchange {
             for (Delivery delivery : next) {
                 Row row = parts.rows().get(delivery.row());
                 parts.rows().thawFor(row, delivery);
+                Reprieves.grant(row, delivery, carrier.carrier(), parts.seals());
                 int known = row.adverts.size();
                 if (take(row, delivery)) {
                     carrier = picker.pick(row, carrier);

@@ -98,7 +98,7 @@ public final class Row {
                     hidden.merge(advert.entry.source(), advert.bornIn(), Comparators::min);
                 }
                 for (int i : ends(advert)) {
-                    if (!news.get(i).gate().visible()) {
+                    if (!news.get(i).gate().visible() && !news.get(i).renews()) {
                         hidden.merge(news.get(i).at().stamp(), news.get(i).at().stamp(), Comparators::min);
                     }
                 }
@@ -112,7 +112,10 @@ public final class Row {
         return found;
     }
 
-    /** The transactions of the news whose gate is open, and which ends no advert whose gate is. */
+    /**
+     * The transactions of the news whose gate is open, and which ends no advert whose gate is. A renewal deletes nothing, and nor
+     * does the news that voids a wrong guess about its transaction's own insert.
+     */
     private Set<Stamp> endersOfNothingShown() {
         BitSet ending = new BitSet();
         adverts.stream()
@@ -120,10 +123,13 @@ public final class Row {
                 .forEach(advert -> Arrays.stream(ends(advert)).forEach(ending::set));
         Set<Stamp> enders = new LinkedHashSet<>();
         for (int i = ending.nextClearBit(0); i < news.size(); i = ending.nextClearBit(i + 1)) {
-            if (news.get(i).gate().visible()) {
+            if (news.get(i).gate().visible() && !news.get(i).renews()) {
                 enders.add(news.get(i).at().stamp());
             }
         }
+        adverts.stream()
+                .filter(advert -> advert.gate.visible() && advert.isExistence())
+                .forEach(insert -> enders.remove(insert.entry.source()));
         return enders;
     }
 

@@ -75,6 +75,27 @@ public final class Swaps {
         row.news.replaceAll(item -> item.behind(adopted.apply(item.gate())));
     }
 
+    /**
+     * For a recovering peer, which lacks the old adverts that a repair would leave in place while it is stuck: the twins and their
+     * histories count as supplied. Only what takes something back still needs the repair.
+     */
+    public void adoptTwins(RowId id, Stamp supply) {
+        Row row = rows.change(id);
+        UnaryOperator<Gate> adopted = gate -> !needsRepair(gate)
+                ? gate
+                : new Gate(
+                        isSwap(gate.carrier()) ? supply : gate.carrier(),
+                        gate.needs().stream().filter(need -> !isSwap(need)).toList(),
+                        gate.edits(),
+                        gate.returned(),
+                        gate.visible(),
+                        gate.crowded());
+        row.adverts.stream()
+                .filter(advert -> !isVoid(row, advert, Swaps::needsRepair))
+                .forEach(twin -> twin.gate = adopted.apply(twin.gate));
+        row.news.replaceAll(item -> takesBack(row, item) ? item : item.behind(adopted.apply(item.gate())));
+    }
+
     /** The repairs without which a transaction would lack something in this row. */
     public Stream<Stamp> neededBy(Stamp transaction, RowId id) {
         Row row = rows.get(id);
@@ -135,6 +156,11 @@ public final class Swaps {
         return Stream.concat(Stream.of(gate.carrier()), gate.needs().stream());
     }
 
+    /** Whether a repair has yet to end something in this row, and does not just add to it. */
+    public boolean isSwapping(RowId id) {
+        return rows.get(id).news.stream().anyMatch(item -> !item.gate().visible() && needsRepair(item.gate()));
+    }
+
     public boolean isUnopened(RowId id) {
         return rows.closedGates(id).anyMatch(Swaps::needsRepair);
     }
@@ -156,7 +182,13 @@ public final class Swaps {
     private static boolean wouldVanish(Row row, Advert old, Predicate<Gate> before, Predicate<Gate> after) {
         // A twin by another route may have ended long ago. An end that a transaction brings now is no flicker.
         Predicate<Gate> isHistory = gate -> gate.visible() || (gate.carrier().isRepair() && after.test(gate));
-        return row.end(old, after).equals(Time.FIRST)
+        // While the swap passes through a peer, that may guess wrong and end its old pass at any time, before the
+        // retraction does.
+        boolean goes = before.test(old.gate)
+                ? row.end(old, after).equals(Time.FIRST) || !lives(row, old, isHistory)
+                : !old.gate.carrier().isRepair()
+                        && (row.end(old, after).equals(Time.FIRST) || isVoid(row, old, isHistory));
+        return goes
                 && lives(row, old, before)
                 && twins(row, old)
                         .filter(twin -> !before.test(old.gate) || after.test(twin.gate))
@@ -177,6 +209,18 @@ public final class Swaps {
                                 && !end.stamp().isBefore(twin.bornIn())
                                 && lives(row, twin, after))
                 && twins(row, old).noneMatch(twin -> before.test(twin.gate) && lives(row, twin, before));
+    }
+
+    private static boolean takesBack(Row row, News item) {
+        return item.at().equals(Time.FIRST)
+                || row.adverts.stream()
+                        .anyMatch(advert -> advert.restsOn(item.token())
+                                && !advert.bornIn().isBefore(item.at().stamp()));
+    }
+
+    /** Whether it does not outlast the transaction in which it was born. */
+    private static boolean isVoid(Row row, Advert advert, Predicate<Gate> counts) {
+        return !advert.bornIn().isBefore(row.end(advert, counts).stamp());
     }
 
     private static boolean lives(Row row, Advert advert, Predicate<Gate> counts) {

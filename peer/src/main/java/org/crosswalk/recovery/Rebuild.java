@@ -173,6 +173,11 @@ final class Rebuild {
             Set<Exchange.Arrival> found = census.next();
             Swaps swaps = new Swaps(shared.rows());
             found.stream()
+                    .filter(arrival -> Swaps.needsRepair(arrival.gate()))
+                    .map(Exchange.Arrival::row)
+                    .distinct()
+                    .forEach(row -> swaps.adoptTwins(row, Stamp.sealedRepair(self)));
+            found.stream()
                     .filter(arrival -> !arrival.gate().carrier().isRepair())
                     .forEach(arrival -> swaps.adopt(arrival.row(), gatekeeper::hasBeenShown, Stamp.sealedRepair(self)));
             gatekeeper.commit(Stamp.sealedRepair(self), found);

@@ -32,8 +32,8 @@ final class Resending {
 
     private final Seals seals;
 
-    /** Each origin's first transaction that was claimed when the current repair began. A later claim is on a message that takes its usual course. */
-    private @Nullable Map<Integer, Long> claimed;
+    /** What was claimed when the current repair began. A later claim is on a message that takes its usual course. */
+    private @Nullable Set<Stamp> claimed;
 
     Resending(Recovery.Parts parts) {
         batch = parts.shared().batch();
@@ -60,21 +60,23 @@ final class Resending {
 
     /**
      * The same for a peer that has dropped messages. A stuck repair holds nothing, so the transactions that they may have been
-     * of travel under their own stamps, and are claimed wherever they get stuck. So do the later ones of their
-     * origins, which would otherwise overtake them.
+     * of travel under their own stamps, and are claimed wherever they get stuck. So do the unsealed ones of their
+     * origins, which would otherwise overtake them. A new claim on one that was complete would have a recovering peer hold it.
      */
     boolean nextAfterLoss(int job, Collection<Neighbour> neighbours, Stamp repair) {
-        Map<Integer, Long> stuck = claimed == null
+        Set<Stamp> stuck = claimed == null
                 ? completion.claimedHere().stream()
                         .filter(stamp -> !stamp.isRepair())
-                        .collect(Collectors.toMap(Stamp::origin, Stamp::clock, Math::min))
+                        .collect(Collectors.toSet())
                 : claimed;
+        Set<Integer> origins = stuck.stream().map(Stamp::origin).collect(Collectors.toSet());
         boolean hasMore = next(
                 job,
                 neighbours,
                 repair,
-                stamp -> (stamp.origin() == repair.origin() && !seals.has(stamp))
-                        || stamp.clock() >= stuck.getOrDefault(stamp.origin(), Long.MAX_VALUE));
+                stamp -> stuck.contains(stamp)
+                        || (!seals.has(stamp)
+                                && (stamp.origin() == repair.origin() || origins.contains(stamp.origin()))));
         claimed = hasMore ? stuck : null;
         return hasMore;
     }

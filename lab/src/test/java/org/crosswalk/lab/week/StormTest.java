@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Grading week on few rows under overlapping faults, each of which hits many campuses. */
 class StormTest {
-    private static final int PEERS = 18;
+    static final int PEERS = 18;
     private static final int FAULTS = 4;
 
     private enum Fault {
@@ -60,7 +60,7 @@ class StormTest {
     }
 
     /** Returns how to heal it. After a power cut the links return one by one. */
-    private static Runnable strike(VirtualWeek week, SplittableRandom random) {
+    static Runnable strike(VirtualWeek week, SplittableRandom random) {
         Fault fault = DRAWN.get(random.nextInt(DRAWN.size()));
         List<Host> hosts = IntStream.range(0, PEERS).mapToObj(week::host).toList();
         List<Host> hit = hosts.stream()

@@ -140,7 +140,7 @@ final class VirtualWeek implements Observer {
         return serves(host(campus.index()));
     }
 
-    private static boolean serves(Host host) {
+    static boolean serves(Host host) {
         return host.isUp() && !host.isPaused() && host.engine().status().state().equals("ready");
     }
 
