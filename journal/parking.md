@@ -21,6 +21,21 @@ is left to wait for, whatever is still parked is tried as usual, so the final ho
 In `VirtualWeek` with 16 campuses, two of them away, the eighth ten seconds cost 2.0 and 4.3 s of processor time before (two seeds), and 1.0 and 1.1 s after, with about 2,500 holds. With
 campuses coming and going, two runs each had eight or more transactions held again before, and none after.
 
+## An edit that is stuck on no link
+
+Screening sees only what has arrived. On 300 peers, two sheets showed without one correction. Its exam lay at a relay that still lacked the rest of the insert, so the
+correction had been taken in everywhere, and its sheet had no claim. Four peers and two transactions repeat it.
+
+| option | why not, or why |
+|---|---|
+| The relay claims the edit | It takes the edit in seconds before the insert is claimed, and does not know what its joins lack. |
+| The origin claims it, and closes that when the insert's claims are closed | The sheet would wait for an origin that has gone offline. |
+| Hold every later transaction that edits any row of the waiting one | That holds a sheet where its grade could never come. |
+| **The transaction's messages name the insert, and tags of the row** | The receiver judges that like a claim, for as long as the insert waits there. |
+
+The origin leaves this out if the insert is sealed and none of its claims is open, so a healthy network hardly pays for it. A transaction with more than 200 such edits
+names only their tables, and waits with any earlier one. An insert that is merely parked holds nothing in this way, since the later edit may be what it needs.
+
 ## Wrong guesses
 
 - We suspected the number of holds. It was the ties between them: the count is the same now.

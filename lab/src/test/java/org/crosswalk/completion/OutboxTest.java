@@ -16,7 +16,7 @@ class OutboxTest {
         Outbox outbox = new Outbox(batch, 1, 2, 0);
         Stamp transaction = new Stamp(5_000, 3);
         for (Stamp carrier : List.of(transaction, transaction.nextRepair(), transaction)) {
-            Message message = new Message(new Message.Wave(carrier, 2), List.of(), new byte[] {1});
+            Message message = new Message(new Message.Wave(carrier, 2), List.of(), List.of(), new byte[] {1});
             outbox.add(message, message.toBytes(), 0);
         }
         assertThat(outbox.claimAll(false, Long.MAX_VALUE)).hasSize(2);

@@ -54,6 +54,11 @@ record Claim(int sender, int addressee, long sequence, Stamp carrier, List<Part>
         return List.copyOf(parts);
     }
 
+    /** See {@link Sequels}. */
+    boolean isSequel() {
+        return sender == addressee;
+    }
+
     /** The same with only its tables, which is shorter and holds up more. */
     Claim coarse() {
         return new Claim(

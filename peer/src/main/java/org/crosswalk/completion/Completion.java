@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.crosswalk.exchange.Amendment;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Sightings;
@@ -24,6 +25,7 @@ import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Status;
+import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 
@@ -148,9 +150,16 @@ public final class Completion {
     }
 
     /** Queues what an own transaction has derived for the neighbours. */
-    public void commit(Stamp transaction, Map<String, List<Delivery>> outgoing) {
-        launcher.commit(transaction, letters(new Message.Wave(transaction, 1), outgoing), connections > 0, this::send);
+    public void commit(Stamp transaction, Map<String, List<Delivery>> outgoing, List<Amendment> amendments) {
+        List<Claim> sequels = notary.sequels(transaction, amendments);
+        launcher.commit(
+                transaction, letters(new Message.Wave(transaction, 1), sequels, outgoing), connections > 0, this::send);
         changed();
+    }
+
+    /** The same for an own repair. */
+    public void commit(Stamp repair, Map<String, List<Delivery>> outgoing) {
+        commit(repair, outgoing, List.of());
     }
 
     public Port port(String neighbour) {
@@ -169,12 +178,12 @@ public final class Completion {
 
     /** Queues a part of an own repair. */
     public void spread(Stamp repair, Map<String, List<Delivery>> outgoing) {
-        letters(new Message.Wave(repair, 1), outgoing).forEach(this::send);
+        letters(new Message.Wave(repair, 1), List.of(), outgoing).forEach(this::send);
     }
 
     /** Queues a transaction's share of an own repair. It counts as relayed, so that no launch is resumed from it. */
     public void relay(Stamp transaction, Map<String, List<Delivery>> outgoing) {
-        letters(new Message.Wave(transaction, 2), outgoing).forEach(this::send);
+        letters(new Message.Wave(transaction, 2), List.of(), outgoing).forEach(this::send);
     }
 
     public Set<Stamp> claimedHere() {
@@ -191,7 +200,7 @@ public final class Completion {
 
     /** Queues an errand for a neighbour's {@link Escort}. */
     public void post(String neighbour, Stamp repair, Encoder errand) {
-        Message message = new Message(new Message.Wave(repair, 1), List.of(), errand.toBytes());
+        Message message = new Message(new Message.Wave(repair, 1), List.of(), List.of(), errand.toBytes());
         send(new Launcher.Letter(Ids.of(neighbour), message, message.toBytes()));
     }
 
@@ -297,7 +306,7 @@ public final class Completion {
         if (isNew && errand == null && link.inbox.begin(inbound)) {
             Set<Long> edits = Obstacles.arrivalsOf(message, catalogue);
             intake.receive(message.wave().carrier(), message.deliveries(), result -> {
-                follow(link, message.wave(), result, edits);
+                follow(link, message.wave(), result, edits, message.sequels());
                 link.follow(message.wave().carrier().origin());
                 link.inbox.end(inbound);
                 if (!link.inbox.isFirst(inbound)) {
@@ -308,7 +317,7 @@ public final class Completion {
         } else if (isNew
                 && errand != null
                 && !errand.run((carrier, result) ->
-                        follow(link, new Message.Wave(carrier, message.wave().depth()), result, Set.of()))) {
+                        follow(link, new Message.Wave(carrier, message.wave().depth()), result, Set.of(), List.of()))) {
             return DELIVERIES_PER_ERRAND;
         }
         if (link.inbox.pass(inbound)) {
@@ -331,19 +340,20 @@ public final class Completion {
         return errand == null ? message.deliveries().size() + 1 : DELIVERIES_PER_ERRAND;
     }
 
-    private void follow(Link link, Message.Wave wave, Exchange.Result result, Set<Long> edits) {
+    private void follow(Link link, Message.Wave wave, Exchange.Result result, Set<Long> edits, List<Claim> sequels) {
         if (!isGathering || !wave.carrier().isRepair()) {
-            gatekeeper.arrive(wave.carrier(), result.arrivals(), edits, link);
+            gatekeeper.arrive(wave.carrier(), result.arrivals(), edits, sequels, link);
         }
         result.crowds().stream().map(Meeting::of).forEach(gatekeeper::met);
-        letters(wave.next(), result.outgoing()).forEach(this::send);
+        letters(wave.next(), sequels, result.outgoing()).forEach(this::send);
     }
 
-    private List<Launcher.Letter> letters(Message.Wave wave, Map<String, List<Delivery>> outgoing) {
+    private List<Launcher.Letter> letters(
+            Message.Wave wave, List<Claim> sequels, Map<String, List<Delivery>> outgoing) {
         List<Launcher.Letter> letters = new ArrayList<>();
         outgoing.forEach((neighbour, deliveries) -> {
             for (List<Delivery> some : cutUp(neighbour, link(neighbour).isMuted ? List.of() : deliveries)) {
-                Message message = new Message(wave, some);
+                Message message = new Message(wave, some, sequels, Batch.NOTHING);
                 letters.add(new Launcher.Letter(Ids.of(neighbour), message, message.toBytes()));
             }
         });

@@ -28,7 +28,6 @@ import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Swaps;
-import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ways;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -61,6 +60,7 @@ public final class Gatekeeper {
     private final Exchange.Parts parts;
     private final Parcels parcels;
     private final Obstacles obstacles;
+    private final Sequels sequels;
     private final Waiting waiting;
     private final Parking parking;
     private final Reviews reviews;
@@ -104,6 +104,7 @@ public final class Gatekeeper {
                 new Reach(parts.catalogue(), ways),
                 new Prospects(parts.catalogue(), ways, sightings),
                 parts.policy()::isOwn);
+        sequels = new Sequels(parts, waiting, obstacles);
         parts.batch().forEach(Space.SEAL.key(), (_, value) -> judged.advance(Stamp.read(new Decoder(value))));
         judged.all().forEach(parts.seals()::advance);
         parcels.forEach((transaction, serial) -> pend(transaction).parcels.add(serial));
@@ -114,7 +115,7 @@ public final class Gatekeeper {
 
     /** Notes what an own transaction has put behind other gates. */
     public void commit(Stamp transaction, Set<Exchange.Arrival> arrivals) {
-        arrive(transaction, arrivals, List.of(), null);
+        arrive(transaction, arrivals, List.of(), List.of(), null);
     }
 
     public Gates gates() {
@@ -234,7 +235,12 @@ public final class Gatekeeper {
                         .anyMatch(ofOrigin -> !ofOrigin.lastEntry().getValue().isListed);
     }
 
-    void arrive(Stamp carrier, Set<Exchange.Arrival> arrivals, Collection<Long> edits, @Nullable Link link) {
+    void arrive(
+            Stamp carrier,
+            Set<Exchange.Arrival> arrivals,
+            Collection<Long> edits,
+            List<Claim> sequels,
+            @Nullable Link link) {
         Map<Stamp, Set<RowId>> rows = new LinkedHashMap<>();
         if (!parts.policy().isOwn(carrier)) {
             rows.put(carrier, new LinkedHashSet<>());
@@ -275,7 +281,8 @@ public final class Gatekeeper {
             long serial = parcels.add(
                     transaction,
                     behind,
-                    transaction.equals(carrier) ? edits : doers.contains(transaction) ? SOME_EDIT : List.of());
+                    transaction.equals(carrier) ? edits : doers.contains(transaction) ? SOME_EDIT : List.of(),
+                    transaction.equals(carrier) ? sequels : List.of());
             // More may be right behind this, so what has been judged is judged again only when a claim is closed.
             if (transaction.isRepair()
                     || (hasBeenShown(transaction) ? obstacles.of(transaction).isEmpty() : !waiting.has(transaction))) {
@@ -409,12 +416,16 @@ public final class Gatekeeper {
                 : (entry.isLate && !waiting.has(transaction)) || parts.policy().isOwn(transaction);
         List<Long> serials = entry == null || hasWaited || entry.isLate ? parcels.serials(transaction) : entry.parcels;
         Parcels.Contents contents = parcels.open(transaction, serials);
+        List<Claim> all = isLate ? claims : sequels.addedTo(claims, contents.sequels());
         Obstacles.Block block =
-                isLate && contents.rows().isEmpty() ? null : obstacles.block(claims, contents, this::isAboutToDeliver);
+                isLate && contents.rows().isEmpty() ? null : obstacles.block(all, contents, this::isAboutToDeliver);
+        if (hasWaited && (block == null || claims.isEmpty())) {
+            sequels.release(transaction).forEach(this::pend);
+        }
         if (block != null && isAboutToDeliver(block.claim())) {
             awaitingBacklog.put(block.claim().sender(), transaction);
         }
-        Stamp ahead = parts.policy().isStrict(transaction) ? waiting.first(transaction.origin()) : null;
+        Stamp ahead = parts.policy().isStrict(transaction) ? waiting.first(transaction.origin(), _ -> true) : null;
         if (isLate ? block != null : hold(transaction, contents.rows(), block, ahead)) {
             return null;
         }
@@ -428,7 +439,7 @@ public final class Gatekeeper {
             // Otherwise it may be listed because it is on the docket.
             waiting.remove(transaction);
         }
-        Stamp next = transaction.equals(ahead) ? waiting.first(transaction.origin()) : null;
+        Stamp next = transaction.equals(ahead) ? waiting.first(transaction.origin(), _ -> true) : null;
         if (next != null) {
             pend(next);
         }
@@ -453,12 +464,8 @@ public final class Gatekeeper {
 
     /** Lists a transaction as waiting, and returns true, if there is a reason to. */
     private boolean hold(Stamp transaction, Set<RowId> rows, Obstacles.@Nullable Block block, @Nullable Stamp ahead) {
-        Catalogue catalogue = parts.catalogue();
         if (block != null) {
-            String message = "a part of it is waiting to get from %s to %s"
-                    .formatted(
-                            catalogue.peer(block.claim().sender()),
-                            catalogue.peer(block.claim().addressee()));
+            String message = sequels.describe(block.claim());
             waiting.add(transaction, message, rows.stream().findFirst().orElse(RowId.of(block.table(), List.of())));
             return true;
         }

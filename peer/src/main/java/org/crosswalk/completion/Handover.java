@@ -108,7 +108,7 @@ public final class Handover {
                 kept.add(new Delivery(row, adverts, delivery.news()));
             }
         }
-        return new Message(message.wave(), kept, message.errand());
+        return message.with(kept);
     }
 
     /** A mapping that is gone may only have been renamed. */

@@ -12,10 +12,11 @@ import org.crosswalk.store.Encoder;
 /**
  * Deliveries for one neighbour, under the transaction that caused them.
  *
+ * @param sequels see {@link Sequels}
  * @param errand empty, unless the message is for the {@link Escort}
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Message(Wave wave, List<Delivery> deliveries, byte[] errand) {
+record Message(Wave wave, List<Delivery> deliveries, List<Claim> sequels, byte[] errand) {
     /** The messages of one transaction that are so many hops from its origin. */
     record Wave(Stamp carrier, int depth) {
         static Wave read(Decoder in) {
@@ -33,12 +34,16 @@ record Message(Wave wave, List<Delivery> deliveries, byte[] errand) {
     }
 
     Message(Wave wave, List<Delivery> deliveries) {
-        this(wave, deliveries, Batch.NOTHING);
+        this(wave, deliveries, List.of(), Batch.NOTHING);
     }
 
     static Message read(byte[] bytes) {
         Decoder in = new Decoder(bytes);
-        return new Message(Wave.read(in), in.list(new Reader(in)::delivery), in.bytes());
+        return new Message(Wave.read(in), in.list(new Reader(in)::delivery), in.list(() -> Claim.read(in)), in.bytes());
+    }
+
+    Message with(List<Delivery> others) {
+        return new Message(wave, others, sequels, errand);
     }
 
     /** It only keeps the place of one that was taken in ahead of its turn. */
@@ -52,6 +57,7 @@ record Message(Wave wave, List<Delivery> deliveries, byte[] errand) {
                 .write(out)
                 .number(wave.depth())
                 .list(deliveries, new Writer(out)::delivery)
+                .list(sequels, sequel -> sequel.write(out))
                 .bytes(errand)
                 .toBytes();
     }

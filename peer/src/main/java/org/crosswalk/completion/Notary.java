@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.crosswalk.exchange.Amendment;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
 
@@ -16,6 +18,7 @@ final class Notary {
     private final int self;
     private final Map<Integer, Link> links;
     private final Debts debts;
+    private final Seals seals;
     private final Sightings sightings;
     private final Gatekeeper gatekeeper;
     private final Board board;
@@ -35,6 +38,7 @@ final class Notary {
         this.self = self;
         this.links = links;
         this.debts = debts;
+        seals = parts.seals();
         this.sightings = sightings;
         this.gatekeeper = gatekeeper;
         board = new Board(parts.batch());
@@ -71,6 +75,17 @@ final class Notary {
                 closing -> highest.merge(
                         closing.addressee(), closing.sender() == self ? closing.sequence() : 0, Math::max));
         links.forEach((id, link) -> new Port(link).leapPast(highest.getOrDefault(id, 0L)));
+    }
+
+    /** The {@link Sequels} of an own transaction, for the inserts that may yet be stuck somewhere. */
+    List<Claim> sequels(Stamp transaction, List<Amendment> amendments) {
+        boolean isAnyStuck = board.hasOpenClaims(self);
+        return Sequels.of(
+                transaction,
+                amendments.stream()
+                        .filter(each -> isAnyStuck || !seals.has(each.insert()))
+                        .toList(),
+                sightings);
     }
 
     Gossip gossip() {

@@ -154,8 +154,7 @@ final class Outbox {
     }
 
     private static byte[] blanked(byte[] bytes) {
-        Message message = Message.read(bytes);
-        return new Message(message.wave(), List.of(), message.errand()).toBytes();
+        return Message.read(bytes).with(List.of()).toBytes();
     }
 
     void skipTo(long sequence) {

@@ -18,8 +18,8 @@ import org.crosswalk.store.Space;
 
 /** The stored notes of what has arrived behind the gate of each transaction that is not shown yet. */
 final class Parcels {
-    /** The rows to look at when it may be shown, and those of its edits that have arrived. */
-    record Contents(Set<RowId> rows, Set<Long> edits) {}
+    /** The rows to look at when it may be shown, those of its edits that have arrived, and its {@link Sequels}. */
+    record Contents(Set<RowId> rows, Set<Long> edits, Set<Claim> sequels) {}
 
     private final Batch batch;
 
@@ -29,10 +29,17 @@ final class Parcels {
 
     /** Returns the parcel's serial number. */
     long add(Stamp transaction, Collection<RowId> rows, Collection<Long> edits) {
+        return add(transaction, rows, edits, List.of());
+    }
+
+    long add(Stamp transaction, Collection<RowId> rows, Collection<Long> edits, List<Claim> sequels) {
         long serial = batch.count("parcels", 1);
         Encoder out = new Encoder();
         batch.put(
-                key(transaction, serial), out.list(rows, row -> row.write(out)).list(edits, out::fixed64));
+                key(transaction, serial),
+                out.list(rows, row -> row.write(out))
+                        .list(edits, out::fixed64)
+                        .list(sequels, sequel -> sequel.write(out)));
         return serial;
     }
 
@@ -52,11 +59,12 @@ final class Parcels {
     }
 
     Contents open(Stamp transaction, List<Long> serials) {
-        Contents contents = new Contents(new LinkedHashSet<>(), new HashSet<>());
+        Contents contents = new Contents(new LinkedHashSet<>(), new HashSet<>(), new LinkedHashSet<>());
         for (long serial : serials) {
             Decoder in = new Decoder(requireNonNull(batch.get(key(transaction, serial))));
             contents.rows().addAll(in.list(() -> RowId.read(in)));
             contents.edits().addAll(in.list(in::fixed64));
+            contents.sequels().addAll(in.list(() -> Claim.read(in)));
         }
         return contents;
     }

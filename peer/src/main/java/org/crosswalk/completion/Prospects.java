@@ -150,6 +150,8 @@ final class Prospects {
     List<Way> waysOf(Claim claim, Claim.Part part) {
         return starts.computeIfAbsent(
                 new Start(claim.sender(), part.table()),
-                _ -> ways.get().from(catalogue.peer(claim.sender()), catalogue.relation(part.table())));
+                _ -> claim.isSequel()
+                        ? ways.get().fromEditOf(catalogue.relation(part.table()))
+                        : ways.get().from(catalogue.peer(claim.sender()), catalogue.relation(part.table())));
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.crosswalk.admission.Holds;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -83,13 +84,14 @@ public final class Waiting {
         holds.removeWaiting(transaction);
     }
 
-    /** The earliest of an origin. */
+    /** The earliest of an origin that passes the test. */
     @Nullable
-    Stamp first(int origin) {
+    Stamp first(int origin, Predicate<Stamp> test) {
         Stamp[] first = new Stamp[1];
         batch.scan(Space.WAITING.key().fixed32(origin), Space.WAITING.key().fixed32(origin), (key, _) -> {
-            first[0] = Stamp.readByOrigin(Decoder.ofKey(key));
-            return false;
+            Stamp transaction = Stamp.readByOrigin(Decoder.ofKey(key));
+            first[0] = test.test(transaction) ? transaction : null;
+            return first[0] == null;
         });
         return first[0];
     }

@@ -65,6 +65,7 @@ record Bench(
                 stamp,
                 Log.encode(transaction, id, parts.catalogue()),
                 run.exchanged().outgoing(),
+                run.exchanged().amendments(),
                 run.showing());
     }
 

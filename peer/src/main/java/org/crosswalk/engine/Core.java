@@ -113,7 +113,7 @@ final class Core {
 
     private Outcome publish(@Nullable String id, Prepared.Commit commit, boolean wasJob) {
         Outcome outcome = log.append(commit.stamp(), id, commit.page());
-        completion.commit(commit.stamp(), commit.outgoing());
+        completion.commit(commit.stamp(), commit.outgoing(), commit.amendments());
         gatekeeper.commit(commit.stamp(), commit.showing().closed());
         addStep(wasJob ? usher.complete(commit.showing(), commit.stamp()) : commit.showing());
         return outcome;

@@ -2,6 +2,7 @@ package org.crosswalk.engine;
 
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.exchange.Amendment;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.protocol.Outcome;
@@ -13,6 +14,7 @@ sealed interface Prepared permits Prepared.Answer, Prepared.Commit, Unstamped {
 
     /** The rows have changed, and the transaction is to be logged, sent and shown in the same turn. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Commit(Stamp stamp, byte[] page, Map<String, List<Delivery>> outgoing, Showing showing)
+    record Commit(
+            Stamp stamp, byte[] page, Map<String, List<Delivery>> outgoing, List<Amendment> amendments, Showing showing)
             implements Prepared {}
 }

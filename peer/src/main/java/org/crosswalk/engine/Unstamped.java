@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
+import org.crosswalk.exchange.Amendment;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Gate;
@@ -26,7 +27,9 @@ import org.crosswalk.store.Encoder;
  * Clocks are always written as eight plain bytes, so the real one can be put in its place.
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Unstamped(Stamp blank, byte[] page, Map<String, List<byte[]>> outgoing, Showing showing) implements Prepared {
+record Unstamped(
+        Stamp blank, byte[] page, Map<String, List<byte[]>> outgoing, List<Amendment> amendments, Showing showing)
+        implements Prepared {
     private static final int DELIVERIES_PER_PIECE = 100;
 
     static Stamp blank(int origin, long nonce) {
@@ -42,7 +45,7 @@ record Unstamped(Stamp blank, byte[] page, Map<String, List<byte[]>> outgoing, S
                         Lists.partition(deliveries, DELIVERIES_PER_PIECE).stream()
                                 .map(Unstamped::encode)
                                 .toList()));
-        return new Unstamped(commit.stamp(), commit.page(), outgoing, commit.showing());
+        return new Unstamped(commit.stamp(), commit.page(), outgoing, commit.amendments(), commit.showing());
     }
 
     /** Fills in the stamp, here and in the batch that has just taken over the job's writes. */
@@ -58,7 +61,8 @@ record Unstamped(Stamp blank, byte[] page, Map<String, List<byte[]>> outgoing, S
                     neighbour,
                     pieces.stream().flatMap(piece -> decode(piece).stream()).toList());
         });
-        return new Prepared.Commit(stamp, page, deliveries, showing(any -> any.equals(blank) ? stamp : any));
+        return new Prepared.Commit(
+                stamp, page, deliveries, amendments, showing(any -> any.equals(blank) ? stamp : any));
     }
 
     private Showing showing(UnaryOperator<Stamp> fill) {

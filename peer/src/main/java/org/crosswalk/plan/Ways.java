@@ -60,6 +60,18 @@ public final class Ways {
                 .toList();
     }
 
+    /** The same for a row that its own peer edits. */
+    public List<Way> fromEditOf(Relation table) {
+        return ways.getOrDefault(table, List.of()).stream()
+                .map(way -> {
+                    Subject subject = way.subject();
+                    return subject == null
+                            ? withinKey(table, way)
+                            : subject.role() == 0 && table.keyPosition(subject.column()) >= 0 ? way : way.open();
+                })
+                .toList();
+    }
+
     /** The positions in a table's key at which other peers' mappings name a shared parent. */
     public List<Integer> parentPositions(Relation table) {
         return writers.getOrDefault(table, List.of()).stream()
@@ -92,8 +104,12 @@ public final class Ways {
         if (subject != null) {
             return subject.role() == 0 || subject.slotIn(step.body(), step.head()) >= 0 ? way : way.open();
         }
+        return withinKey(step.head().relation(), way);
+    }
+
+    private static Way withinKey(Relation table, Way way) {
         Map<Integer, Value> constants = new HashMap<>(way.constants());
-        constants.keySet().retainAll(step.head().relation().table().key());
+        constants.keySet().retainAll(table.table().key());
         return way.having(constants);
     }
 

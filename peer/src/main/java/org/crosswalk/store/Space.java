@@ -50,6 +50,8 @@ public enum Space {
     CLEARED('C'),
     /** transaction: whom it waits for. */
     WAITING('w'),
+    /** transaction, a later one: that edits its rows, and waits with it. */
+    SEQUEL('Q'),
     /** transaction: the rows on which it is parked. */
     PARKED('K'),
     /** row id, transaction: that transaction is parked until the row changes. */
