@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.crosswalk.exchange.Candidates;
 import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
@@ -26,8 +27,16 @@ final class Moves {
         this.court = court;
     }
 
+    /** What showed before a transaction that waits must go on showing, even if exchange has archived it. */
     History history(RowId row) {
-        return History.of(court, row, () -> sequels.computeIfAbsent(row, this::follow));
+        History history = History.of(court, row, () -> sequels.computeIfAbsent(row, this::follow));
+        for (Spell spell : history.spells()) {
+            Stamp start = spell.start().stamp();
+            if (court.isWaiting().test(start) && court.rows().thaw(row, start)) {
+                return history(row);
+            }
+        }
+        return history;
     }
 
     /** The rows that some row has been followed to. */

@@ -76,6 +76,11 @@ public final class Rows {
         }
     }
 
+    /** The same for all that lasts until a transaction. */
+    public boolean thaw(RowId id, Stamp since) {
+        return thaw(get(id), since, Stamp.LAST);
+    }
+
     /** Brings back its history from a transaction on, and the markers that name a source or later ones. */
     boolean thaw(Row row, Stamp since, Stamp marked) {
         boolean isArchived = row.isArchived(since, marked);
