@@ -25,6 +25,8 @@ final class Derivation {
     private record Level(
             Row row, int role, boolean isImplied, Time born, Time end, Gate gate, boolean isNew, boolean isStirred) {}
 
+    static final int ANY_COLUMN = Integer.MIN_VALUE;
+
     private static final int LONG_HISTORY = 24;
 
     private final Seals seals;
@@ -70,7 +72,7 @@ final class Derivation {
         return concerned.computeIfAbsent(
                 new Reading(row, row.passes.size(), column, role),
                 _ -> row.passes.stream()
-                        .filter(pass -> pass.entry().column() == column
+                        .filter(pass -> (column == ANY_COLUMN || pass.entry().column() == column)
                                 && (pass.has(role) || pass.entry().isMarker())
                                 && concerns(row, pass))
                         .toList());
@@ -86,7 +88,7 @@ final class Derivation {
                 ? new Level(row, role, isImplied, Time.FIRST, Time.NEVER, carrier, false, false)
                 : levels.getLast();
         Time born = top.born().max(pass.born);
-        if (isOver(born, top.end().min(knownEnd(row, pass)))) {
+        if (!born.isBefore(top.end()) || isOver(born, top.end().min(knownEnd(row, pass)))) {
             return false;
         }
         Gate gate = top.gate().and(pass.gate, seals);
@@ -104,6 +106,11 @@ final class Derivation {
             return false;
         }
         return true;
+    }
+
+    /** Whether the round has changed any pass on the stack. */
+    boolean isStirred() {
+        return levels.getLast().isStirred();
     }
 
     void pop() {

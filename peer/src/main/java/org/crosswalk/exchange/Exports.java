@@ -115,11 +115,8 @@ final class Exports {
     }
 
     private void take(Row row, Delivery offer, Gate carrier, Rule rule, Value[] slots, Derivation round, Mail mail) {
-        List<Advert> kept = List.copyOf(row.adverts);
-        offer.adverts().stream()
-                .filter(advert -> kept.stream().noneMatch(advert::repeats))
-                .forEach(row.adverts::add);
         offer.news().forEach(news -> row.hear(news, row.oldNews, seals));
+        Spares.admit(row, offer.adverts(), seals);
         picker.pick(row, carrier);
         Spares.drop(row, seals);
         row.stir();

@@ -96,8 +96,11 @@ public record Gate(
     /** This gate, needing the other's unsealed transactions too. */
     Gate and(Gate other, Seals seals) {
         List<Stamp> all = needs;
-        for (Stamp need : other.needs) {
-            if (!seals.has(need) && !includes(all, need)) {
+        for (int i = 0, next = 0; i < other.needs.size(); i++) {
+            Stamp need = other.needs.get(i);
+            int found = find(need, all, next);
+            next = found < 0 ? next : found + 1;
+            if (found < 0 && !seals.has(need)) {
                 all = new ArrayList<>(all);
                 all.removeIf(earlier -> earlier.origin() == need.origin());
                 all.add(need);
@@ -134,10 +137,12 @@ public record Gate(
 
     /** Whether this gate is sure to be open once the other is. */
     boolean isWithin(Gate other, Seals seals) {
-        for (int i = 0; i < needs.size(); i++) {
-            if (!includes(other.needs, needs.get(i)) && !seals.has(needs.get(i))) {
+        for (int i = 0, next = 0; i < needs.size(); i++) {
+            int found = find(needs.get(i), other.needs, next);
+            if (found < 0 && !seals.has(needs.get(i))) {
                 return false;
             }
+            next = found < 0 ? next : found + 1;
         }
         return true;
     }
@@ -156,13 +161,16 @@ public record Gate(
         return isSealed(seals) ? OPEN : new Gate(carrier, needs, edits, returned, true, crowded);
     }
 
-    private static boolean includes(List<Stamp> needs, Stamp need) {
-        for (int i = 0; i < needs.size(); i++) {
-            if (needs.get(i).origin() == need.origin()) {
-                return needs.get(i).clock() >= need.clock();
+    /** The position of this transaction or a later one of its origin, or -1. Gates have one order, so it is mostly the next. */
+    private static int find(Stamp need, List<Stamp> among, int next) {
+        for (int tried = 0, size = among.size(); tried < size; tried++) {
+            int i = next + tried < size ? next + tried : next + tried - size;
+            Stamp other = among.get(i);
+            if (other.origin() == need.origin()) {
+                return other.clock() >= need.clock() ? i : -1;
             }
         }
-        return false;
+        return -1;
     }
 
     // The generated methods go through method handles, which only the optimising compiler sees through.

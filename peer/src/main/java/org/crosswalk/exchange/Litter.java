@@ -1,8 +1,7 @@
 package org.crosswalk.exchange;
 
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -21,19 +20,28 @@ final class Litter {
         }
         row.passes.removeIf(
                 pass -> !pass.born.isBefore(row.end(pass, row.news.size(), gate -> gate.isWithin(pass.gate, seals))));
-        Set<Advert> passed = new HashSet<>();
-        row.passes.forEach(pass -> passed.add(pass.advert));
         boolean isTable = row.id.kind() == RowId.Kind.TABLE;
-        // A table keeps one advert of every entry, by which Renewals knows that another may come.
-        Map<Entry, Advert> last = new HashMap<>();
-        row.adverts.stream().filter(_ -> isTable).forEach(advert -> last.put(advert.entry, advert));
-        row.adverts.removeIf(advert -> row.isEndedBy(
-                        advert,
-                        news -> !advert.born.isBefore(news.at())
-                                && news.gate().isWithin(advert.gate, seals)
-                                && (!isTable || showsNoLater(news.gate(), advert.gate)))
-                && !passed.contains(advert)
-                && !advert.equals(last.get(advert.entry)));
+        Set<Advert> litter = new HashSet<>();
+        for (Advert advert : row.adverts) {
+            if (row.isEndedBy(
+                    advert,
+                    news -> !advert.born.isBefore(news.at())
+                            && (!isTable || showsNoLater(news.gate(), advert.gate))
+                            && news.gate().isWithin(advert.gate, seals))) {
+                litter.add(advert);
+            }
+        }
+        if (!litter.isEmpty()) {
+            row.passes.forEach(pass -> litter.remove(pass.advert));
+            // A table keeps one advert of every entry, by which Renewals knows that another may come.
+            Set<Entry> entries = new HashSet<>();
+            for (Advert advert : isTable ? row.adverts.reversed() : List.<Advert>of()) {
+                if (entries.add(advert.entry)) {
+                    litter.remove(advert);
+                }
+            }
+            row.adverts.removeIf(litter::contains);
+        }
     }
 
     /** A table shows an advert until the news against it shows, whatever is sealed. */

@@ -1,13 +1,14 @@
 package org.crosswalk.exchange;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
 
 /** Which transactions are known to be sealed: all that they caused has been taken in, or is claimed. Origins seal in order. */
 public final class Seals {
-    private final Map<Integer, Long> clocks = new HashMap<>();
+    private final List<Stamp> latest = new ArrayList<>();
+    /** By origin. Every test of a gate asks for some. */
+    private final TokenMap positions = new TokenMap(8);
 
     private final IntPredicate isConnected;
 
@@ -25,28 +26,29 @@ public final class Seals {
     }
 
     public long clock(int origin) {
-        Long clock = clocks.get(origin);
-        return clock == null ? 0 : clock;
+        int position = positions.get(origin);
+        return position == TokenMap.ABSENT ? 0 : latest.get(position).clock();
     }
 
     public List<Stamp> all() {
-        return clocks.entrySet().stream()
-                .map(seal -> new Stamp(seal.getValue(), seal.getKey()))
-                .toList();
+        return List.copyOf(latest);
     }
 
     /** Notes that an origin has sealed everything up to this stamp, and returns whether that is news. */
     public boolean advance(Stamp last) {
         boolean isNews = !has(last);
-        if (isNews) {
-            clocks.put(last.origin(), last.clock());
+        if (isNews && positions.get(last.origin()) == TokenMap.ABSENT) {
+            positions.put(last.origin(), latest.size());
+            latest.add(last);
+        } else if (isNews) {
+            latest.set(positions.get(last.origin()), last);
         }
         return isNews;
     }
 
     public Seals copy() {
         Seals copy = new Seals(isConnected);
-        copy.clocks.putAll(clocks);
+        latest.forEach(copy::advance);
         return copy;
     }
 }

@@ -1,9 +1,12 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -12,13 +15,33 @@ import java.util.Set;
  * tried again one phase later, without end.
  */
 final class Spares {
+    private record Rivalry(int column, int origin) {}
+
     private final Row export;
     private final Seals seals;
-    private final Set<Advert> kept = new LinkedHashSet<>();
+    private final Set<Advert> kept = new HashSet<>();
+    private final Set<Entry> passed = new HashSet<>();
+    /** What is kept, by contest and origin. Only those bear on each other. */
+    private final Map<Rivalry, List<Advert>> rivalries = new HashMap<>();
 
     private Spares(Row export, Seals seals) {
         this.export = export;
         this.seals = seals;
+    }
+
+    /** Adds the offered adverts, but for those that another of the same entry outlasts. Most of what a join finds again is such. */
+    static void admit(Row export, List<Advert> offered, Seals seals) {
+        Spares spares = new Spares(export, seals);
+        Map<Entry, List<Advert>> byEntry = new HashMap<>();
+        export.adverts.forEach(advert ->
+                byEntry.computeIfAbsent(advert.entry, _ -> new ArrayList<>()).add(advert));
+        for (Advert advert : offered) {
+            List<Advert> twins = byEntry.computeIfAbsent(advert.entry, _ -> new ArrayList<>());
+            if (twins.stream().noneMatch(twin -> twin.repeats(advert) || spares.lastsAsLong(twin, advert))) {
+                twins.add(advert);
+                export.adverts.add(advert);
+            }
+        }
     }
 
     static void drop(Row export, Seals seals) {
@@ -43,12 +66,13 @@ final class Spares {
     }
 
     private void drop() {
-        export.passes.forEach(pass -> kept.add(pass.advert));
+        for (Pass pass : export.passes) {
+            passed.add(pass.entry());
+            keep(pass.advert);
+        }
         for (Advert advert : export.adverts) {
-            if (!kept.contains(advert)
-                    && advert.born.isBefore(end(advert, advert.gate))
-                    && kept.stream().noneMatch(other -> outlasts(other, advert))) {
-                kept.add(advert);
+            if (!kept.contains(advert) && advert.born.isBefore(end(advert, advert.gate)) && !isSpare(advert)) {
+                keep(advert);
             }
         }
         export.adverts.retainAll(kept);
@@ -60,14 +84,38 @@ final class Spares {
         export.forget(news -> !tokens.contains(news.token()));
     }
 
-    private boolean outlasts(Advert other, Advert advert) {
-        return standsFor(export, other.entry, advert.entry)
-                && !advert.born.isBefore(other.born)
+    private void keep(Advert advert) {
+        if (kept.add(advert)) {
+            rivalsOf(advert).add(advert);
+        }
+    }
+
+    private List<Advert> rivalsOf(Advert advert) {
+        return rivalries.computeIfAbsent(
+                new Rivalry(advert.entry.column(), advert.entry.source().origin()), _ -> new ArrayList<>());
+    }
+
+    private boolean isSpare(Advert advert) {
+        List<Advert> rivals = rivalsOf(advert);
+        boolean hasPassed = passed.contains(advert.entry);
+        for (Advert other : rivals) {
+            boolean isTwin = other.entry.equals(advert.entry);
+            if ((isTwin || (!hasPassed && shadows(other.entry, advert.entry)))
+                    && lastsAsLong(other, advert)
+                    && (isTwin || rivals.stream().noneMatch(rival -> comesBetween(rival, other, advert)))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean lastsAsLong(Advert other, Advert advert) {
+        return !advert.born.isBefore(other.born)
                 && other.gate.isWithin(advert.gate, seals)
                 && !export.isEndedBy(
-                        other, news -> news.at().isBefore(end(advert, advert.gate.and(news.gate(), seals))))
-                && (other.entry.equals(advert.entry)
-                        || kept.stream().noneMatch(rival -> comesBetween(rival, other, advert)));
+                        other,
+                        news -> !advert.restsOn(news.token())
+                                && news.at().isBefore(end(advert, advert.gate.and(news.gate(), seals))));
     }
 
     /** Whether the rival keeps an earlier statement from shadowing a later one, for some of that one's life. */

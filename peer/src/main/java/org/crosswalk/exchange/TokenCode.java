@@ -56,7 +56,7 @@ final class TokenCode {
     void writeWitness(long[] witness, Encoder out) {
         int back = 0;
         int most = 0;
-        for (int i = 1; i <= Math.min(RECENT, witnesses) && most < witness.length; i++) {
+        for (int i = 1; i <= Math.min(RECENT, witnesses) && 4 * most < 3 * witness.length; i++) {
             int shared = Tokens.shared(witness, recent(i));
             back = shared > most ? i : back;
             most = Math.max(shared, most);

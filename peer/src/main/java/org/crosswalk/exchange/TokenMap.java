@@ -1,6 +1,6 @@
 package org.crosswalk.exchange;
 
-/** A map from tokens to positions that boxes neither. A long history looks up thousands of them for each change. */
+/** A map from tokens or ids to positions that boxes neither. A long history looks up thousands of them for each change. */
 final class TokenMap {
     static final int ABSENT = -1;
 

@@ -1,12 +1,15 @@
 package org.crosswalk.exchange;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.crosswalk.plan.Identifier;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
@@ -31,6 +34,8 @@ final class Unifier {
 
     private record Reading(RowId row, int role) {}
 
+    private record Identity(Identifier identifier, List<Value> values) {}
+
     /** In place of a role: the row names the placeholder of an alias, and may never have read it. */
     static final int NAMES = 0;
 
@@ -40,6 +45,7 @@ final class Unifier {
     private final Derivation derivation;
     private final Mail mail;
     private final Set<Reading> readings = new HashSet<>();
+    private final Map<Identity, Value> identities = new HashMap<>(0);
 
     Unifier(Context context, Relation relation, Row staged, Derivation derivation, Mail mail) {
         this.context = context;
@@ -78,14 +84,15 @@ final class Unifier {
         forEachPass(
                 staged,
                 Pass.CARRIES,
+                _ -> true,
                 pass -> resolveAll(staged.id.key(), new ArrayList<>(), key -> move(pass, tableRow(key))));
         for (Identifier identifier : context.identifiers()) {
             if (identifier.relation() == relation && Names.isBindable(idOf(identifier))) {
-                forEachPass(staged, Pass.CARRIES, pass -> {
-                    if (pass.entry().column() == Relation.EXISTS && pass.entry().kind() == Entry.Kind.VALUE) {
-                        identify(identifier, new ArrayList<>());
-                    }
-                });
+                forEachPass(
+                        staged,
+                        Pass.CARRIES,
+                        pass -> pass.advert.isExistence(),
+                        _ -> identify(identifier, new ArrayList<>()));
             }
         }
         for (Advert advert : staged.adverts) {
@@ -130,15 +137,11 @@ final class Unifier {
             if (!context.rows().get(row).isRead) {
                 context.rows().change(row).isRead = true;
             }
-            read(row, Pass.CARRIES, other -> {
-                Entry rival = other.entry();
-                if (rival.column() == entry.column()
-                        && rival.kind() == Entry.Kind.VALUE
-                        && (rival.value().isReal() || Names.isBindable(rival.value()))
-                        && Values.compare(rival.value(), entry.value()) < 0) {
-                    bind(entry.value(), other);
-                }
-            });
+            bindBy(
+                    entry.value(),
+                    row,
+                    rival -> rival.column() == entry.column()
+                            && (rival.value().isReal() || Names.isBindable(rival.value())));
         }
     }
 
@@ -161,14 +164,11 @@ final class Unifier {
     private void identify(Identifier identifier, List<Value> values) {
         if (values.size() == identifier.columns().size()) {
             Value id = idOf(identifier);
-            Value name = context.names().name(Names.Sort.NAMED, identifier.role(), values);
+            Value name = identities.computeIfAbsent(
+                    new Identity(identifier, List.copyOf(values)),
+                    _ -> context.names().name(Names.Sort.NAMED, identifier.role(), values));
             if (!name.equals(id)) {
-                read(RowId.alias(name), Pass.CARRIES, offer -> {
-                    if (offer.entry().kind() == Entry.Kind.VALUE
-                            && Values.compare(offer.entry().value(), id) < 0) {
-                        bind(id, offer);
-                    }
-                });
+                bindBy(id, RowId.alias(name), _ -> true);
             }
             return;
         }
@@ -182,15 +182,18 @@ final class Unifier {
             withValue.accept(staged.id.key().get(relation.keyPosition(column)));
             return;
         }
-        forEachPass(staged, Pass.CARRIES, pass -> {
-            Entry entry = pass.entry();
-            if (entry.column() == column
-                    && !entry.isMarker()
-                    && entry.kind() != Entry.Kind.FAILED
-                    && !(entry.value() instanceof Value.Null)) {
-                withValue.accept(entry.value());
-            }
-        });
+        forEachPass(
+                staged,
+                Pass.CARRIES,
+                pass -> states(pass.entry(), column),
+                pass -> withValue.accept(pass.entry().value()));
+    }
+
+    private static boolean states(Entry entry, int column) {
+        return entry.column() == column
+                && !entry.isMarker()
+                && entry.kind() != Entry.Kind.FAILED
+                && !(entry.value() instanceof Value.Null);
     }
 
     private void resolveAll(List<Value> values, List<Value> resolved, Consumer<List<Value>> action) {
@@ -225,6 +228,7 @@ final class Unifier {
             read(
                     RowId.alias(value),
                     role,
+                    _ -> true,
                     pass -> follow(
                             pass.entry().value(),
                             role,
@@ -235,11 +239,21 @@ final class Unifier {
         }
     }
 
-    private void bind(Value placeholder, Pass evidence) {
-        Entry binding = Aliases.binding(evidence.entry().value(), evidence.entry());
-        if (!binding.value().equals(placeholder)) {
-            send(binding, evidence.advert.route, RowId.alias(placeholder), Advert.Way.DERIVED);
-        }
+    /** Binds a placeholder to each lower value of a row that passes the test. Only what the round has stirred can be news. */
+    private void bindBy(Value placeholder, RowId evidence, Predicate<Entry> counts) {
+        boolean isStirred = derivation.isStirred();
+        read(
+                evidence,
+                Pass.CARRIES,
+                pass -> (isStirred || pass.isStirred)
+                        && pass.entry().kind() == Entry.Kind.VALUE
+                        && counts.test(pass.entry())
+                        && Values.compare(pass.entry().value(), placeholder) < 0,
+                pass -> send(
+                        Aliases.binding(pass.entry().value(), pass.entry()),
+                        pass.advert.route,
+                        RowId.alias(placeholder),
+                        Advert.Way.DERIVED));
     }
 
     private void send(Entry entry, List<Integer> route, RowId row, Advert.Way way) {
@@ -253,16 +267,16 @@ final class Unifier {
         }
     }
 
-    private void read(RowId row, int role, Consumer<Pass> action) {
+    private void read(RowId row, int role, Predicate<Pass> isWanted, Consumer<Pass> action) {
         readings.add(new Reading(row, role));
         Row read = context.rows().get(row);
         context.rows().thaw(read, derivation.since(), Stamp.LAST);
-        forEachPass(read, role, action);
+        forEachPass(read, role, isWanted, action);
     }
 
-    private void forEachPass(Row row, int role, Consumer<Pass> action) {
-        for (Pass pass : row.passes) {
-            if (pass.has(role) && derivation.push(row, pass, role)) {
+    private void forEachPass(Row row, int role, Predicate<Pass> isWanted, Consumer<Pass> action) {
+        for (Pass pass : derivation.passes(row, Derivation.ANY_COLUMN, role)) {
+            if (pass.has(role) && isWanted.test(pass) && derivation.push(row, pass, role)) {
                 action.accept(pass);
                 derivation.pop();
             }

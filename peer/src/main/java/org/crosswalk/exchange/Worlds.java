@@ -22,7 +22,12 @@ final class Worlds {
     static List<Gate> of(Row row, Gate carrier, boolean mayWait, Seals seals) {
         Gate[] least = {carrier};
         Set<Gate> rivals = new LinkedHashSet<>(0);
+        Gate[] last = {carrier};
         row.forEachGate(gate -> {
+            if (gate.equals(last[0])) {
+                return;
+            }
+            last[0] = gate;
             least[0] = least[0].causedBy(gate);
             if (!gate.isWithin(carrier, seals)) {
                 rivals.add(gate);
