@@ -67,3 +67,17 @@ A grade was also not waited for when its student's enrolment was stuck as well, 
 
 An origin's first exam on a course once counted as news for the whole network. With 2 of 24 campuses away that listed 356 holds at peers that were to get nothing, in 3,062
 deliveries. It can upset only other origins' rows, which a peer knows of, and the figure is now about 25.
+
+## An overloaded machine is no outage
+
+A bulk load on a machine with more peers than cores made turns of 1 to 5 s, so within ten seconds peers took each other for unreachable. That fed itself: a claim lifts the origin's
+window, and a link that is behind is claimed again every second. With no fault at all, transactions were held as `waiting_for_peer` and could come in two steps, and claims took a third of the processor time.
+
+| option | loading 2 million rows on 24 peers and 8 cores, single runs |
+|---|---|
+| As it was | 365 s and 2,583 s of processor time; 98 links were given up in the first half minute |
+| Transactions of 200 edits in place of 2,000 | 108 links were given up; broken off, unfinished, after four minutes |
+| Take the link's heartbeat for a receipt | Not built: one starved peer would then hold up its neighbours for good |
+| **A peer adds its own slowness to its patience** | 175 s and 983 s, and no link was given up. Nor was one with 100 peers and 3 million rows |
+
+A peer on a sound machine keeps its four seconds, so a slow neighbour is still passed by. The allowance fades by a quarter of a second each second.

@@ -55,6 +55,7 @@ public final class Completion {
     private final Map<Integer, Link> links = new LinkedHashMap<>();
     private final Queue<Link> rota = new ArrayDeque<>();
     private final Debts debts = new Debts();
+    private final Strain strain = new Strain();
     private final Customs customs;
     private final Notary notary;
     private final Framer framer;
@@ -83,7 +84,7 @@ public final class Completion {
         launcher = new Launcher(parts.batch(), self, debts, limits.unsealedDeliveries());
         Network network = parts.catalogue().network();
         for (String neighbour : network.neighbours(name)) {
-            Link link = new Link(neighbour, Link.isLeaf(network, neighbour), self, parts.batch(), limits);
+            Link link = new Link(neighbour, Link.isLeaf(network, neighbour), self, parts.batch(), limits, strain);
             link.changedAtMs = START_GRACE_MS;
             links.put(link.id, link);
             rota.add(link);
@@ -103,6 +104,10 @@ public final class Completion {
         nowMs = now;
         launcher.setTime(now);
         gatekeeper.setTime(now);
+    }
+
+    public void noteTurn(long tookMs) {
+        strain.noteTurn(tookMs, nowMs + tookMs);
     }
 
     public void connected(String neighbour) {

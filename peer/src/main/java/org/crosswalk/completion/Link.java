@@ -34,6 +34,7 @@ final class Link {
 
     final List<Long> toAcknowledge = new ArrayList<>();
     private final Batch batch;
+    private final Strain strain;
     private final String takenCounter;
     private final Set<Integer> followed = new HashSet<>();
 
@@ -73,7 +74,8 @@ final class Link {
     long takenOnConnection;
     boolean awaitsNews;
 
-    Link(String name, boolean isLeaf, int self, Batch batch, Limits limits) {
+    Link(String name, boolean isLeaf, int self, Batch batch, Limits limits, Strain strain) {
+        this.strain = strain;
         this.name = name;
         this.isLeaf = isLeaf;
         this.batch = batch;
@@ -175,7 +177,7 @@ final class Link {
 
     /** Whether it has been heard lately, or has only just lost its connection. */
     boolean isTalking(long nowMs) {
-        return isConnected ? nowMs - heardAtMs < 2 * GRACE_MS : !isAbsent(nowMs);
+        return isConnected ? nowMs - heardAtMs < 2 * GRACE_MS + allowanceMs(nowMs) : !isAbsent(nowMs);
     }
 
     /** No claims are published for a leaf. Instead it hears of no closing, and of no seal that they would bear on. */
@@ -194,14 +196,14 @@ final class Link {
         }
         if (outbox.isBehind()) {
             // New messages queue behind its backlog, however briskly it works through that.
-            return nowMs - claimedAtMs >= GRACE_MS;
+            return nowMs - claimedAtMs >= GRACE_MS + allowanceMs(nowMs);
         }
         return nowMs - changedAtMs >= GRACE_MS && isOverdue(outbox.oldestMs(), nowMs) && !isBusy(nowMs);
     }
 
     /** A new connection does not start this anew, or a neighbour that keeps coming and going would hold others up. */
     private boolean isOverdue(long sinceMs, long nowMs) {
-        return nowMs - Math.max(sinceMs, awaitedFromMs) >= PATIENCE_MS;
+        return nowMs - Math.max(sinceMs, awaitedFromMs) >= PATIENCE_MS + allowanceMs(nowMs);
     }
 
     /** It answers promptly and keeps taking messages, so it waits for another or is sent too much. The origins' windows see to that. */
@@ -210,7 +212,11 @@ final class Link {
     }
 
     private boolean isPrompt(long nowMs) {
-        return isTalking(nowMs) && nowMs - outbox.oldestUnreceivedMs() < 2 * GRACE_MS;
+        return isTalking(nowMs) && nowMs - outbox.oldestUnreceivedMs() < 2 * GRACE_MS + allowanceMs(nowMs);
+    }
+
+    private long allowanceMs(long nowMs) {
+        return isConnected ? strain.allowanceMs(nowMs) : 0;
     }
 
     /** A neighbour that answers promptly gets its time to acknowledge what overtakes, if that was queued after this. */

@@ -6,6 +6,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosswalk.engine.Engine;
@@ -155,6 +156,7 @@ final class Driver implements Receiver {
         List<Runnable> answers = reads.stream().map(read -> read.apply(engine)).toList();
         reads.clear();
         boolean hasStartedOver = engine.stepSeries() != steps.series();
+        engine.took(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
         meters.turns.addSince(startNs);
         syncer.release(ready.mustSync() || !answers.isEmpty(), () -> {
             status = after;
