@@ -134,6 +134,9 @@ public final class Gatekeeper {
 
     /** Judges the transactions that are due, the oldest first, until that makes a large step. */
     public List<Cleared> next() {
+        if (due.isEmpty() && !isPaused) {
+            postpone(repairs.formalities().take(this::hasBeenShown));
+        }
         List<Cleared> cleared = new ArrayList<>();
         boolean isCrowd = false;
         for (int rows = 0; !due.isEmpty() && (rows < ROWS_PER_STEP || isCrowd || !unparkedForGood.isEmpty()); ) {
@@ -231,6 +234,7 @@ public final class Gatekeeper {
         return !awaitingBacklog.isEmpty()
                 || reviews.isWanted()
                 || crowds.keepsAnyBack()
+                || repairs.formalities().areAnyOf(this::hasBeenShown)
                 || pending.values().stream()
                         .anyMatch(ofOrigin -> !ofOrigin.lastEntry().getValue().isListed);
     }
@@ -278,6 +282,9 @@ public final class Gatekeeper {
                             .add(arrival.row())));
         }
         rows.forEach((transaction, behind) -> {
+            if (transaction.isRepair()) {
+                repairs.sort(transaction, behind);
+            }
             long serial = parcels.add(
                     transaction,
                     behind,
@@ -489,6 +496,7 @@ public final class Gatekeeper {
         List<Long> serials = parcels.serials(repair);
         Set<RowId> rows = parcels.open(repair, serials).rows();
         parcels.remove(repair, serials);
+        rows.removeIf(row -> repairs.formalities().has(repair, row));
         List<RowId> left = repairs.postpone(repair, rows);
         if (!left.isEmpty()) {
             parcels.add(repair, left, List.of());

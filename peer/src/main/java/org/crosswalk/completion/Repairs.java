@@ -26,6 +26,7 @@ final class Repairs {
     private final Catalogue catalogue;
     private final Swaps swaps;
     private final Gates gates;
+    private final Formalities formalities;
 
     /** Those that have come and are not yet judged. */
     private final Set<Stamp> pending = new HashSet<>();
@@ -40,10 +41,28 @@ final class Repairs {
         this.gates = gates;
         catalogue = parts.catalogue();
         swaps = new Swaps(parts.rows());
+        formalities = new Formalities(parts.batch());
     }
 
     Set<Stamp> attribute(RowId row, Predicate<Stamp> isHidden) {
         return swaps.attribute(row, isHidden);
+    }
+
+    Formalities formalities() {
+        return formalities;
+    }
+
+    /** Takes the {@link Formalities} out of the rows in which more of a repair has come. */
+    void sort(Stamp repair, Set<RowId> rows) {
+        rows.removeIf(row -> {
+            boolean isFormality = swaps.changesNothing(repair, row);
+            if (isFormality) {
+                formalities.add(repair, row);
+            } else {
+                formalities.remove(repair, row);
+            }
+            return isFormality;
+        });
     }
 
     void expect(Stamp repair) {

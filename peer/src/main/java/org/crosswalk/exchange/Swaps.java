@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -154,6 +155,21 @@ public final class Swaps {
 
     private static Stream<Stamp> stamps(Gate gate) {
         return Stream.concat(Stream.of(gate.carrier()), gate.needs().stream());
+    }
+
+    /** Whether only this repair is shut in the row, and the same entries live with it as without it. */
+    public boolean changesNothing(Stamp repair, RowId id) {
+        Row row = rows.get(id);
+        return isSwap(repair)
+                && rows.closedGates(id).allMatch(gate -> stamps(gate).allMatch(repair::equals))
+                && living(row, Gate::visible).equals(living(row, _ -> true));
+    }
+
+    private static Set<Entry> living(Row row, Predicate<Gate> counts) {
+        return row.adverts.stream()
+                .filter(advert -> counts.test(advert.gate) && lives(row, advert, counts))
+                .map(Advert::entry)
+                .collect(Collectors.toSet());
     }
 
     /** Whether a repair has yet to end something in this row, and does not just add to it. */

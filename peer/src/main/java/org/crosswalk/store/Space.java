@@ -56,6 +56,8 @@ public enum Space {
     PARKED('K'),
     /** row id, transaction: that transaction is parked until the row changes. */
     PARKED_ON('N'),
+    /** repair, row id: the repair has yet to be opened in the row, where it changes nothing. */
+    FORMALITY('U'),
     /** transaction, their hash: rows whose history names it. */
     TOUCHED('t'),
     /** table, rule, values: the key of the visible row that has them. */
