@@ -13,7 +13,7 @@ if the new definition had always been there, while some peers are offline and ot
 | The source fires the old rule and the new, and sends the difference | It must keep every old plan until the last neighbour has been back. Weighed on paper |
 | **The source gives the table everything again. The target ticks off what comes, and takes back the rest** | An advert that is the same as before is no news, so only the difference goes further. It costs nothing until a rule changes |
 
-The second and the last were measured in the same way, once each, on [the manual's network](../docs/changes.md#how-long-it-takes) under five edits a second:
+The second and the last were measured in the same way, once each, on `crosswalk-lab week --peers 12 --rows 300000` under five edits a second:
 
 | | at rest after | slowest answer | median and slowest arrival |
 |---|---|---|---|
@@ -29,7 +29,14 @@ One repair for a whole table would show it in one step, but it holds back its or
 children would come before their parents and be held, so the rows are first sorted by the transaction that made them.
 
 A change of a table touches only admission. It is still done before the peer answers, because a read must not break the new constraint, and the index of a new
-`UNIQUE` rule has room for one row in each slot. That costs 12 s for 54,000 rows, about what rebuilding did.
+`UNIQUE` rule has room for one row in each slot. That costs 93 s for a million rows. A default could be filled in behind the readers' backs, but a row that is
+admitted before its turn would then show NULL, and a second change could overtake the first. That is not built.
+
+A plain column needs none of this. Writing NULL into each row took 25 s for 1.1 million, and rebuilding the SQLite copy 19 s more. Rows are now widened as they are
+read, and the copy is altered: edits waited 1 s.
+
+At first a peer reopened by closing everything, its API too, so each change refused edits at every peer. The benchmark's driver retries, which hid that.
+Now the sockets stay, and requests wait in a `Lobby`.
 
 ## Transactions in flight
 
@@ -46,6 +53,14 @@ What the simulator and `RandomChangesTest` found on the way:
 | A transaction of an origin that was retired or cut off stayed listed for want of a seal | Such an origin's transactions all count as sealed |
 | An export kept a column that its rule no longer gave, and the target hung up on it | Exports are dropped when the cells of their head change |
 | A former neighbour came back to a peer that had lost its disk meanwhile, and took its messages for old ones | The peer starts over once more |
+
+Three wrong answers in seeds with redefinitions had other causes, which the many restarts had only brought out:
+
+| fault | remedy |
+|---|---|
+| An origin came back, heard the seal that an heir had made for it, and told a leaf that still lacked messages | An origin takes no seal of a transaction that it still has under way |
+| A recovered peer restarted, forgot that old transactions had had their turn, and held them for a new claim | A repair's arrival stores the seals by which its rows show |
+| A restored peer showed an edit in a step that no reader got, and answered the retry after its recovery | None: the checker now counts such steps |
 
 ## Getting it to the peers
 
