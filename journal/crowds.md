@@ -13,7 +13,7 @@ moment, every id changes what all rows further on rest on, so every set needs pa
 | **Beyond eight sets, the newcomer joins the crowd** | It is picked only with all its rivals, and shown once they are sealed. It waits only for those that came before it, so it never matters that they already show. |
 
 The rest of the message goes behind the same gate, news included, so a search can skip every pass that the crowd has ended. The wait is for seals, which wait for nothing
-that is shown, and it ends after eight seconds. A rival that is then held for a peer does not hold the newcomer: that is as if it had come after the rival's seal.
+that is shown, and it ends once nothing has come of them for eight seconds. A rival that is then held for a peer does not hold the newcomer: that is as if it had come after the rival's seal.
 An own edit and a repair cannot wait, and are still picked in up to 64 sets.
 
 Times are for all peers on one thread of a busy machine, with three exams of one course. No step lacked a row.
@@ -38,6 +38,9 @@ message later and was needless there, and so nothing told the next peer to wait.
 | A notice that travels downstream under the newcomer | Its seal would wait for peers that get nothing of it (reasoned). |
 | Delay the acknowledgement until the crowd is sealed | Two newcomers in two rows would wait for each other (reasoned). |
 | **Gossip the meeting, ahead of acknowledgements and seals** | The traced case failed under 29 of 61 seeds before, and 4 after. In the one of those that we traced, the crowd took more than the eight seconds. |
+
+A newcomer that already waited for a peer was at first not kept back. But its stuck part meets the whole backlog of the peer that returns, and the closing came before that
+was sealed. One case split a transaction under 29 of 101 seeds, and then under none.
 
 Meetings are kept only in memory, so a peer that restarts relies on the crowded gates alone.
 

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Stamp;
@@ -25,7 +26,7 @@ final class Crowds {
 
     private final Set<Integer> keptBack = new HashSet<>();
     private final Meetings meetings = new Meetings();
-    private List<Stamp> sealedLastTime = List.of();
+    private Set<Stamp> sealedLastTime = Set.of();
     private long prunedAtMs;
 
     Crowds(Seals seals) {
@@ -42,13 +43,17 @@ final class Crowds {
         }
     }
 
-    /** Now and then drops the newcomers that have long been sealed. One that brings nothing here is never judged. */
+    /** Now and then drops the crowds that have long been sealed. A newcomer that brings nothing here is never judged. */
     void prune(long nowMs, long patienceMs) {
         if (nowMs - prunedAtMs >= patienceMs) {
             prunedAtMs = nowMs;
             meetings.forgetBefore(nowMs - patienceMs);
-            sealedLastTime.forEach(met::remove);
-            sealedLastTime = met.keySet().stream().filter(seals::has).toList();
+            List<Stamp> sealed = met.entrySet().stream()
+                    .filter(each -> each.getValue().stream().allMatch(seals::has))
+                    .map(Map.Entry::getKey)
+                    .toList();
+            sealed.stream().filter(sealedLastTime::contains).forEach(met::remove);
+            sealedLastTime = Set.copyOf(sealed);
         }
     }
 
@@ -57,15 +62,22 @@ final class Crowds {
         return !met.isEmpty() && met.remove(transaction) != null;
     }
 
-    /** If it returns true, its origin is among those to be {@linkplain #takeKeptBack asked about again}. */
-    boolean keepsBack(Stamp transaction) {
+    /**
+     * It waits only while it, or one that lacks its seal, has had news lately, since a seal may never come. If this returns true, its origin is
+     * among those to be {@linkplain #takeKeptBack asked about again}.
+     */
+    boolean keepsBack(Stamp transaction, Predicate<Stamp> hasNewsLately) {
         if (met.isEmpty() || !met.containsKey(transaction)) {
             return false;
         }
+        boolean lacksSeal = false;
+        boolean isMoving = false;
         Set<Stamp> seen = new HashSet<>(Set.of(transaction));
         for (Queue<Stamp> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {
             Stamp member = open.remove();
-            if (!seals.has(member)) {
+            lacksSeal |= !seals.has(member);
+            isMoving |= (member.equals(transaction) || !seals.has(member)) && hasNewsLately.test(member);
+            if (lacksSeal && isMoving) {
                 keptBack.add(transaction.origin());
                 return true;
             }

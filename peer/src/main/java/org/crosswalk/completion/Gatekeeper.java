@@ -262,9 +262,7 @@ public final class Gatekeeper {
                                     .add(row);
                         }));
         for (Exchange.Arrival arrival : arrivals) {
-            if (arrival.gate().crowded()
-                    && isHidden(arrival.gate().carrier())
-                    && !waiting.has(arrival.gate().carrier())) {
+            if (arrival.gate().crowded() && isHidden(arrival.gate().carrier())) {
                 crowds.note(Meeting.of(arrival.gate()), nowMs);
             }
             for (Stamp need : arrival.gate().needs()) {
@@ -311,9 +309,9 @@ public final class Gatekeeper {
                 .filter(source -> !source.isRepair() && parts.seals().has(source) && isHidden(source));
     }
 
-    /** Once the newcomer's seal is known, it is too late to wait for its crowd. */
+    /** A newcomer may be sealed already: what was stuck of it can meet the backlog of the peer that returns. */
     void met(Meeting meeting) {
-        if (!parts.seals().has(meeting.newcomer())) {
+        if (!meeting.crowd().stream().allMatch(parts.seals()::has)) {
             crowds.note(meeting, nowMs);
         }
     }
@@ -358,10 +356,15 @@ public final class Gatekeeper {
         if (!isPaused
                 && ofOrigin != null
                 && parts.seals().has(ofOrigin.firstKey())
-                && (nowMs - ofOrigin.firstEntry().getValue().lastNewsMs >= OVERDUE_MS
-                        || !crowds.keepsBack(ofOrigin.firstKey()))) {
+                && !crowds.keepsBack(ofOrigin.firstKey(), this::hasNewsLately)) {
             due.add(ofOrigin.firstKey());
         }
+    }
+
+    private boolean hasNewsLately(Stamp transaction) {
+        NavigableMap<Stamp, Pending> ofOrigin = pending.get(transaction.origin());
+        Pending entry = ofOrigin == null ? null : ofOrigin.get(transaction);
+        return entry != null && nowMs - entry.lastNewsMs < OVERDUE_MS;
     }
 
     /** Must come first in a turn, or what arrives after a long sleep would be overdue at once. */
