@@ -1,9 +1,12 @@
 package org.crosswalk.completion;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -101,6 +104,8 @@ final class Obstacles {
         Supplier<Boolean> takesMore = Suppliers.memoize(() -> contents.rows().stream()
                 .anyMatch(row -> Losses.hasAnyBy(
                         rows.get(row), claims.getFirst().carrier(), route -> reach.isCut(route, cuts))));
+        Supplier<Set<Long>> torn =
+                Suppliers.memoize(() -> torn(claims.getFirst().carrier(), contents, cuts));
         BiPredicate<Claim, Claim.Part> isOutrun = prospects.outrunAmong(claims);
         for (Claim claim : claims) {
             boolean hasAll = isOwn.test(claim.carrier());
@@ -119,13 +124,30 @@ final class Obstacles {
                             || isNear.test(claim)
                             || !hasArrived(part.edit(), way, arrived)
                             || (edited != 0
-                                    && !reach.leadsAround(claim.carrier().origin(), edited, way.target(), cuts))) {
+                                    && !reach.leadsAround(claim.carrier().origin(), edited, way.target(), cuts))
+                            || torn.get().contains(Gate.wholeOf(part.edit()))) {
                         return new Block(claim, way.target());
                     }
                 }
             }
         }
         return null;
+    }
+
+    /** The edits of which values have come, but only by links on which more is stuck. No live route has brought those. */
+    private Set<Long> torn(Stamp transaction, Parcels.Contents contents, Set<Reach.Cut> cuts) {
+        Map<Long, Boolean> isTorn = new HashMap<>();
+        for (RowId row : contents.rows()) {
+            for (Advert advert : rows.get(row).adverts()) {
+                if (advert.gate().carrier().equals(transaction)) {
+                    boolean isStuck = reach.usesAny(advert.route(), cuts);
+                    advert.gate()
+                            .edits()
+                            .forEach(edit -> isTorn.merge(Gate.wholeOf(edit), isStuck, Boolean::logicalAnd));
+                }
+            }
+        }
+        return Maps.filterValues(isTorn, Boolean::booleanValue).keySet();
     }
 
     /** What {@link #block} needs to know of the edits that a message brings. */

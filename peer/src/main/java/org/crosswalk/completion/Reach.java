@@ -55,6 +55,10 @@ final class Reach {
         return answers.computeIfAbsent(new Question(from, to.id(), cuts), _ -> search(origin, from, Node.of(to), cuts));
     }
 
+    boolean usesAny(List<Integer> route, Set<Cut> cuts) {
+        return route.stream().anyMatch(mapping -> cuts.contains(Cut.of(catalogue.mapping(mapping))));
+    }
+
     /** Whether a route of mappings uses one of these links, or passes through a peer that one of them leads to. */
     boolean isCut(List<Integer> route, Set<Cut> cuts) {
         for (int hop = 0; hop < route.size(); hop++) {

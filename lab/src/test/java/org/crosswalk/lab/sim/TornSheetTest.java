@@ -5,20 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.crosswalk.completion.Limits;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A sheet of exams, each with a course of its own, takes many messages. The line to the relay is cut between two of them. */
+/** Exams, each with a course of its own, take many messages. The line to the relay is cut between two of them. */
 class TornSheetTest implements Observer {
     private static final int EXAMS = 6;
+    private static final Value STUDENT = new Value.Int(1);
     private static final Limits ONE_BY_ONE = new Limits(1, 600, 2_000, 1, 64, 30_000);
+
+    private final Network network = network();
 
     static IntStream moments() {
         return IntStream.range(0, 30).map(step -> 20 * step);
@@ -26,16 +29,24 @@ class TornSheetTest implements Observer {
 
     @ParameterizedTest
     @MethodSource("moments")
-    void itShowsBeyondTheRelayInOneStep(int cutAtMs) {
-        Network network = network();
-        Map<String, Table> tables = network.peer("home").tables();
+    void aSheetShowsBeyondTheRelayInOneStep(int cutAtMs) {
+        assertOneStep(enrolment(), exams(), cutAtMs);
+    }
+
+    @ParameterizedTest
+    @MethodSource("moments")
+    void soDoesOneEditThatLetsManyRowsThrough(int cutAtMs) {
+        assertOneStep(exams(), enrolment(), cutAtMs);
+    }
+
+    private void assertOneStep(List<Edit> earlier, List<Edit> torn, int cutAtMs) {
         Cluster cluster = new Cluster(network, 1, new Timing(2, 10, 10, 10, 8_000, ONE_BY_ONE), this);
         cluster.startAll();
-        cluster.commit("home", null, inserts(tables.get("course"), 0));
-        cluster.commit("home", null, inserts(tables.get("enrolment"), 0));
+        cluster.commit("home", null, forEachCourse(course -> insert("course", Map.of(0, course))));
+        cluster.commit("home", null, earlier);
         cluster.runUntilQuiet();
 
-        cluster.commit("home", null, inserts(tables.get("exam"), 0, 1));
+        cluster.commit("home", null, torn);
         cluster.runFor(cutAtMs);
         cluster.setCut("home", "relay", true);
         cluster.runFor(20_000);
@@ -47,29 +58,37 @@ class TornSheetTest implements Observer {
                 .containsExactly(2 * EXAMS);
     }
 
-    private static List<Edit> inserts(Table table, int... columns) {
+    private List<Edit> enrolment() {
+        return List.of(insert("enrolment", Map.of(0, STUDENT, 1, new Value.Text("far"))));
+    }
+
+    private List<Edit> exams() {
+        return forEachCourse(course -> insert("exam", Map.of(0, STUDENT, 1, course)));
+    }
+
+    private static List<Edit> forEachCourse(Function<Value, Edit> edit) {
         return IntStream.range(0, EXAMS)
-                .<Edit>mapToObj(id -> {
-                    Map<Integer, Value> row = new TreeMap<>();
-                    IntStream.of(columns).forEach(column -> row.put(column, new Value.Int(id)));
-                    return new Edit.Insert(table, row);
-                })
+                .mapToObj(id -> edit.apply(new Value.Int(id)))
                 .toList();
+    }
+
+    private Edit insert(String table, Map<Integer, Value> row) {
+        return new Edit.Insert(network.peer("home").tables().get(table), row);
     }
 
     private static Network network() {
         Map<String, String> files = new TreeMap<>();
         for (String peer : List.of("home", "relay", "far")) {
             files.put("peers/" + peer + "/schema.sql", """
-                CREATE TABLE note (id INTEGER PRIMARY KEY);
-                CREATE TABLE enrolment (student INTEGER, campus TEXT DEFAULT 'far', PRIMARY KEY (student, campus));
+                CREATE TABLE enrolment (student INTEGER, campus TEXT, PRIMARY KEY (student, campus));
                 CREATE TABLE course (id INTEGER PRIMARY KEY);
                 CREATE TABLE exam (student INTEGER, course INTEGER REFERENCES course (id), PRIMARY KEY (student, course));
                 """);
             files.put("peers/" + peer + "/peer.toml", "api = \"%s:7001\"\nlink = \"%s:8001\"\n".formatted(peer, peer));
         }
         files.put("mappings/all.map", """
-            mapping notes: home.note(id: i) -> far.note(id: i).
+            mapping unused: home.exam(student: s, course: c), home.course(id: c), home.enrolment(student: s, campus: 'both')
+              -> far.exam(student: s, course: c), far.course(id: c).
             mapping enrolments: home.enrolment(student: s, campus: k) -> relay.enrolment(student: s, campus: k).
             mapping out: home.exam(student: s, course: c), home.course(id: c), home.enrolment(student: s, campus: 'far')
               -> relay.exam(student: s, course: c), relay.course(id: c).
