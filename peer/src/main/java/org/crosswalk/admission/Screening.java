@@ -1,5 +1,6 @@
 package org.crosswalk.admission;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,8 +11,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.crosswalk.exchange.Renewals;
 import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Relation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the arrivals that would break a constraint for want of something that has not had its turn. A {@link Trial} could
@@ -32,10 +35,14 @@ public final class Screening {
     /**
      * Takes the rows that each transaction has just opened, and changes nothing.
      *
+     * @param effects what that has opened in each row, which may be the work of other transactions
      * @param isLate the transactions that show already
      */
     public Map<Stamp, Objection> objections(
-            Map<Stamp, Set<RowId>> opened, List<Stamp> released, Predicate<Stamp> isLate) {
+            Map<Stamp, Set<RowId>> opened,
+            Map<RowId, Rows.Opened> effects,
+            List<Stamp> released,
+            Predicate<Stamp> isLate) {
         Map<RowId, Set<Stamp>> openers = new LinkedHashMap<>();
         opened.forEach((stamp, rows) -> note(stamp, rows, openers));
         released.forEach(stamp -> court.touched().from(stamp, false).forEach((_, rows) -> note(stamp, rows, openers)));
@@ -51,7 +58,8 @@ public final class Screening {
             if (isHeld) {
                 faults.removeIf(fault -> fault.involved().equals(List.of(row)));
             }
-            faults.addAll(new Gaps(court, (isHeld ? lifted : scene).actor(row), stamps).faults());
+            faults.addAll(new Gaps(court, (isHeld ? lifted : scene).actor(row), withNamed(stamps, effects.get(row)))
+                    .faults());
         });
         Map<Stamp, Objection> objections = new LinkedHashMap<>();
         for (Fault fault : faults) {
@@ -109,6 +117,15 @@ public final class Screening {
                         .anyMatch(spell -> isWaiting(spell.source())
                                 || isWaiting(spell.start())
                                 || (spell.end() != null && isWaiting(spell.end())));
+    }
+
+    /** A late message can bring what a transaction has done that shows already. */
+    private Set<Stamp> withNamed(Set<Stamp> openers, Rows.@Nullable Opened opened) {
+        return opened == null
+                ? openers
+                : Sets.union(
+                        openers,
+                        Sets.filter(opened.named(), stamp -> !court.isWaiting().test(stamp)));
     }
 
     private boolean isWaiting(Unit unit) {

@@ -141,6 +141,7 @@ public final class Gates {
     private boolean park(Map<Stamp, Cleared> cleared, Opening opening, Screening screening) {
         Map<Stamp, Screening.Objection> objections = screening.objections(
                 Maps.transformValues(cleared, Cleared::rows),
+                opening.rows(),
                 opening.released(),
                 stamp -> requireNonNull(cleared.get(stamp)).isLate());
         // Under strict order, later transactions would wait behind it as if for a peer.
