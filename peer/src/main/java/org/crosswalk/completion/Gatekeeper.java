@@ -75,6 +75,7 @@ public final class Gatekeeper {
 
     private final Repairs repairs;
     private final Crowds crowds;
+    private final Lull lull = new Lull();
 
     /** For each neighbour, the transactions that would not wait if it fell silent. */
     private final SetMultimap<Integer, Stamp> awaitingBacklog = LinkedHashMultimap.create();
@@ -225,6 +226,11 @@ public final class Gatekeeper {
         }
     }
 
+    /** Whether nothing is stuck, or of what came before a stamp nothing has lately come free. To be asked until it is so. */
+    public boolean hasCaughtUp(Stamp before) {
+        return lull.hasCome(before, gates.isInOutage(), nowMs);
+    }
+
     public boolean hasDue() {
         return !due.isEmpty();
     }
@@ -234,6 +240,7 @@ public final class Gatekeeper {
         return !awaitingBacklog.isEmpty()
                 || reviews.isWanted()
                 || crowds.keepsAnyBack()
+                || lull.isAwaited()
                 || repairs.formalities().areAnyOf(this::hasBeenShown)
                 || pending.values().stream()
                         .anyMatch(ofOrigin -> !ofOrigin.lastEntry().getValue().isListed);
@@ -345,6 +352,7 @@ public final class Gatekeeper {
 
     void closed(Claim claim) {
         if (obstacles.remove(claim)) {
+            lull.closed(claim, nowMs);
             awaitingBacklog.remove(claim.sender(), claim.carrier());
             (claim.carrier().isRepair() ? repairs.closed(claim) : List.of(claim.carrier())).forEach(this::pend);
         }

@@ -193,7 +193,7 @@ public final class Gates {
     }
 
     private void open(RowId row, Stamp transaction, Opening opening) {
-        swaps.freeTwins(row);
+        List<Runnable> binding = swaps.freeTwins(row);
         boolean isHalfDone = isHalfDone(row);
         Rows.Opened more = parts.rows().open(row, gate -> {
             if (!gate.carrier().equals(transaction) && isWithheld(gate)) {
@@ -207,6 +207,10 @@ public final class Gates {
         });
         if (!more.carriers().isEmpty()) {
             more.carriers().add(transaction);
+        }
+        // The old copy of a twin may show only by this opening, which may yet be taken back.
+        more.closing().addAll(binding);
+        if (!more.closing().isEmpty()) {
             opening.rows().merge(row, more, Rows.Opened::with);
         }
     }

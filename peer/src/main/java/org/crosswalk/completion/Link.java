@@ -96,6 +96,10 @@ final class Link {
         }
     }
 
+    int followed() {
+        return followed.size();
+    }
+
     boolean follows(int origin) {
         return followed.contains(origin);
     }

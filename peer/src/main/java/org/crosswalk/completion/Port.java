@@ -16,6 +16,11 @@ public final class Port {
         return link.follows(origin);
     }
 
+    /** Of how many origins that is so. */
+    public int followed() {
+        return link.followed();
+    }
+
     /** See {@link Link#isKeptInTheDark}. */
     public boolean isKeptInTheDark() {
         return link.isKeptInTheDark();

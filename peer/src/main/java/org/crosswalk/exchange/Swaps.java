@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -100,16 +101,19 @@ public final class Swaps {
     /** The repairs without which a transaction would lack something in this row. */
     public Stream<Stamp> neededBy(Stamp transaction, RowId id) {
         Row row = rows.get(id);
-        Predicate<Gate> isItsShare = gate -> !gate.visible() && gate.carrier().equals(transaction) && needsRepair(gate);
+        BiPredicate<Gate, Stamp> isItsShare = (gate, source) -> !gate.visible()
+                && needsRepair(gate)
+                && (gate.carrier().equals(transaction) || source.equals(transaction));
         Predicate<Gate> isEnough = gate -> gate.visible() || !needsRepair(gate);
         return Stream.concat(
                         row.adverts.stream()
-                                .filter(advert -> isItsShare.test(advert.gate)
+                                .filter(advert -> isItsShare.test(advert.gate, advert.entry.source())
                                         && twins(row, advert).noneMatch(twin -> isEnough.test(twin.gate)))
                                 .map(Advert::gate),
                         row.news.stream()
-                                .filter(item -> isItsShare.test(item.gate())
-                                        && twins(row, item).noneMatch(twin -> isEnough.test(twin.gate())))
+                                .filter(item ->
+                                        isItsShare.test(item.gate(), item.at().stamp())
+                                                && twins(row, item).noneMatch(twin -> isEnough.test(twin.gate())))
                                 .map(News::gate))
                 .flatMap(gate -> gate.needs().stream())
                 .filter(Stamp::isRepair);
@@ -117,14 +121,17 @@ public final class Swaps {
 
     /**
      * Lets what only repeats something that shows open with the repair, whichever transaction has brought it. That one may stay
-     * hidden while the repair takes back the old copy.
+     * hidden while the repair takes back the old copy. Returns how to undo that.
      */
-    public void freeTwins(RowId id) {
+    public List<Runnable> freeTwins(RowId id) {
         Row row = rows.get(id);
+        List<Runnable> undoing = new ArrayList<>(0);
         for (Advert advert : row.adverts) {
             if (needsRepairAndMore(advert.gate) && twins(row, advert).anyMatch(old -> isRepeatedBy(row, old, advert))) {
                 rows.change(id);
-                advert.gate = repairsOf(advert.gate);
+                Gate bound = advert.gate;
+                undoing.add(() -> advert.gate = bound);
+                advert.gate = repairsOf(bound);
             }
         }
         for (int i = 0; i < row.news.size(); i++) {
@@ -132,9 +139,12 @@ public final class Swaps {
             if (needsRepairAndMore(item.gate())
                     && !item.at().equals(Time.FIRST)
                     && twins(row, item).anyMatch(old -> old.gate().visible())) {
+                int position = i;
+                undoing.add(() -> row.news.set(position, item));
                 rows.change(id).news.set(i, item.behind(repairsOf(item.gate())));
             }
         }
+        return undoing;
     }
 
     private static boolean isRepeatedBy(Row row, Advert old, Advert twin) {

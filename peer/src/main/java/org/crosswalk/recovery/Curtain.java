@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps clients away from a peer that has started over until it shows all that it can have shown before. Its rows may be
  * back while the seals that open them are not: a neighbour withholds those while it recovers too, and from a leaf that is behind.
+ * Nor can a peer tell all that it had shown of what is stuck elsewhere, so it also waits while that is coming free.
  */
 final class Curtain {
     private static final String IS_DOWN = "curtain";
@@ -46,12 +47,12 @@ final class Curtain {
     }
 
     /** To be called when the peer has nothing left to show. Returns whether that ends its recovery. */
-    boolean raise(Completion completion) {
+    boolean raise(Completion completion, BooleanSupplier hasCaughtUp) {
         if (!isDown() || !awaited().isEmpty()) {
             return false;
         }
         areClosed = areClosed == null ? completion.watchClosings() : areClosed;
-        boolean rises = areClosed.getAsBoolean();
+        boolean rises = areClosed.getAsBoolean() && hasCaughtUp.getAsBoolean();
         if (rises) {
             batch.setCounter(IS_DOWN, 0);
         }

@@ -229,7 +229,7 @@ final class Rebuild {
                 (stage == Stage.GATHERING || stage == Stage.SIFTING) && !neighbour.is(Fact.IS_FELLOW)));
     }
 
-    private Stamp repair() {
+    Stamp repair() {
         return new Stamp(batch.counter(REPAIR), self);
     }
 }

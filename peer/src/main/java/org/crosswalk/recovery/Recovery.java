@@ -3,10 +3,6 @@ package org.crosswalk.recovery;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.LinkedListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +68,7 @@ public final class Recovery {
     private final Depositor depositor;
     private final Gatekeeper gatekeeper;
     private final Excuses excuses;
+    private final Keepers keepers;
     private final Errands errands;
     private final Supply supply;
     private final Revision revision;
@@ -104,6 +101,7 @@ public final class Recovery {
         Resending resending = new Resending(parts);
         gatekeeper = parts.gatekeeper();
         excuses = new Excuses(batch);
+        keepers = new Keepers(Ids.of(start.name()), excuses, completion, neighbours.values());
         errands = new Errands(parts.exchange(), vault, replay, excuses, Ids.of(start.name()));
         supply = new Supply(batch, Ids.of(start.name()), depositor, resending, completion);
         revision = new Revision(start, parts, neighbours.values());
@@ -220,7 +218,9 @@ public final class Recovery {
 
     /** The next of the rows that a recovery has brought back or a change of definition has altered, or null. */
     public Gates.@Nullable Opening sweep() {
-        if (!isRebuilding() && !gatekeeper.hasDue() && curtain.raise(completion)) {
+        if (!isRebuilding()
+                && !gatekeeper.hasDue()
+                && curtain.raise(completion, () -> gatekeeper.hasCaughtUp(rebuild.repair()))) {
             changed();
         }
         return isRebuilding() ? rebuild.sweep() : revision.open();
@@ -228,7 +228,7 @@ public final class Recovery {
 
     /** Sends what is due, and returns whether the turn's writes must be durable before that leaves. */
     public boolean flush(boolean isSynced, Wire wire) {
-        leaveExcuses();
+        keepers.leave(gatekeeper.takeExcused());
         mustSync |= completion.flush(
                 log.clock(),
                 escort,
@@ -250,25 +250,6 @@ public final class Recovery {
             }
         }
         return syncs;
-    }
-
-    /** A recovery hears all neighbours, so two that have to do with the origin are enough, even if one loses its disk too. */
-    private void leaveExcuses() {
-        int self = Ids.of(start.name());
-        List<Stamp> shown = gatekeeper.takeExcused();
-        excuses.keep(self, shown);
-        ListMultimap<String, Stamp> byKeeper = LinkedListMultimap.create();
-        for (Stamp transaction : shown) {
-            neighbours.values().stream()
-                    .filter(neighbour -> neighbour.open() != null && neighbour.port.follows(transaction.origin()))
-                    .sorted(Comparator.comparing((Neighbour neighbour) -> neighbour.isLaptop)
-                            .thenComparing(neighbour -> neighbour.port.backlog()))
-                    .limit(2)
-                    .forEach(keeper -> byKeeper.put(keeper.name, transaction));
-        }
-        Multimaps.asMap(byKeeper)
-                .forEach((keeper, some) ->
-                        completion.post(keeper, Stamp.sealedRepair(self), Errands.excuse(self, some)));
     }
 
     private boolean hear(Neighbour neighbour, Hello hello) {
