@@ -89,7 +89,7 @@ public final class Gates {
             }
         }
         Opening opening = open(opened, left);
-        while ((isInOutage() || !parking.isEmpty()) && park(opened, opening, screening)) {
+        while (isScreening() && park(opened, opening, screening)) {
             opening = open(opened, left);
         }
         return opening;
@@ -101,7 +101,12 @@ public final class Gates {
         docket.forget();
     }
 
-    public boolean isInOutage() {
+    /** An outage lasts, for admission, until what it has parked has had its last turn. */
+    public boolean isScreening() {
+        return isInOutage() || !parking.isEmpty();
+    }
+
+    boolean isInOutage() {
         return waiting.count() > parking.waiting() || Obstacles.areAny(parts.batch()) || docket.keepsAnyWaiting();
     }
 

@@ -36,7 +36,7 @@ record Bench(
         boolean isBranch) {
     static Bench of(String self, Exchange.Parts parts, Exchange exchange, Holds holds, Gates gates, boolean isBranch) {
         Tables tables = new Tables(parts.catalogue(), self, parts.batch(), parts.rows());
-        Admission admission = new Admission(parts, tables, holds, gates::isWaiting, gates::isInOutage);
+        Admission admission = new Admission(parts, tables, holds, gates::isWaiting, gates::isScreening);
         return new Bench(self, parts, exchange, gates, tables, admission, isBranch);
     }
 
