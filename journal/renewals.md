@@ -49,3 +49,29 @@ Deleting the witness of a course with 500 exams now sends 838 bytes over two hop
 
 Three things still rest on the witness: a correction by another campus, which travels without its row; a value that is carried from the course, such as its credits; and the course itself.
 Swapping the witness under a standing pass would cover those, but two such swaps at once can close a cycle that nobody sees (reasoned).
+
+## Marking by structure
+
+Five of 1,095 storms still failed. Tracing those and five more showed that a mark which depends on the order of arrival has a hole: a relay that hears
+the end by one route, before the replacement by another, passes it on as final. It then took away an exam whose own delete was waiting.
+
+| option | outcome |
+|---|---|
+| Mark every token that an export has chosen, and let each export close its own for good | The last exam's delete would wait for the absent peer of a triangle (reasoned). |
+| Mark the end of any joined row that came through an export | The same, for a joined row that is really deleted (reasoned). |
+| Show hidden adverts as a bridge between two spells, in place of parking | The tables would depend on adverts whose arrival causes no step (reasoned). |
+| **Mark the end of what the carried value implies: its row's existence, and its parents** | Either they are derived again, or the value gets an end of its own. No order of arrival changes that. |
+
+The other failures were holes in `Gaps` and `Losses`, each now a case in `RenewalsTest` or a scenario. One was the reverse of a gap: a renewal showed a row whose own transaction was waiting.
+
+## Torn transactions
+
+Smaller networks found nothing (0 of 285 runs), and neither did slow links (0 of 224). Small *messages* did: with 4 to 32 rows in each, and links that heal one by one, 20 of 224 storms
+failed. The usual message has 200 rows, so the same befalls a large sheet. We had expected the jobs to be at fault, and they were the least of it.
+
+| cause | cure |
+|---|---|
+| A link failed after a sheet's exams and before their courses. The exams lay at the relay, and a stuck course holds nobody up. | Parents are sent first. Waiting for every stuck course would hold the sheet at all campuses (reasoned). |
+| The first rows of an enrolment passed for its arrival by a live route. | An edit whose values all came by the stuck link has no excuse. Denying it whenever *some* did would hold a triangle up whenever a peer dies before it acknowledges (reasoned). |
+| An express message, or one behind a job, overtook its own origin's. An exam got ahead of its course, and went on under the course's older transaction. | Only other origins' messages overtake. Nothing is lost, since an origin seals in order. |
+| All that a row had shown before a waiting renewal was archived, so it vanished. | The history is fetched back to that transaction. |

@@ -11,7 +11,9 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.crosswalk.completion.Limits;
 import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.Timing;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -41,11 +43,22 @@ class StormTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void nothingFlickersOrShowsInParts(long seed, @TempDir Path folder) throws IOException {
-        VirtualWeek week = new VirtualWeek(folder, PEERS, 4_000, 250, seed);
+        play(new VirtualWeek(folder, PEERS, 4_000, 250, seed), seed, false);
+    }
+
+    /** A fault then falls between the messages of one transaction, and much is done in jobs. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norDoesItInSmallPieces(long seed, @TempDir Path folder) throws IOException {
+        Timing small = new Timing(2, 10, 20, 500, 8_000, new Limits(4, 32, 400, 8_192, Limits.USUAL.fewClaims(), 200));
+        play(new VirtualWeek(folder, 12, 1_000, 80, seed, small), seed, true);
+    }
+
+    static void play(VirtualWeek week, long seed, boolean healsSlowly) {
         SplittableRandom random = new SplittableRandom(seed * 77 + 1);
         Queue<Runnable> heals = new ArrayDeque<>();
         for (int i = 0; i < FAULTS; i++) {
-            heals.add(strike(week, random));
+            heals.add(strike(week, random, healsSlowly));
             week.run(4 + random.nextInt(12));
             while (!heals.isEmpty() && random.nextInt(4) > 0) {
                 heals.remove().run();
@@ -59,10 +72,15 @@ class StormTest {
         assertThat(week.holds().keySet()).isSubsetOf("check");
     }
 
-    /** Returns how to heal it. After a power cut the links return one by one. */
     static Runnable strike(VirtualWeek week, SplittableRandom random) {
+        return strike(week, random, false);
+    }
+
+    /** Returns how to heal it. After a power cut, or if it heals slowly, the links return one by one. */
+    private static Runnable strike(VirtualWeek week, SplittableRandom random, boolean healsSlowly) {
         Fault fault = DRAWN.get(random.nextInt(DRAWN.size()));
-        List<Host> hosts = IntStream.range(0, PEERS).mapToObj(week::host).toList();
+        List<Host> hosts =
+                IntStream.range(0, week.campuses()).mapToObj(week::host).toList();
         List<Host> hit = hosts.stream()
                 .filter(_ -> random.nextInt(fault == Fault.ISOLATE ? 8 : 3) == 0)
                 .toList();
@@ -82,7 +100,7 @@ class StormTest {
         }
         cuts.forEach(cut -> week.cluster.setCut(cut.from(), cut.to(), true));
         return () -> cuts.forEach(cut -> week.cluster.after(
-                fault == Fault.POWER_CUT
+                healsSlowly || fault == Fault.POWER_CUT
                         ? Math.floorMod(cut.from().hashCode() * cut.to().hashCode() * 7919, 6_000)
                         : 0,
                 () -> week.cluster.setCut(cut.from(), cut.to(), false)));

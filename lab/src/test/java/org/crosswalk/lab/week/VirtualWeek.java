@@ -56,9 +56,13 @@ final class VirtualWeek implements Observer {
     private int second;
 
     VirtualWeek(Path folder, int peers, int rows, int rate, long seed) throws IOException {
+        this(folder, peers, rows, rate, seed, Timing.USUAL);
+    }
+
+    VirtualWeek(Path folder, int peers, int rows, int rate, long seed, Timing timing) throws IOException {
         registers = Intake.generate(new Plan(peers, rows, seed, List.of("127.0.0.1"), 10_000));
         NetworkFolder.write(registers.plan, registers.consortium, folder.resolve("network"));
-        cluster = new Cluster(NetworkReader.read(folder.resolve("network")), seed, Timing.USUAL, this);
+        cluster = new Cluster(NetworkReader.read(folder.resolve("network")), seed, timing, this);
         cluster.startAll();
         load();
         for (Campus campus : registers.consortium.campuses()) {
@@ -88,6 +92,10 @@ final class VirtualWeek implements Observer {
             }
         }
         cluster.runUntilQuiet();
+    }
+
+    int campuses() {
+        return registers.plan.peers();
     }
 
     Host host(int campus) {
