@@ -3,6 +3,7 @@ package org.crosswalk.plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
 
 /**
@@ -64,7 +65,8 @@ public record Toll(int fromRealValues, int fromPlaceholder, List<Integer> reinve
     /** A cycle may be gone round twice. The more ways there are to go on, the sooner it is stopped: after some thousand rows. */
     private static int computing(Flows flows, Relation target, int column, int mappings) {
         int columns = flows.columnsOnCycle(target, column);
-        boolean isCounter = columns == 1;
+        // A text that is made from itself does not count, but grows.
+        boolean isCounter = columns == 1 && target.type(column).kind() != Type.Kind.TEXT;
         int steps = isCounter ? Rule.MAX_DEPTH : Math.clamp(2L * columns, FEWEST_STEPS, Rule.MAX_DEPTH);
         int ways = Math.min(mappings, flows.makers(target, column));
         return Math.clamp(Math.round(8 * Math.log(ways) / Math.log(2)), Rule.MAX_DEPTH / steps, MOST_FOR_BRANCHING);

@@ -54,6 +54,7 @@ class SimulationTest {
                 7348050, // An export goes on passing under a shadow, when its derivation is renewed a round later.
                 3092579, // Many placeholders are all bound to each other at once.
                 7016572, // The same round a cycle, where some peer gives ranks.
+                7075779, // A text grows on a cycle that also invents.
                 3015962 // An echo that could not be computed passes in a table.
             })
     void rareCasesMeanWhatTheReferenceSays(long seed) {
