@@ -90,6 +90,34 @@ no seal while it is behind, which under load it is for all of its recovery, and 
 (`FirstReadTest`) had a leaf ready with one row of 45, and with none. Rows also stayed shut behind claims on its own links, which it closes only afterwards.
 The `Curtain` now stays down until each neighbour has withheld nothing once, those claims are closed, and all that is due has been judged.
 
+## Lost disks in a storm
+
+A run of 300 peers had cells that went back at a recovered peer, and no virtual test had lost a disk amid other faults. `LostDiskStormTest`
+does, with several disks in a run. 10 of its first 52 seeds failed.
+
+| cause | remedy |
+|---|---|
+| An edit from a peer that the repair had not reached rested on tokens that were taken back, and was dead on arrival | Such a token gets a stand-in, which only the sender's own news closes (`Reprieves`) |
+| While a swap passes through it, a peer may end its old pass at the row's birth, ahead of the twin. Only news from the first time on was taken for a retraction | Any end that a repair brings needs a live twin |
+| A renewal, or a voided guess, passed for the delete of a hidden insert, and a transaction that showed was held again | Neither counts |
+| Repairs were not screened | The rows that would take something back stay shut |
+| A recovering peer left shut the rows of another peer's stuck repair, although it had no old copies | The twins count as supplied |
+| A repair sent complete transactions under their own stamps. A peer that recovered next held them for the new claims | Only claimed and unsealed ones travel so |
+| A transaction that had brought nothing had no neighbour to keep its excuse | It is left with the first that follows its origin |
+
+For the first, three remedies were weighed on paper:
+
+| option | why not, or why |
+|---|---|
+| Close no claim while any repair is stuck | One absent campus would keep every other outage from ending |
+| The receiver claims the edit until its twin has come | It needs durable state, and holds a transaction whose routes are all live |
+| **A stand-in for the token** | No state and no message. Only an entry's first arrival gets one, or it could circle just ahead of its end |
+
+**What cannot be given back.** A supply has the history as it is now. A value that showed only because an older transaction was still waiting is not in it,
+and nor is one whose twin is stuck. To be exact, a peer would have to answer 503 until every absent campus had returned. But a recovery needs all
+neighbours, so it tends to end just as an outage does: in four of the first reads that were traced, the rows came back within 150 ms, and in the large run after 5 s. The `Curtain` therefore
+stays down while old claims are being closed, and rises five seconds after the last. That makes the case rare and does not remove it.
+
 ## Deposits
 
 A transaction goes along in the first frame that has any message, until one neighbour has confirmed it, and later only with messages
@@ -101,5 +129,8 @@ hub's laptops do not each keep its whole log. Nobody notes who has which deposit
 One run with real processes, on 4 cores of a 32-core machine whose load average was about 40, so it is an upper bound. In
 `crosswalk-lab week --peers 12 --rows 300000`, a campus with 54,000 rows lost its disk. The whole network was ready again after 134 s, and every row was then right.
 
-Most of the time goes to the retraction, since every row downstream gets new passes. A repair also opens in a single step at each
-peer, whose memory grows with the rows that it touches. [Changes of definition](changes-of-definition.md) use the same repair.
+Most of the time goes to the retraction, since every row downstream gets new passes. [Changes of definition](changes-of-definition.md) use the same repair.
+
+A repair used to open in one turn. With 150,000 rows of two columns, on a store in memory, that took 3.0 s and 2.7 s of processor time at the two peers
+downstream (`LargeRepairTest`, one run). Cutting it up blindly would show a change of definition in parts. So each row is sorted as it arrives, and those in which
+no entry changes open 1,000 at a time afterwards. No turn there then took 300 ms. Rows that two repairs share still open together.

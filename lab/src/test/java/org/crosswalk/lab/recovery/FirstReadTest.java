@@ -82,6 +82,19 @@ class FirstReadTest {
                 .isEqualTo(new Receipt(Receipt.State.SHOWN, null));
     }
 
+    /** The disk is lost before a neighbour has the note that the exam shows, so at first north holds it. */
+    @Test
+    void aPeerWaitsForAnOutageThatIsHealing() {
+        Cluster cluster = start(0, "east", "away", "east", "north", "away", "north", "north", "east");
+        cluster.setCut("east", "away", true);
+        cluster.submit("east", null, List.of(exam(cluster, "east")), _ -> {});
+        Host north = cluster.host("north");
+        cluster.runUntil(() -> !north.read().rows("exam").isEmpty(), 60_000);
+        cluster.after(3_000, () -> cluster.setCut("east", "away", false));
+        assertThat(north.read().rows("exam")).hasSize(1);
+        requireRowsBack(cluster, "north");
+    }
+
     private static void requireRowsBack(Cluster cluster, String peer) {
         Host host = cluster.host(peer);
         Set<List<Value>> before = Set.copyOf(host.read().rows("exam").keySet());
