@@ -181,12 +181,16 @@ public final class Gates {
                 .filter(repair.rows()::contains)
                 .filter(swaps::isSwapping)
                 .toList();
-        Stamp later = Stamp.sealedRepair(parts.policy().self());
         if (!swapping.isEmpty()) {
-            parcels.add(later, swapping, List.of());
-            parking.withhold(later);
+            tryAgainLater(swapping);
         }
         return repair.without(swapping);
+    }
+
+    private void tryAgainLater(List<RowId> rows) {
+        Stamp later = Stamp.sealedRepair(parts.policy().self());
+        parcels.add(later, rows, List.of());
+        parking.withhold(later);
     }
 
     /** A gate that needs nothing but its carrier and repairs is opened with that carrier, even if it has come late. */
@@ -200,6 +204,10 @@ public final class Gates {
     private void open(RowId row, Stamp transaction, Opening opening) {
         List<Runnable> binding = swaps.freeTwins(row);
         boolean isHalfDone = isHalfDone(row);
+        if (isHalfDone && !transaction.isRepair()) {
+            // No repair may have anything more for this row.
+            tryAgainLater(List.of(row));
+        }
         Rows.Opened more = parts.rows().open(row, gate -> {
             if (!gate.carrier().equals(transaction) && isWithheld(gate)) {
                 return false;

@@ -208,12 +208,12 @@ public final class Swaps {
     private static boolean wouldVanish(Row row, Advert old, Predicate<Gate> before, Predicate<Gate> after) {
         // A twin by another route may have ended long ago. An end that a transaction brings now is no flicker.
         Predicate<Gate> isHistory = gate -> gate.visible() || (gate.carrier().isRepair() && after.test(gate));
-        // While the swap passes through a peer, that may guess wrong and end its old pass at any time, before the
-        // retraction does.
+        // While the swap passes through a peer, that may end its old pass at any time, and under any transaction.
+        boolean isTakenBack =
+                row.end(old, after).equals(Time.FIRST) || isVoid(row, old, isHistory.or(after.and(Swaps::needsRepair)));
         boolean goes = before.test(old.gate)
-                ? row.end(old, after).equals(Time.FIRST) || !lives(row, old, isHistory)
-                : !old.gate.carrier().isRepair()
-                        && (row.end(old, after).equals(Time.FIRST) || isVoid(row, old, isHistory));
+                ? isTakenBack || !lives(row, old, isHistory)
+                : isTakenBack && !old.gate.carrier().isRepair();
         return goes
                 && lives(row, old, before)
                 && twins(row, old)
