@@ -1,5 +1,6 @@
 package org.crosswalk.lab.week;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -189,7 +190,7 @@ final class Hearing {
                     ? beating.stream().anyMatch(other -> other.value().equals(Cell.ABSENT))
                     : !beating.isEmpty();
             boolean isThere = write.cell().topic().isFollowed()
-                    ? shows(write, NEVER) && (mayBeInGap || undoesAnother(write))
+                    ? shows(write, NEVER) && (mayBeInGap || undoesAnother(write) || cameWithLaterExams(write))
                     : mayBeInGap;
             if (!isMoot && !isThere) {
                 if (!transaction.heldAt.get(campus.index())) {
@@ -240,6 +241,22 @@ final class Hearing {
         return isRestoring
                 || (write.value().equals(Cell.ABSENT)
                         && timeline.changes(write.cell()).isEmpty());
+    }
+
+    /** A faculty that was on each of the student's exams here from the first, since all were entered after it. */
+    private boolean cameWithLaterExams(Write write) {
+        Collection<Cell> copies = timeline.copies(write.cell());
+        List<Write> about = writes.about(write.cell().student());
+        List<Write> later = about.subList(about.indexOf(write), about.size());
+        return write.cell().topic() == Cell.Topic.FACULTY
+                && !copies.isEmpty()
+                && copies.stream().allMatch(copy -> {
+                    List<Write> ofExam = writes.of(new Cell(Cell.Topic.GRADE, copy.student(), copy.rest()));
+                    return !ofExam.isEmpty()
+                            && ofExam.getFirst().inserts()
+                            && later.contains(ofExam.getFirst())
+                            && timeline.changes(copy).getFirst().value().equals(write.value());
+                });
     }
 
     private int shown(Transaction transaction) {

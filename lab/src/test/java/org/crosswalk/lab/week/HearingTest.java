@@ -206,6 +206,29 @@ class HearingTest {
     }
 
     @Test
+    void aFacultyThatIsOnlyOnLaterExamsNeedsNoName() {
+        send("moved", move("cy", "Music"));
+        send("entered", enter("cy", 95));
+        showExamInMusic();
+        assertThat(found()).isEmpty();
+    }
+
+    @Test
+    void butOneOnAnEarlierExamDoes() {
+        send("entered", enter("cy", 95));
+        send("moved", move("cy", "Music"));
+        showExamInMusic();
+        assertThat(found()).containsExactly(MISSING);
+    }
+
+    private void showExamInMusic() {
+        timeline.step(
+                steps++,
+                List.of("entered"),
+                Map.of(grade("cy"), "A", new Cell(Cell.Topic.FACULTY, "cy", "K"), "Music"));
+    }
+
+    @Test
     void aFacultyChangesOnAllExamsAtOnce() {
         faculties("", "Law", "Law");
         send("t1", move("Music"));
@@ -268,7 +291,11 @@ class HearingTest {
     }
 
     private static Edit move(String faculty) {
-        return Edit.update("student", Map.of(Family.CLASSIC.words().number(), "ada"), "faculty", faculty);
+        return move("ada", faculty);
+    }
+
+    private static Edit move(String student, String faculty) {
+        return Edit.update("student", Map.of(Family.CLASSIC.words().number(), student), "faculty", faculty);
     }
 
     /** A step in which two exams of ada show these faculties. */
