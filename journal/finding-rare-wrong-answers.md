@@ -47,5 +47,6 @@ timing changes. So a shrunk case is now kept as text and replayed under many see
 | News of a transaction on the docket counted as a held end. Before an entry's birth, that leaves no spell to linger. | Likewise: screening notices it. | 10 and 0 of 1,000 |
 | A transaction overtook one on the docket that it took for granted. | [A second's wait](large-work.md#overtaking) | 4 and 0 of 2,000 |
 | Nothing told a peer of a crowd. | [Gossip](crowds.md#how-exact-it-is) | 3 and 0 of 100 |
+| An export took a derivation for a repeat, although its copy was behind the gate of another transaction that had brought the same news first. | A repeat is dropped only if the copy opens no later. | `ExportsTest` |
 
 For the first we tried ignoring only the inserts whose end shows. That mended one seed, and the next had an insert that lasts. Asking for an outage, and not for screening, was wrong too: a transaction can stay parked after one, and a deleted row then came back.

@@ -29,7 +29,10 @@ final class Spares {
         this.seals = seals;
     }
 
-    /** Adds the offered adverts, but for those that another of the same entry outlasts. Most of what a join finds again is such. */
+    /**
+     * Adds the offered adverts, but for those that another of the same entry outlasts. Most of what a join finds again is such.
+     * Even a repeat may be needed: the copy that is here has the gate of whichever transaction had the join run before.
+     */
     static void admit(Row export, List<Advert> offered, Seals seals) {
         Spares spares = new Spares(export, seals);
         Map<Entry, List<Advert>> byEntry = new HashMap<>();
@@ -37,7 +40,7 @@ final class Spares {
                 byEntry.computeIfAbsent(advert.entry, _ -> new ArrayList<>()).add(advert));
         for (Advert advert : offered) {
             List<Advert> twins = byEntry.computeIfAbsent(advert.entry, _ -> new ArrayList<>());
-            if (twins.stream().noneMatch(twin -> twin.repeats(advert) || spares.lastsAsLong(twin, advert))) {
+            if (twins.stream().noneMatch(twin -> spares.lastsAsLong(twin, advert))) {
                 twins.add(advert);
                 export.adverts.add(advert);
             }
