@@ -115,7 +115,8 @@ final class CampusEdits {
     private void giveId(String name) {
         anyKey(name).filter(key -> !key.getFirst().isReal()).ifPresent(key -> {
             List<Value> row = Objects.requireNonNull(shown.rows(name).get(key));
-            if (dice.chance(50)) {
+            // A student without a surrogate id has no column to be entered under.
+            if (dice.chance(50) && row.size() > 2) {
                 enter(name, row.get(1), Map.of("email", row.get(2), "title", row.get(2), "credits", row.getLast()));
             } else {
                 changes.add(new Change(
