@@ -9,6 +9,8 @@ final class Strain {
     private static final int TURNS = 16;
 
     private static final long USUAL_TURN_MS = 400;
+    /** A turn in which the process was frozen can take any time. */
+    private static final long MOST_MS = 60_000;
     /** The allowance shrinks by a second in this many. */
     private static final int FADING = 4;
 
@@ -16,7 +18,7 @@ final class Strain {
     private long atMs;
 
     void noteTurn(long tookMs, long nowMs) {
-        long neededMs = TURNS * (tookMs - USUAL_TURN_MS);
+        long neededMs = Math.min(TURNS * (tookMs - USUAL_TURN_MS), MOST_MS);
         if (neededMs > allowanceMs(nowMs)) {
             allowanceMs = neededMs;
             atMs = nowMs;
