@@ -118,6 +118,10 @@ and nor is one whose twin is stuck. To be exact, a peer would have to answer 503
 neighbours, so it tends to end just as an outage does: in four of the first reads that were traced, the rows came back within 150 ms, and in the large run after 5 s. The `Curtain` therefore
 stays down while old claims are being closed, and rises five seconds after the last. That makes the case rare and does not remove it.
 
+With all this, seeds 400 to 459 had 2 failures at commit 29ab6f3: in 408 a grade vanished for one step, and in 442 a transaction was overtaken without being
+listed. Neither was traced to its cause. Of seeds 300 to 369, a little earlier, 4 had failed. In one of those, a transaction's claims were closed while one of its values
+was still on its way under a repair, through three recovering peers in a row; that is not mended.
+
 ## Deposits
 
 A transaction goes along in the first frame that has any message, until one neighbour has confirmed it, and later only with messages
