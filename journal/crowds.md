@@ -50,7 +50,7 @@ Meetings are kept only in memory, so a peer that restarts relies on the crowded 
 |---|---|---|
 | News took on the gate of each derivation that brought it. | It keeps its own, and a new derivation brings only what ends it soonest. | 20 campuses: 1,232,051 items, then 197,579 |
 | Origins that entered the same rows at once left a pass each, and a later join made every combination. | A pass that another outlasts is *relieved*: what rests on it stays, but it gives no new joins and covers for nobody. Ending it would bring back [the chase](exchange.md#what-went-wrong). | seed 311695: 25 MB, then 1.7 MB |
-| Placeholders that are all bound to each other gave an advert for every path through their aliases. | An advert whose witness includes another's is dropped. The search still goes down every path. | seed 3092579: 103,962 adverts in a row, then 2,453, and still too slow |
+| Placeholders that are all bound to each other gave an advert for every path through their aliases. | An advert whose witness includes another's is dropped. The search still went down every path, until [the meaning lost them](slow-seeds.md#paths-through-aliases). | seed 3092579: 103,962 adverts in a row, then 2,453 |
 | A table dropped an advert that only an unsealed own edit had made void. The set without that edit then tried again a phase later, for ever. | Tables and exports drop only what is void in every set. | seed 3062285: past phase 100, then done by phase 6 |
 
 Doing a peer's work in the order of virtual time was meant to spare wrong guesses. On 13 slow seeds it changed little in most, and was dropped.

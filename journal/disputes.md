@@ -62,26 +62,8 @@ A neighbour heard of a placeholder's bindings once it had been sent the placehol
 | The sender remembers each row that it sent | One more write for every row with a placeholder. |
 | **The receiver decides from when they count** | It has those rows already, and searches them only when a binding comes or the earliest is made void. |
 
-## What is left
+## Wrong tables after a lost disk
 
-| seeds, with lost disks | too slow | over 2 MB | other tables than the reference's |
-|---|---|---|---|
-| `--seed 3000000 --seeds 14000 --without hot_rows` | 1 | 2, on eight campuses with wiped disks | 1, after a restore |
-| `--seed 3100000 --seeds 600 --with hot_rows` | 1 | 0 | 1, after a restore |
-| `--seed 3200000 --seeds 2500 --with cycles,invented_ids,concurrency,placeholder_edits,uniques,offline --without hot_rows,campuses` | 5 | 0 | 0 |
+Most had one cause. An alias's default has a computed token, which was the same afterwards, so a neighbour's old news ended the new rows.
 
-Those counts of slow seeds are too low: the watchdog did not yet see work that runs in a job. With every feature, 70,000 seeds gave 20 too slow and 14 over 2 MB, and about two thirds of
-them still fail. Most wrong tables after a lost disk had one cause. An alias's default has a computed token, which was the same afterwards, so a neighbour's old news ended the new rows.
-
-The slow ones that were looked at bind many placeholders to each other, often by a `UNIQUE` column that a default fills. Merging two rows makes that default lose, which
-undoes the merge, in every round. Letting a row offer its id for losing values too might end that, and is untried.
-
-Of 53 seeds in 100,000 that were too slow or sent too much, 38 still were after [other things had stopped multiplying](crowds.md#other-things-that-multiplied). Given 30 s and no limit on bytes, about half
-came to an end. They are of four kinds:
-
-| kind | example |
-|---|---|
-| A dispute in rows with a long history, mostly under `hot_rows`. Each late transaction makes all the later rounds again. This is more than half. | 3023933 |
-| Eight campuses that lose many disks. Each repair sends whole histories, 2.0 to 3.5 MB in all. | 3003255 |
-| Every path through aliases that are all bound to each other | 3092579 |
-| A large meaning: a counter that is joined with itself, or invention that a binding turns into a real value, which only the limit on conversions stops | 3068977, 3088433 |
+What disputes still cost has [a page of its own](slow-seeds.md).
