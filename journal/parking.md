@@ -36,6 +36,27 @@ correction had been taken in everywhere, and its sheet had no claim. Four peers 
 The origin leaves this out if the insert is sealed and none of its claims is open, so a healthy network hardly pays for it. A transaction with more than 200 such edits
 names only their tables, and waits with any earlier one. An insert that is merely parked holds nothing in this way, since the later edit may be what it needs.
 
+## Parked for nothing
+
+Connected peers still waited 20 s in 1 of 500 seeds of the fault test. That was too rare to study, so a probe screened all that was parked together once a second, and took the result back. It listed each transaction that would have passed.
+
+| cause | cure |
+|---|---|
+| The transaction that it needed showed from the docket, and changed no row. | A step wakes what is parked on any row of its transactions. |
+| Two that need each other, such as a bad grade and its correction, were screened one by one from the docket. | `Reviews` |
+| A change wakes those on its rows, but not those that they need. | `Reviews` |
+| The correction of a row whose insert a `CHECK` holds was taken for a gap. No such hold lifted while any outage lasted. | Such a row is left to the trial. |
+
+| option for those that need each other | outcome |
+|---|---|
+| Screen together what the docket has parked, once it is empty | The probe found 5 cases in 450 seeds, one of them a group of nine. |
+| Wake, with each one, all that it needs | Each arrival would try a whole chain again, which grows with the outage (reasoned). |
+| **A joint turn for the latest 2,000 rows, after a pause of 1 s and 4 ms a row** | None of 1,000 seeds failed, with the other cures. A group that is older than those rows still waits for the end of the outage. |
+
+A closing waits for what its peer has sent on, so a new fault further on adds its time-out to that of a backlog. The longest such wait that we traced in virtual time was 9.3 s, of which 7 were frames that a lagging peer had yet to release.
+On real processes, with eight peers on four cores, one of two runs of `faults --peers 8 --seconds 90` failed: a peer that had been away for 17 s showed three sheets after 12 to 14 s. A split further on began 9 s after
+its return, so the cause is probably the same. The cores were never idle in the other run, and were not watched in that one.
+
 ## Wrong guesses
 
 - We suspected the number of holds. It was the ties between them: the count is the same now.

@@ -47,6 +47,38 @@ What is left has not been broken down. The likely cause is an origin's first exa
 Without faults, 12 peers and 150,000 rows took 4.7% more CPU to load and 4.1% more under edits, and the same disk. With 24 peers, loading took 12% more
 in one side-by-side pair, and from 15% less to 20% more in runs at different times. Tracing the ways of 300 peers takes about half a second of CPU at each, at its first claim.
 
+## Enrolments that let others through
+
+A stuck enrolment or student can let through another enrolment of its own transaction, which has got further. Any peer that had some of the transaction therefore waited, and nearly every
+sheet registers somebody. `VirtualWeek` with 24 campuses, two offline and a hub killed halfway, listed the ways that blocked each of 578 needless holds:
+
+| cause | holds |
+|---|---|
+| that way alone | 186 |
+| a way that the scouts had opened, or harm | 37 |
+| parked behind a waiting transaction | 355 |
+
+| option | outcome |
+|---|---|
+| Ignore such ways | 4.8% held, but it splits a transaction (`2-an-enrolment-that-lets-another-through` has such a case). |
+| Wait only if an earlier message of the transaction has passed on that link | Unsound where mappings send a student's enrolments by different routes (reasoned). |
+| The origin publishes the routing rows of a claimed transaction | A new kind of entry on the board, and tags of rows that are not stuck (reasoned). |
+| Count in each edit's name all rows that the transaction has for its subject | 9.0%: the student's exams counted too, and do not all go the same way. |
+| **Count only rows of tables that feed a guard** | 4.8%. If the claims name that many, none has got further. |
+
+| campuses | rows | edits a second | seconds | held with nothing missing: before | after |
+|---|---|---|---|---|---|
+| 24 | 30,000 | 200 | 30 | 18.2% | 5.0%; 3.7% and 5.1% with other seeds |
+| 24 | 150,000 | 200 | 60 | 12.8%, 11.9% | 2.5%, 1.6% |
+| 100 | 300,000 | 300 | 60 | not measured | 0.3%, before the two faults below were mended |
+
+With 30,000 rows, 85% of what is left is parked behind a transaction that waits, mostly a grade of a student whose registration is in a waiting sheet. The promise asks for that.
+
+One run on real processes, `week --peers 20 --rows 60000 --rate 100 --seconds 60 --offline 5 --kill-hub` on four cores, held 1.5%; eight seeds of that size in virtual time held 0.5 to 2.2%. That run was void: one correction
+neither showed nor was listed at five registries during the outage, for a reason that is not known. The final rows were right.
+
+The needless waits had hidden two real faults, which then showed in 3 of 66 storms: an edit whose row's insert is stuck further upstream, and an edit of which only a part has come, by the stuck link itself.
+
 ## What was unsound
 
 Each of these split a transaction or lost a row for a while. The first two were found on separate machines, the rest in virtual time.
