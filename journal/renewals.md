@@ -75,3 +75,18 @@ failed. The usual message has 200 rows, so the same befalls a large sheet. We ha
 | The first rows of an enrolment passed for its arrival by a live route. | An edit whose values all came by the stuck link has no excuse. Denying it whenever *some* did would hold a triangle up whenever a peer dies before it acknowledges (reasoned). |
 | An express message, or one behind a job, overtook its own origin's. An exam got ahead of its course, and went on under the course's older transaction. | Only other origins' messages overtake. Nothing is lost, since an origin seals in order. |
 | All that a row had shown before a waiting renewal was archived, so it vanished. | The history is fetched back to that transaction. |
+
+With these, and a few more holes in `Gaps` closed, 1 of 245 storms in small messages failed, on 12 and 14 peers. It is of the kind below.
+
+## Unsolved: an exam without its course
+
+A relay may hear by one route that a course's witness is deleted, while the neighbour that sent the course has not heard. That neighbour then sends a later exam without the course, and the exam
+lies at the relay until the delete has come the other way. No claim names it, so the peers beyond show its sheet without it (`2-an-exam-lies-at-a-relay-without-its-course.scenario`). A correction
+whose row an older, stuck correction has ended lies there in the same way. None of these options has been built:
+
+| option | outcome (reasoned) |
+|---|---|
+| Pass the exam on, since it came with its course | Where the course's origin is distrusted, the final tables would be wrong. |
+| Send a course once for each route by which it comes | Sound, as one origin's messages stay in order, but the routes multiply. |
+| The origin adds a sequel for each exam whose course has lately lost one | Reaches only the peers that get something else of the sheet, and needs a record for each course. |
+| The relay claims the exam from itself, until its course comes | Exact. It needs a rule for closing the claim when the course never comes. |
