@@ -29,11 +29,24 @@ One repair for a whole table would show it in one step, but it holds back its or
 children would come before their parents and be held, so the rows are first sorted by the transaction that made them.
 
 A change of a table touches only admission. It is still done before the peer answers, because a read must not break the new constraint, and the index of a new
-`UNIQUE` rule has room for one row in each slot. That costs 93 s for a million rows. A default could be filled in behind the readers' backs, but a row that is
-admitted before its turn would then show NULL, and a second change could overtake the first. That is not built.
+`UNIQUE` rule has room for one row in each slot. That costs 93 s for a million rows.
 
 A plain column needs none of this. Writing NULL into each row took 25 s for 1.1 million, and rebuilding the SQLite copy 19 s more. Rows are now widened as they are
 read, and the copy is altered: edits waited 1 s.
+
+A new column with a default can break no constraint, but its default is an entry: edits override it, and mappings carry it.
+
+| option | why not, or why |
+|---|---|
+| Enter the defaults in the background | A row that is admitted before its turn shows NULL. Weighed on paper, like the next two |
+| Show the default in any cell that has no entry | An edit that writes NULL finds nothing to override, and the default comes back with the row's turn |
+| Add the entries when a row is read from the store | Exchange would hold adverts that it has never picked or passed on |
+| **Admission works out the missing entries whenever it reads a row, until the background walk has entered the same ones** | Edits log the right markers, and exchange sees only a late arrival. Otherwise it costs a look at one counter |
+
+The walk makes the entries from each row's own history and not from the log, so a default and the marker that ends it come together. A message from before the change gets
+them as it arrives, since the walk may have passed its row. A second change that needs all rows checked takes the rest of the walk over. If a mapping writes
+the column, only its source knows the values, so that case keeps the pause. At a peer with 500,000 rows, edits waited 0.3 s at most, and the walk took 55 s.
+At first the inventory of an earlier change of a default took the new entries back, since nothing had ticked them off.
 
 At first a peer reopened by closing everything, its API too, so each change refused edits at every peer. The benchmark's driver retries, which hid that.
 Now the sockets stay, and requests wait in a `Lobby`.

@@ -40,7 +40,10 @@ record History(
         Policy policy = court.policy();
 
         List<Spell> spells = new ArrayList<>();
-        for (Candidate candidate : Candidates.of(row, policy, Gate::visible, news -> isHeard(news, row, court))) {
+        Relation relation = court.tables().relation(id);
+        List<Advert> adverts = court.rows().advertsOf(relation, row);
+        for (Candidate candidate :
+                Candidates.of(row, adverts, policy, Gate::visible, news -> isHeard(news, row, court))) {
             Stamp source = candidate.entry().source();
             Lifetime life = candidate.standing().byTransaction();
             for (int i = 0; i < life.spells() && !candidate.entry().isMarker(); i++) {
@@ -53,8 +56,7 @@ record History(
                         end.equals(Stamp.LAST) ? null : new Unit(end, candidate.wasOverriddenBy(end))));
             }
         }
-        return new History(
-                court.tables().relation(id), id, spells, arrivingInsert(row, court), row.overtakings(), sequel);
+        return new History(relation, id, spells, arrivingInsert(row, court), row.overtakings(), sequel);
     }
 
     /** What a waiting transaction ends for good counts already, as a held end, so that a later one can deal with the cell. */

@@ -44,7 +44,8 @@ public final class Backfill {
                 list(row);
                 addNulls(row, repair, mail);
             }
-            if (id.kind() != RowId.Kind.STAGED && (isContested(row) || lacksAnchors(row))) {
+            if (refit.defaults().fill(row)
+                    || (id.kind() != RowId.Kind.STAGED && (isContested(row) || lacksAnchors(row)))) {
                 nudge(id, repair, mail);
             }
         }

@@ -18,15 +18,16 @@ public final class Candidates {
 
     /** The entries that ever arrive, by {@link Policy#order}, counting only what is behind gates that pass the test. */
     public static List<Candidate> of(Row row, Policy policy, Predicate<Gate> counts) {
-        return of(row, policy, counts, news -> counts.test(news.gate()));
+        return of(row, row.adverts, policy, counts, news -> counts.test(news.gate()));
     }
 
-    /** The same, with a test of its own for news. */
-    public static List<Candidate> of(Row row, Policy policy, Predicate<Gate> counts, Predicate<News> isHeard) {
+    /** The same, with a test of its own for news, and with all the adverts that the row is to have. */
+    public static List<Candidate> of(
+            Row row, List<Advert> adverts, Policy policy, Predicate<Gate> counts, Predicate<News> isHeard) {
         List<Candidate> candidates = new ArrayList<>(row.adverts.size());
         Map<Entry, Candidate> byEntry = HashMap.newHashMap(row.adverts.size());
         boolean hasMarkers = false;
-        for (Advert advert : row.adverts) {
+        for (Advert advert : adverts) {
             Time start = row.start(advert);
             Time end = row.earliest(row.ends(advert), row.news.size(), isHeard);
             if (start.isBefore(end) && counts.test(advert.gate)) {

@@ -1,8 +1,10 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Chunks;
@@ -15,11 +17,53 @@ public final class Defaults {
     private final Exchange.Parts parts;
     private final Refit refit;
     private final Stamp repair;
+    private final Fillings fillings;
 
     Defaults(Refit refit) {
         parts = refit.parts;
         this.refit = refit;
         repair = Stamp.sealedRepair(parts.policy().self());
+        fillings = new Fillings(parts.batch());
+    }
+
+    /** Enters what {@link Fillings} has been working out for a row. Returns whether there was any. */
+    boolean fill(Row row) {
+        return fillings.isAny() && enter(row, advert -> !hasBeenStaged(row, advert), 0);
+    }
+
+    /** A message from before the change may come to a row that has been filled. The first {@code known} adverts are not from it. */
+    void addToReceived(Row row, int known) {
+        if (fillings.isAny()) {
+            enter(row, advert -> advert.way == Advert.Way.RECEIVED, known);
+        }
+    }
+
+    private boolean enter(Row row, Predicate<Advert> isChosen, int from) {
+        if (row.id.kind() != RowId.Kind.TABLE && row.id.kind() != RowId.Kind.STAGED) {
+            return false;
+        }
+        List<Advert> causes = row.adverts.stream().skip(from).filter(isChosen).toList();
+        List<Advert> lacking = new ArrayList<>();
+        fillings.forEachLacking(parts.catalogue().relation(row.id.owner()), row, causes, (cause, advert) -> {
+            refit.inventories.tickAlike(row.id, cause, advert);
+            lacking.add(advert);
+        });
+        return !lacking.isEmpty() && parts.rows().change(row.id).adverts.addAll(lacking);
+    }
+
+    /** Its default then comes from the staged row too. */
+    private boolean hasBeenStaged(Row row, Advert advert) {
+        return row.id.kind() == RowId.Kind.TABLE
+                && switch (advert.way) {
+                    case LOGGED -> advert.witness.length > 0;
+                    case DERIVED ->
+                        advert.route.isEmpty()
+                                || !parts.catalogue()
+                                        .mapping(advert.route.getLast())
+                                        .source()
+                                        .equals(refit.self);
+                    case RECEIVED -> false;
+                };
     }
 
     /** Takes in again the defaults of an own transaction, which the log fills in as it is read, and the markers that end them. */

@@ -77,6 +77,20 @@ public record Entry(
                 column, Kind.UNDO, isMarker() ? value : Value.NULL, editor, source, 0, 0, true, Rule.Sharing.NONE);
     }
 
+    /** What comes, in a column that was left out, with this own entry of a row's existence or with the own marker that ends one. */
+    public Entry asDefault(int position, Value fallback) {
+        if (!isMarker()) {
+            return own(position, Kind.DEFAULT, fallback, source, false);
+        }
+        Entry ended = own(position, Kind.DEFAULT, fallback, target, false);
+        return kind == Kind.UNDO ? ended.undoneBy(source) : ended.endedBy(source, false);
+    }
+
+    /** Whether an edit that logs this logs {@link #asDefault} too. */
+    public boolean bringsDefaults() {
+        return column == Relation.EXISTS && (!isMarker() || target.origin() == source.origin());
+    }
+
     public boolean isMarker() {
         return kind.isMarker();
     }

@@ -236,6 +236,7 @@ public final class Exchange {
                 addNulls(row, advert);
             }
         }
+        refit.defaults().addToReceived(row, known);
         delivery.news().forEach(news -> row.hear(news, row.oldNews, parts.seals()));
         if (row.adverts.size() == known && row.news.size() == row.oldNews && row.id.kind() != RowId.Kind.ALIAS) {
             return false;

@@ -73,6 +73,14 @@ public final class Inventories {
         }
     }
 
+    /** For a stand-in, which stays or goes with the advert that it was made for. */
+    void tickAlike(RowId row, Advert model, Advert standIn) {
+        Inventory open = batch.hasNone(OPEN) ? null : of(row, model);
+        if (open == null || isTicked(open, row, model)) {
+            tick(row, standIn);
+        }
+    }
+
     /** The inventory in which an advert would be ticked off. */
     @Nullable
     Inventory of(RowId row, Advert advert) {

@@ -23,6 +23,7 @@ public final class Refit {
     final Restatements restatements;
     final Embargo embargo;
     final Inventories inventories;
+    private final Defaults defaults;
     private final BiFunction<Gate, Mail, Exchange.Result> runner;
 
     Refit(
@@ -58,6 +59,7 @@ public final class Refit {
         this.embargo = embargo;
         this.inventories = inventories;
         this.runner = runner;
+        defaults = new Defaults(this);
     }
 
     public Embargo embargo() {
@@ -73,7 +75,7 @@ public final class Refit {
     }
 
     public Defaults defaults() {
-        return new Defaults(this);
+        return defaults;
     }
 
     /** {@code tables} has the ids of each peer's. */

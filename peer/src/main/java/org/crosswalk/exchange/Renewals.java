@@ -50,7 +50,7 @@ public final class Renewals {
                 item -> item.gate().visible() && isShown.test(item.at().stamp());
         Predicate<News> isFinal = counts.and(item -> !item.renews());
         List<Entry> expected = new ArrayList<>();
-        for (Candidate candidate : Candidates.of(row, policy, mayFill, isFinal)) {
+        for (Candidate candidate : Candidates.of(row, row.adverts, policy, mayFill, isFinal)) {
             Stamp lastBorn = candidate.adverts.getLast().bornIn();
             if (!candidate.entry.isMarker()
                     && lasts(candidate.standing)

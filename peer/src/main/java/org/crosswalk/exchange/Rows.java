@@ -53,6 +53,11 @@ public final class Rows {
         return row != null ? row : load(id, batch.get(key(id)));
     }
 
+    /** With the defaults of new columns, also if those have not been {@linkplain Fillings entered} yet. */
+    public List<Advert> advertsOf(Relation table, Row row) {
+        return new Fillings(batch).complete(table, row);
+    }
+
     Row change(RowId id) {
         Row row = get(id);
         if (changed.put(id, row) == null && !row.isStored && id.kind() == RowId.Kind.TABLE) {

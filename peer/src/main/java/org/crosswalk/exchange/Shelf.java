@@ -47,7 +47,8 @@ public final class Shelf {
         for (Relation table : tables) {
             Chunks.forEach(batch, RowId.prefix(Space.ROW, RowId.Kind.TABLE, table.id()), (key, value) -> {
                 RowId id = RowId.read(Decoder.ofKey(key));
-                List<Value> shown = table.table().widen(new Reader(new Decoder(value)).row(id).shown);
+                // A row that lacks columns counts as changed, since readers may have given it another default.
+                List<Value> shown = new Reader(new Decoder(value)).row(id).shown;
                 if (!isNoted) {
                     batch.put(id.write(shownBefore()), new Encoder().values(shown == null ? List.of() : shown));
                 }

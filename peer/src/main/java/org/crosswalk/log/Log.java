@@ -54,6 +54,10 @@ public final class Log {
 
     /** The clock of the latest transaction. */
     public long last() {
+        return lastIn(batch);
+    }
+
+    public static long lastIn(Batch batch) {
         return batch.counter(LAST);
     }
 

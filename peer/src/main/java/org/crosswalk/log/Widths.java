@@ -49,15 +49,8 @@ final class Widths {
     /** The default begins and ends with each existence of the row that was entered here. */
     private static void add(List<Entry> entries, int column, Value value) {
         for (Entry entry : List.copyOf(entries)) {
-            if (entry.column() == Relation.EXISTS && !entry.isMarker()) {
-                entries.add(Entry.own(column, Entry.Kind.DEFAULT, value, entry.source(), false));
-            } else if (entry.column() == Relation.EXISTS
-                    && entry.target().origin() == entry.source().origin()) {
-                Entry ended = Entry.own(column, Entry.Kind.DEFAULT, value, entry.target(), false);
-                entries.add(
-                        entry.kind() == Entry.Kind.UNDO
-                                ? ended.undoneBy(entry.source())
-                                : ended.endedBy(entry.source(), false));
+            if (entry.bringsDefaults()) {
+                entries.add(entry.asDefault(column, value));
             }
         }
     }

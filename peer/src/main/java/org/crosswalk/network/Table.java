@@ -41,13 +41,17 @@ public record Table(
         SET_DEFAULT
     }
 
-    /** A row that was stored before columns were added has NULL in those. */
+    /** A row that was stored before columns were added has their defaults. */
     public @Nullable List<Value> widen(@Nullable List<Value> row) {
         return row == null || row.size() >= columns.size()
                 ? row
-                : Stream.concat(row.stream(), Stream.generate(() -> Value.NULL))
-                        .limit(columns.size())
+                : Stream.concat(row.stream(), columns.stream().skip(row.size()).map(Column::defaultValue))
                         .toList();
+    }
+
+    /** With only its first columns, but all its other constraints. */
+    public Table narrowed(int width) {
+        return new Table(name, columns.stream().limit(width).toList(), key, uniques, foreignKeys, checks, indexes);
     }
 
     /** The position of the column with this name in any letter case, or -1. */

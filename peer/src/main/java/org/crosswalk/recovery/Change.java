@@ -43,16 +43,12 @@ public record Change(Network before, Network after) {
 
     /** Of the peers that stay. */
     public Difference tables() {
-        return compareTables(Definition::meaning);
-    }
-
-    private Difference compareTables(Function<Table, Object> aspect) {
         return compare(network -> {
             Map<String, Object> tables = new TreeMap<>();
             staying()
                     .forEach(peer -> network.peer(peer)
                             .tables()
-                            .forEach((name, table) -> tables.put(peer + "." + name, aspect.apply(table))));
+                            .forEach((name, table) -> tables.put(peer + "." + name, Definition.meaning(table))));
             return tables;
         });
     }
@@ -75,11 +71,21 @@ public record Change(Network before, Network after) {
                 .toList();
     }
 
-    /** The peers that go through their rows before they answer again, since a default or a constraint changes. */
+    /** The peers that go through their rows before they answer again. */
     public SortedSet<String> rechecks() {
-        return compareTables(Definition::constraints).changed().stream()
-                .map(Change::peerOf)
+        return staying().stream()
+                .filter(peer -> before.peer(peer).tables().values().stream().anyMatch(old -> isRechecked(peer, old)))
                 .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** A default or a constraint changes, other than the default and NOT NULL of a new column that no mapping writes. */
+    private boolean isRechecked(String peer, Table old) {
+        Table table = after.peer(peer).tables().get(old.name());
+        int width = old.columns().size();
+        return table != null
+                && (!Definition.constraints(old).equals(Definition.constraints(table.narrowed(width)))
+                        || Definition.defaulted(table, width)
+                                .anyMatch(column -> Definition.isWritten(after, peer, table, column)));
     }
 
     /** The tables whose rows may change: those that the change names, and all that mappings lead to from there. */

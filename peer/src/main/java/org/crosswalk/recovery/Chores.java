@@ -1,8 +1,12 @@
 package org.crosswalk.recovery;
 
+import java.util.List;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.completion.Handover;
+import org.crosswalk.exchange.Fillings;
 import org.crosswalk.exchange.RowId;
+import org.crosswalk.log.Log;
+import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Batch;
@@ -44,16 +48,36 @@ public record Chores(Batch batch) {
      * Notes the chores of a change, and drops from a store that is not opened what would be misread. The chores make up for that
      * under either definition, so a crash does no harm.
      */
-    void plan(Footing before, Footing after, Catalogue catalogue, String self) {
+    void plan(Definition old, Footing before, Footing after, Catalogue catalogue, String self) {
         add(Chore.TAKE_OVER);
         add(Chore.BACKFILL);
         add(Chore.WITHDRAW);
-        before.differences(after).forEach(fact -> note(fact, before.has(fact)));
+        before.differences(after.narrowedTo(old, catalogue, self)).forEach(fact -> note(fact, before.has(fact)));
+        noteColumns(old, catalogue, self);
         batch.commit();
         before.differences(after).stream()
                 .filter(fact -> fact.kind() == Footing.Kind.EXPORT)
                 .forEach(fact -> Chunks.clear(batch, RowId.prefix(Space.ROW, RowId.Kind.EXPORT, fact.subject())));
         new Handover(batch, catalogue, self).amendMessages();
+    }
+
+    /** New defaults are entered in the background, unless a mapping writes their column or all rows are admitted again anyway. */
+    private void noteColumns(Definition old, Catalogue catalogue, String self) {
+        Fillings fillings = new Fillings(batch);
+        List<Relation> tables = catalogue.relationsOf(self);
+        for (Relation relation : tables) {
+            Table table = relation.table();
+            Definition.defaulted(table, old.widthOf(table))
+                    .forEach(column -> fillings.begin(relation, column, Log.lastIn(batch)));
+            fillings.columnsOf(relation)
+                    .forEach(column ->
+                            add(Chore.READMIT, Definition.isWritten(catalogue.network(), self, table, column)));
+        }
+        if (has(Chore.READMIT)) {
+            tables.forEach(table ->
+                    batch.count(defaults(table.id()), fillings.columnsOf(table).size()));
+            fillings.end(tables);
+        }
     }
 
     private void note(Footing.Fact fact, boolean isOld) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
@@ -106,6 +107,31 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
                 table.uniques(),
                 table.foreignKeys(),
                 Lists.transform(table.checks(), Table.Check::condition));
+    }
+
+    /** Whether a mapping names the column in a head. Only its source can then tell what old rows have there. */
+    static boolean isWritten(Network network, String peer, Table table, int column) {
+        return network.mappings().stream()
+                .filter(mapping -> mapping.target().equals(peer))
+                .flatMap(mapping -> mapping.head().stream())
+                .filter(atom -> atom.table().name().equals(table.name()))
+                .flatMap(atom -> atom.terms().stream())
+                .anyMatch(term -> term.column() == column);
+    }
+
+    /** The columns from a position on that have a default. */
+    static IntStream defaulted(Table table, int from) {
+        return IntStream.range(from, table.columns().size())
+                .filter(column -> table.columns().get(column).defaultValue().isReal());
+    }
+
+    /** How many columns a table had here. One that is new has gained none. */
+    int widthOf(Table table) {
+        return shapes.stream()
+                .filter(shape -> shape.table().equals(table.name()))
+                .map(shape -> shape.columns().size())
+                .findAny()
+                .orElse(table.columns().size());
     }
 
     static @Nullable Definition stored(Batch batch) {

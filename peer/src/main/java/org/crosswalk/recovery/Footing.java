@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.crosswalk.network.Table;
 import org.crosswalk.network.Trust;
 import org.crosswalk.plan.Catalogue;
@@ -79,9 +80,30 @@ record Footing(Map<Fact, Long> hashes) {
         Map<Relation, Spill> spills = Spill.of(catalogue, self);
         Map<Integer, List<Integer>> parents = Spill.parentPositions(catalogue, self);
         for (Relation relation : catalogue.relationsOf(self)) {
-            Table table = relation.table();
             said.put(
                     new Fact(Kind.READING, id, relation.id()), spills.get(relation) + " " + parents.get(relation.id()));
+        }
+        sayTables(catalogue, self, UnaryOperator.identity(), said);
+        said.put(
+                new Fact(Kind.TRUST, id, 0),
+                Definition.meaning(catalogue.network().peer(self).trust()).toString());
+        return new Footing(hashed(said));
+    }
+
+    /** As it would be if the tables had only the columns that they had in an earlier definition, but the same rules. */
+    Footing narrowedTo(Definition earlier, Catalogue catalogue, String self) {
+        Multimap<Fact, String> said = LinkedHashMultimap.create();
+        sayTables(catalogue, self, table -> table.narrowed(earlier.widthOf(table)), said);
+        Map<Fact, Long> all = new LinkedHashMap<>(hashes);
+        all.putAll(hashed(said));
+        return new Footing(all);
+    }
+
+    private static void sayTables(
+            Catalogue catalogue, String self, UnaryOperator<Table> view, Multimap<Fact, String> said) {
+        int id = Ids.of(self);
+        for (Relation relation : catalogue.relationsOf(self)) {
+            Table table = view.apply(relation.table());
             said.put(
                     new Fact(Kind.CONSTRAINTS, id, relation.id()),
                     Definition.constraints(table).toString());
@@ -102,14 +124,14 @@ record Footing(Map<Fact, Long> hashes) {
                             .toList()
                             .toString());
         }
-        said.put(
-                new Fact(Kind.TRUST, id, 0),
-                Definition.meaning(catalogue.network().peer(self).trust()).toString());
-        return new Footing(new LinkedHashMap<>(Maps.transformValues(
+    }
+
+    private static Map<Fact, Long> hashed(Multimap<Fact, String> said) {
+        return new LinkedHashMap<>(Maps.transformValues(
                 said.asMap(),
                 texts -> Hashing.farmHashFingerprint64()
                         .hashUnencodedChars(new TreeSet<>(texts).toString())
-                        .asLong())));
+                        .asLong()));
     }
 
     static Footing stored(Batch batch) {

@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.exchange.Backfill;
+import org.crosswalk.exchange.Fillings;
 import org.crosswalk.exchange.Refit;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Withdrawal;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.recovery.Chores.Chore;
 import org.crosswalk.store.Batch;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,7 @@ final class Overhaul {
 
     private final Batch batch;
     private final Chores chores;
+    private final List<Relation> tables;
     private final Refit refit;
     private final Instalments instalments;
     private final Predicate<Stamp> isShown;
@@ -32,6 +36,8 @@ final class Overhaul {
         this.instalments = instalments;
         batch = parts.shared().batch();
         chores = new Chores(batch);
+        Catalogue catalogue = parts.shared().catalogue();
+        tables = catalogue.relationsOf(catalogue.peer(parts.shared().policy().self()));
         refit = parts.exchange().refit();
         isShown = parts.gatekeeper()::hasBeenShown;
         backfill = refit.backfill();
@@ -56,6 +62,7 @@ final class Overhaul {
             if (!instalments.next(wallMs, repair -> backfill.next(chores.has(Chore.FOLLOW_PLAN), repair))) {
                 chores.remove(Chore.BACKFILL);
                 chores.remove(Chore.FOLLOW_PLAN);
+                new Fillings(batch).end(tables);
                 batch.setCounter(Admission.HAS_NEW_TRUST, 0);
             }
         } else if (isWithdrawalDue()) {

@@ -69,7 +69,7 @@ public final class Reset {
                 || (isRevised && (isRestored(batch) || Rebuild.stage(batch) != Stage.READY))) {
             batch.setCounter(IS_UNDER_WAY, 1);
         } else if (old != null && footing != null && batch.counter(IS_UNDER_WAY) == 0) {
-            new Chores(batch).plan(Footing.stored(batch), footing, catalogue, start.name());
+            new Chores(batch).plan(old, Footing.stored(batch), footing, catalogue, start.name());
             definition.neighbours().forEach(name -> batch.setCounter(Fact.IS_BEHIND.counter(Ids.of(name)), 1));
         }
         if (footing != null) {

@@ -172,6 +172,34 @@ class FollowerTest {
         }
     }
 
+    @Test
+    void oldRowsHaveTheDefaultsOfNewColumnsAsNewRowsDo() throws Exception {
+        String student = "CREATE TABLE student (id INT PRIMARY KEY";
+        Peer before = peerWith(student + ");");
+        Peer after = peerWith(student + """
+                , a INT NOT NULL DEFAULT -9223372036854775807, b TEXT DEFAULT 'it''s é', c TEXT DEFAULT '', d TEXT DEFAULT '07',
+                e REAL DEFAULT 1.0, f REAL DEFAULT -0.1, g DECIMAL(5, 2) DEFAULT 1.5, h BOOLEAN DEFAULT TRUE,
+                i DATE DEFAULT '1960-01-02', j TIMESTAMP DEFAULT '2020-01-02 03:04:05', k REAL DEFAULT 1.2345678901234567e300);""");
+        List<Value> one = List.of(new Value.Int(1));
+        List<Value> two = List.of(new Value.Int(2));
+        try (Tables tables = engine.open(folder, before, 1, LIMIT)) {
+            tables.publish(engine.step(new Step.Change(before.tables().get("student"), one, one)));
+            TestNetwork.await("it is in the file", () -> tables.durableStep() == 1);
+        }
+        engine.betweenPages = () -> {
+            throw new IllegalStateException("it is being rebuilt");
+        };
+        try (Tables tables = engine.open(folder, after, 1, LIMIT)) {
+            tables.publish(engine.step(new Step.Change(after.tables().get("student"), two, two)));
+            String columns = "a, b, c, d, e / 2, f, g, h, i, j, k FROM student";
+            assertThat(ask(tables, "SELECT " + columns + " WHERE id = 1"))
+                    .isEqualTo(ask(tables, "SELECT " + columns + " WHERE id = 2"))
+                    .contains("it's é", "0.5");
+            assertThat(ask(tables, "SELECT count(*) FROM (SELECT DISTINCT " + columns.replace("e / 2", "e") + ") t"))
+                    .isEqualTo("[[1]]");
+        }
+    }
+
     private static Peer peerWith(String schema) {
         return NetworkReader.read(
                         Map.of("peers/north/peer.toml", "api = \"north:1\"", "peers/north/schema.sql", schema))

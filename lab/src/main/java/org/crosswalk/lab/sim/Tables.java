@@ -45,7 +45,7 @@ public final class Tables {
         return copy;
     }
 
-    /** No step tells a reader that a new column is NULL. */
+    /** No step tells a reader that old rows have the default of a new column. */
     Tables copyFor(Peer definition) {
         Tables copy = new Tables(definition);
         definition

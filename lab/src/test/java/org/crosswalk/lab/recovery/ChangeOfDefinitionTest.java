@@ -3,10 +3,12 @@ package org.crosswalk.lab.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosswalk.definition.NetworkReader;
@@ -21,6 +23,7 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.recovery.Change;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,8 @@ class ChangeOfDefinitionTest {
     private static final String EXAM = "CREATE TABLE exam (id INTEGER PRIMARY KEY, grade INTEGER%s);";
     private static final String FROM_EAST = "mapping a: east.exam(id: i, grade: g) -> north.exam(id: i, grade: g).\n";
     private static final String TO_SOUTH = "mapping b: north.exam(id: i, grade: g) -> south.exam(id: i, grade: g).\n";
+    private static final String DEFAULTS = ", term INTEGER NOT NULL DEFAULT 9, room INTEGER DEFAULT 7";
+    private static final int MANY = 6_000;
     private static final List<String> ALL = List.of("east", "north", "south");
 
     private final Cluster cluster =
@@ -67,6 +72,91 @@ class ChangeOfDefinitionTest {
         cluster.host("north").start();
         cluster.runUntilQuiet();
         assertThat(rows("north")).containsExactlyInAnyOrder("1 5 9", "2 6 9");
+    }
+
+    @Test
+    void oldRowsShowNewDefaultsAtOnceAndCanBeEditedBeforeTheyAreFilledIn() {
+        Host north = beginWithManyRows();
+        long series = north.engine().stepSeries();
+        long step = north.engine().lastStep();
+        Network next = network(ALL, DEFAULTS, FROM_EAST + TO_SOUTH);
+        assertThat(new Change(network(ALL, "", FROM_EAST + TO_SOUTH), next).rechecks())
+                .isEmpty();
+        north.redefine(next);
+        north.start();
+        assertThat(rows("north")).hasSize(MANY).allMatch(row -> row.endsWith(" 5 9 7"));
+        assertThat(north.engine().lastStep()).isEqualTo(step);
+
+        // The last rows' turn comes last. Even ones are east's, and odd ones north's own.
+        Table exam = exam("north");
+        List<Edit> edits = new ArrayList<>();
+        for (int id = MANY - 2; id < MANY; id++) {
+            edits.add(new Edit.Update(exam, List.of(new Value.Int(id)), Map.of(3, Value.NULL)));
+            edits.add(new Edit.Update(exam, List.of(new Value.Int(id - 2)), Map.of(1, new Value.Int(6))));
+            edits.add(new Edit.Delete(exam, List.of(new Value.Int(id - 4))));
+        }
+        assertThat(cluster.commit("north", null, edits)).isInstanceOf(Outcome.Committed.class);
+        north.cutPower();
+        north.start();
+        for (int id : List.of(MANY - 6, MANY - 5)) {
+            Edit again = new Edit.Insert(exam, Map.of(0, new Value.Int(id), 1, new Value.Int(4), 3, Value.NULL));
+            assertThat(cluster.commit("north", null, List.of(again))).isInstanceOf(Outcome.Committed.class);
+        }
+        assertThat(north.engine().status().changing()).isTrue();
+
+        String none = Values.text(Value.NULL);
+        List<String> expected = IntStream.range(0, MANY)
+                .mapToObj(id -> id
+                        + (id < MANY - 6
+                                ? " 5 9 7"
+                                : id < MANY - 4 ? " 4 9 " + none : id < MANY - 2 ? " 6 9 7" : " 5 9 " + none))
+                .toList();
+        assertThat(Set.copyOf(rows("north"))).isEqualTo(Set.copyOf(expected));
+        redefine(next, "east", "south");
+        assertThat(Set.copyOf(rows("north"))).isEqualTo(Set.copyOf(expected));
+        assertThat(north.engine().stepSeries()).isEqualTo(series);
+        assertThat(north.engine().held(null, 1)).isEmpty();
+
+        north.wipe();
+        north.start();
+        cluster.runUntilQuiet();
+        assertThat(Set.copyOf(rows("north"))).isEqualTo(Set.copyOf(expected));
+    }
+
+    @Test
+    void aDefaultChangesAgainBeforeItIsFilledIn() {
+        Host north = beginWithManyRows();
+        north.redefine(network(ALL, DEFAULTS, FROM_EAST + TO_SOUTH));
+        north.start();
+        cluster.runFor(3);
+        redefine(
+                network(ALL, ", term INTEGER NOT NULL DEFAULT 8, room INTEGER", FROM_EAST + TO_SOUTH),
+                "north",
+                "east",
+                "south");
+        assertThat(rows("north")).hasSize(MANY).allMatch(row -> row.endsWith(" 5 8 " + Values.text(Value.NULL)));
+    }
+
+    @Test
+    void aColumnIsAddedBeforeAnOldDefaultIsTakenBack() {
+        begin();
+        redefine(network(ALL, ", term INTEGER DEFAULT 8", FROM_EAST + TO_SOUTH), "east", "north", "south");
+        cluster.host("north").redefine(network(ALL, ", term INTEGER NOT NULL DEFAULT 9", FROM_EAST + TO_SOUTH));
+        cluster.host("north").start();
+        redefine(network(ALL, DEFAULTS, FROM_EAST + TO_SOUTH), "north", "east", "south");
+        assertThat(rows("north")).containsExactlyInAnyOrder("1 5 9 7", "2 6 9 7");
+    }
+
+    @Test
+    void aMappingReadsANewColumnWithoutAPauseAndWritesOneAfterIt() {
+        beginWithManyRows();
+        String onward =
+                "mapping b: north.exam(id: i, grade: g, term: t), t = 9 -> south.exam(id: i, grade: g, room: t + 1).";
+        Network next = network(ALL, DEFAULTS, FROM_EAST + onward);
+        assertThat(new Change(network(ALL, "", FROM_EAST + TO_SOUTH), next).rechecks())
+                .containsExactly("south");
+        redefine(next, "east", "north", "south");
+        assertThat(rows("south")).hasSize(MANY).allMatch(row -> row.endsWith(" 5 9 10"));
     }
 
     @Test
@@ -212,6 +302,25 @@ class ChangeOfDefinitionTest {
         cluster.runUntilQuiet();
     }
 
+    private Host beginWithManyRows() {
+        cluster.startAll();
+        for (String peer : List.of("east", "north")) {
+            List<Edit> edits = IntStream.range(0, MANY)
+                    .filter(id -> id % 2 == ALL.indexOf(peer))
+                    .<Edit>mapToObj(
+                            id -> new Edit.Insert(exam(peer), Map.of(0, new Value.Int(id), 1, new Value.Int(5))))
+                    .toList();
+            assertThat(cluster.commit(peer, null, edits)).isInstanceOf(Outcome.Committed.class);
+        }
+        cluster.runUntilQuiet();
+        return cluster.host("north");
+    }
+
+    private Table exam(String peer) {
+        return Objects.requireNonNull(
+                cluster.host(peer).tables().peer().tables().get("exam"));
+    }
+
     private void redefine(Network network, String... peers) {
         for (String peer : peers) {
             cluster.host(peer).redefine(network);
@@ -221,9 +330,7 @@ class ChangeOfDefinitionTest {
     }
 
     private void insert(String peer, int id, int grade) {
-        Table exam = Objects.requireNonNull(
-                cluster.host(peer).tables().peer().tables().get("exam"));
-        Edit edit = new Edit.Insert(exam, Map.of(0, new Value.Int(id), 1, new Value.Int(grade)));
+        Edit edit = new Edit.Insert(exam(peer), Map.of(0, new Value.Int(id), 1, new Value.Int(grade)));
         assertThat(cluster.commit(peer, null, List.of(edit))).isInstanceOf(Outcome.Committed.class);
     }
 

@@ -2,8 +2,10 @@ package org.crosswalk.lab.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +13,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.crosswalk.definition.DefinitionException;
 import org.crosswalk.lab.reference.Meaning;
 import org.crosswalk.lab.reference.Reference;
@@ -18,6 +22,7 @@ import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.lab.sim.Observer;
+import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.lab.simulation.script.Blueprint;
 import org.crosswalk.lab.simulation.script.Case;
@@ -26,13 +31,18 @@ import org.crosswalk.lab.simulation.script.Feature;
 import org.crosswalk.lab.simulation.script.Menu;
 import org.crosswalk.lab.simulation.script.RandomEdits;
 import org.crosswalk.log.Transaction;
+import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
 import org.crosswalk.network.Trust;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Status;
+import org.crosswalk.protocol.Step;
 import org.crosswalk.recovery.Change;
+import org.crosswalk.value.Type;
+import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 
 /** Random networks whose peers start over in the midst of edits and power cuts must end as the reference says. */
@@ -63,6 +73,13 @@ class RandomChangesTest {
     }
 
     @Test
+    void columnsWithDefaultsAreAddedUnderLoad() {
+        for (long seed = 0; seed < SEEDS; seed++) {
+            new Play(seed).addDefaults();
+        }
+    }
+
+    @Test
     void aDiskIsLostWhileAChangeIsFollowed() {
         for (long seed = 0; seed < SEEDS; seed++) {
             new Play(seed).changeAndWipe();
@@ -89,7 +106,12 @@ class RandomChangesTest {
             random = new SplittableRandom(seed);
             blueprint = Case.drawn(seed, new Menu(FEATURES, Set.of())).blueprint();
             whole = blueprint.read();
-            cluster = new Cluster(whole, seed, Timing.drawn(random), new Observer() {});
+            cluster = new Cluster(whole, seed, Timing.drawn(random), new Observer() {
+                @Override
+                public void stepped(String peer, Step step, Tables tables) {
+                    step.changes().forEach(change -> requireValues(change, "seed " + seed + " at " + peer));
+                }
+            });
             hosts = List.copyOf(cluster.hosts());
         }
 
@@ -159,6 +181,69 @@ class RandomChangesTest {
             }
         }
 
+        void addDefaults() {
+            cluster.startAll();
+            edit(15);
+            List<Table.Column> added = new ArrayList<>();
+            for (int round = 0; round < 3; round++) {
+                if (round == 1 && random.nextBoolean()) {
+                    added.set(0, column(0));
+                } else {
+                    added.add(column(added.size()));
+                }
+                Network next = withColumns(whole, added);
+                for (Host host : hosts) {
+                    redefine(host, next);
+                }
+                edit(10);
+                if (round == 2 || random.nextBoolean()) {
+                    settle(next);
+                }
+            }
+        }
+
+        private Table.Column column(int number) {
+            return new Table.Column(
+                    "added" + number,
+                    Type.of(Type.Kind.INTEGER),
+                    number % 2 == seed % 2,
+                    new Value.Int(random.nextInt(9)));
+        }
+
+        /** In every table. */
+        private static Network withColumns(Network network, List<Table.Column> columns) {
+            UnaryOperator<Table> widen = table -> new Table(
+                    table.name(),
+                    Stream.concat(table.columns().stream(), columns.stream()).toList(),
+                    table.key(),
+                    table.uniques(),
+                    table.foreignKeys(),
+                    table.checks(),
+                    table.indexes());
+            UnaryOperator<List<Mapping.Atom>> follow = atoms -> atoms.stream()
+                    .map(atom -> new Mapping.Atom(widen.apply(atom.table()), atom.terms()))
+                    .toList();
+            TreeMap<String, Peer> peers = new TreeMap<>(network.peers());
+            peers.replaceAll((name, peer) -> new Peer(
+                    name,
+                    peer.api(),
+                    peer.link(),
+                    new LinkedHashMap<>(Maps.transformValues(peer.tables(), widen::apply)),
+                    peer.trust()));
+            return new Network(
+                    peers,
+                    network.mappings().stream()
+                            .map(old -> new Mapping(
+                                    old.name(),
+                                    old.source(),
+                                    old.target(),
+                                    old.variables(),
+                                    follow.apply(old.body()),
+                                    old.conditions(),
+                                    follow.apply(old.head())))
+                            .toList());
+        }
+
         void restoreMany() {
             cluster.startAll();
             edit(6);
@@ -182,6 +267,16 @@ class RandomChangesTest {
                     edit(2);
                 }
                 settle(whole);
+            }
+        }
+
+        private static void requireValues(Step.Change change, String where) {
+            List<Value> row = Objects.requireNonNullElse(change.row(), List.of());
+            for (int i = 0; i < row.size(); i++) {
+                Table.Column column = change.table().columns().get(i);
+                assertThat(column.notNull() && column.name().startsWith("added") && row.get(i) instanceof Value.Null)
+                        .as("%s: NULL in %s", where, column.name())
+                        .isFalse();
             }
         }
 

@@ -6,12 +6,14 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.sql.syntax.SqlText;
+import org.crosswalk.value.Value;
 
 /**
  * The copy's schema. Columns are named by position and have no type, so SQLite converts nothing. The engine enforces
@@ -48,7 +50,18 @@ public final class Layout {
     }
 
     public static String addColumn(Table table, int position) {
-        return "ALTER TABLE " + name(table) + " ADD " + column(position);
+        return "ALTER TABLE " + name(table) + " ADD " + column(position) + " DEFAULT "
+                + constant(table.columns().get(position).defaultValue());
+    }
+
+    /** SQLite computes nothing but casts for the rows that are there, and would make a whole number of 1.0. */
+    private static String constant(Value value) {
+        return switch (Cells.encode(value)) {
+            case String text ->
+                "(CAST(x'" + HexFormat.of().formatHex(text.getBytes(StandardCharsets.UTF_8)) + "' AS TEXT))";
+            case Double number -> "(CAST('" + number + "' AS REAL))";
+            case null, default -> Cells.literal(value);
+        };
     }
 
     public static String name(Table table) {
