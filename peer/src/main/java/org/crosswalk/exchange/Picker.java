@@ -72,7 +72,9 @@ final class Picker {
             Lifetime life = counts.test(pass.gate) && !pass.has(Pass.ANCHORS)
                     ? Lifetime.of(pass.born, row.end(pass, row.news.size(), counts))
                     : Lifetime.NONE;
-            Lifetime unwanted = life.isEmpty() ? life : cover.unwanted(pass, life, candidates);
+            // A neighbour's binding may turn out to count only later. The pass's own echo must not then keep it wanted.
+            boolean isEarly = pass.born.isBefore(row.start(pass.advert));
+            Lifetime unwanted = life.isEmpty() || isEarly ? life : cover.unwanted(pass, life, candidates);
             if (!unwanted.isEmpty()) {
                 row.news.add(new News(pass.token, unwanted.start(0), world));
                 life = Lifetime.of(pass.born, unwanted.start(0));
