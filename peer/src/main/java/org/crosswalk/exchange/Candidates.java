@@ -26,10 +26,17 @@ public final class Candidates {
             Row row, List<Advert> adverts, Policy policy, Predicate<Gate> counts, Predicate<News> isHeard) {
         List<Candidate> candidates = new ArrayList<>(row.adverts.size());
         Map<Entry, Candidate> byEntry = HashMap.newHashMap(row.adverts.size());
+        // One item may end many adverts, and the test may have to search the row.
+        Time[] heard = new Time[row.news.size()];
         boolean hasMarkers = false;
         for (Advert advert : adverts) {
             Time start = row.start(advert);
-            Time end = row.earliest(row.ends(advert), row.news.size(), isHeard);
+            Time end = Time.NEVER;
+            for (int i : row.ends(advert)) {
+                News news = row.news.get(i);
+                heard[i] = heard[i] != null ? heard[i] : isHeard.test(news) ? news.at() : Time.NEVER;
+                end = end.min(heard[i]);
+            }
             if (start.isBefore(end) && counts.test(advert.gate)) {
                 Candidate candidate = byEntry.computeIfAbsent(advert.entry, Candidate::new);
                 if (candidate.adverts.isEmpty()) {

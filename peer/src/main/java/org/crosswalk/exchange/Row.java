@@ -214,20 +214,19 @@ public final class Row {
 
     /** When the advert ends, by the news that the test lets through. */
     Time end(Advert advert, Predicate<Gate> counts) {
-        return earliest(ends(advert), news.size(), item -> counts.test(item.gate()));
+        return earliest(ends(advert), news.size(), counts);
     }
 
     /** When the pass ends, by the first {@code among} news and of those only what the test lets through. */
     Time end(Pass pass, int among, Predicate<Gate> counts) {
-        return earliest(ends(pass), among, item -> counts.test(item.gate()));
+        return earliest(ends(pass), among, counts);
     }
 
-    /** The earliest time of the news at these positions that is among the first so many, and passes the test. */
-    Time earliest(int[] positions, int among, Predicate<News> counts) {
+    private Time earliest(int[] positions, int among, Predicate<Gate> counts) {
         Time end = Time.NEVER;
         for (int i = 0; i < positions.length && positions[i] < among; i++) {
             News item = news.get(positions[i]);
-            end = item.at().isBefore(end) && counts.test(item) ? item.at() : end;
+            end = item.at().isBefore(end) && counts.test(item.gate()) ? item.at() : end;
         }
         return end;
     }
