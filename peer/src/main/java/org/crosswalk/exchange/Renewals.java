@@ -58,7 +58,9 @@ public final class Renewals {
                             .anyMatch(advert -> outlives(
                                     row,
                                     advert,
-                                    advert.bornIn().equals(lastBorn) && !isRenewed(row, advert) ? isFinal : counts))) {
+                                    advert.bornIn().equals(lastBorn) && !isRenewed(row, advert, mayFill)
+                                            ? isFinal
+                                            : counts))) {
                 expected.add(candidate.entry);
             }
         }
@@ -127,9 +129,10 @@ public final class Renewals {
     }
 
     /** Whether the same has come since by the same route, so that nothing more is to be awaited for it. */
-    private static boolean isRenewed(Row row, Advert old) {
+    private static boolean isRenewed(Row row, Advert old, Predicate<Gate> mayFill) {
         return row.adverts.subList(row.adverts.indexOf(old) + 1, row.adverts.size()).stream()
-                .anyMatch(advert -> saysTheSame(old, advert) && advert.route.equals(old.route));
+                .anyMatch(advert ->
+                        saysTheSame(old, advert) && advert.route.equals(old.route) && mayFill.test(advert.gate));
     }
 
     private static boolean isReplaced(Row row, int known, News item) {

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.crosswalk.completion.Limits;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Timing;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -44,6 +45,12 @@ class StormTest {
     @MethodSource("seeds")
     void nothingFlickersOrShowsInParts(long seed, @TempDir Path folder) throws IOException {
         play(new VirtualWeek(folder, PEERS, 4_000, 250, seed), seed, false);
+    }
+
+    /** A hidden advert, born after the end, was taken for the replacement of a row whose delete still waited. */
+    @Test
+    void aRowStaysUntilItsDeleteShows(@TempDir Path folder) throws IOException {
+        nothingFlickersOrShowsInParts(51_141, folder);
     }
 
     /** A fault then falls between the messages of one transaction, and much is done in jobs. */
