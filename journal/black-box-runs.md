@@ -1,6 +1,6 @@
 # The runs before the last
 
-[The manual](../docs/faults.md) has the method and the latest figures. These are the earlier ones, each a single run. **All failed.**
+[The manual](../docs/faults.md) has the method and the latest figures. These are the earlier ones, each a single run. **All failed before ef551ba.**
 
 ## Three machines
 
@@ -16,9 +16,21 @@ A run before these, at 8d59193, is under [refusals](auditing-grading-week.md#ref
 | 3b26586 | 370 s | 0 | 6 | 373 | 37, 1 | names became placeholders downstream of a wiped peer |
 | 7bc57ad | 520 s | **2** | 8 | 273 | 59, 0 | a grade stayed `arriving` at a peer that had never been stopped |
 | ca5469d | 530 s | 0 | 5 | 82 | 88, 0 | a recovered peer's first read still lacked 19 values |
+| c6c38b7 | 550 s | 0 | 3 | in 22 cells | 51, 1 | rows vanished or took an earlier value while a backlog arrived |
+| a603f41 | 395 s | 0 | 0 | 4 | 0, 0 | a recovered peer's first read lacked an enrolment; on a ring, a name was a placeholder for 9 s |
+| 11d3d2d | 660 s | 0 | 2 | 159 | 0, 1 | a hub took back 74 cells for 5 s, rows from the load among them, a second after a wiped peer on their route was ready. Another peer took back a whole sheet for 3 s. The name again |
+| ef551ba | 475 s | 0 | 0 | 0 | 0, 0 | passed |
+| 3be33af | 450 s | 0 | 0 | 0 | 0, 0 | passed |
 
 A cell that goes back and returns counts as two changes. The same cells went wrong from run to run, although the timing differed, which pointed to the data rather than to races.
 The nodes' processors are shared, so the times to rest do not compare commits.
+
+The run at 11d3d2d was the slowest and much worse than the one before it. Its load took 266 s instead of 81 s, but on one machine the two commits loaded 50,000 rows in 42 s each,
+so the nodes were the likely cause. No later run was as slow, so their passing does not prove that its two large events are mended. Its one unnamed delivery was the audit's
+mistake: a change of faculty that showed only on exams entered after it.
+
+The peers that the faults hit were not recorded before a603f41, and may have been others. Since that run the audit also judges an origin's order and own edits, by listing the holds with each read.
+In virtual time that check first gave a false alarm, because it asked an engine that was a step ahead of its readers. A real peer answers only once that step is on disk.
 
 ## One machine
 
@@ -27,6 +39,10 @@ The nodes' processors are shared, so the times to rest do not compare commits.
 | `week --peers 24 --rows 60000 --rate 200 --audit --offline 10 --seconds 300` | 6e9e6e3 | 14 of 6,215 deliveries were split, and 1,251 changes went back |
 | the same with `--mishaps 10 --seconds 120` | 8a62f6c | 1 of 2,519 deliveries was split |
 | `faults --peers 8 --seconds 90` | 8a62f6c | a wiped peer's sheets went back to old states downstream |
+| the same, on three cores | c6c38b7 | a sheet took 15 s to a neighbour that had just returned |
+| `week` with `--mishaps 10`, on four cores | c6c38b7 | 7 cells went back, and 17 deliveries were named early |
+| the same on two cores of a busy machine | 4eafb32 | no verdict: half of the answers took over 4 s, and the driver gave up on a recovery after 90 s |
+| both, on eight cores each | 3be33af | passed |
 
 ## Virtual time
 
@@ -35,10 +51,11 @@ The nodes' processors are shared, so the times to rest do not compare commits.
 | 3b26586 | 79, 16 of 70,000 from 2,000,000 | 50, from 200,000 | honest frames were refused as malformed; a transaction that was being admitted was not listed as held |
 | b904a2b | 145, 8 of 100,000 from 2,100,000 | 75, from 220,000 | a wiped peer's first read had sheets without their grades |
 | 00b6afa | 114, 16 of 100,000 from 2,200,000 | 51, from 230,000 | nothing |
+| c6c38b7 | 94, 12 of 100,000 from 3,000,000 | 11, from 300,000 | |
 
 The first stopped short because three batches hung: the time limit counted only calls of the engine, and large work had moved into jobs.
 
-The later two include 29 and 31 lost edits that were the simulator's own mistake: it picked the edits that a wipe may lose by their stamps, and a clock had gone back.
+The second and third include 29 and 31 lost edits that were the simulator's own mistake: it picked the edits that a wipe may lose by their stamps, and a clock had gone back.
 The first guess, that status counted too few, was wrong. The faults in the last column came with changes made for something else, and the fixed seeds of the tests are too few to show one case in 3,000.
 The virtual fault test shows in three minutes on 32 cores much of what takes a quarter of an hour on three machines.
 
