@@ -22,6 +22,7 @@ Every fault in exchange was a saving that is right for the values, but not for t
 | A row archived the first adverts of a spell | How a spell began decides whether its entry is free and forceful. | Twins go together, and a late entry keeps its rivals |
 | A row archived news that ended none of its adverts | A late advert rested on that token, and was passed on. When its news followed, the archive had it already, so nobody was told. | Archived tokens are listed in the store, and looked up |
 | A pass was kept while any advert of its entry lived | A neighbour's binding can turn out to count only later, and no token says so. The pass's own echo then kept it. | A pass ends if it is earlier than its own advert |
+| Screening closed a gate again by the position of its news | Screening may fetch archived news, which goes in front. Another item was overwritten, and a deleted row came back for good. | The position counts from the end |
 | An export dropped a derivation that an earlier one restates | A contradiction between them lets the later one pass. | Kept while contradicted |
 | The same, for an entry that had passed before | It goes on under any shadow, so it needs the derivation that takes over. | Never dropped for a shadow once it has passed |
 

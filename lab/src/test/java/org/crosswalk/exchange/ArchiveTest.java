@@ -53,6 +53,24 @@ class ArchiveTest {
         assertThat(receive(TIMES + 1, 1).get("far")).flatMap(Delivery::adverts).isEmpty();
     }
 
+    @Test
+    void closingGatesAgainAfterAThawLosesNoNews() {
+        for (int time = 1; time <= TIMES; time++) {
+            receive(time, time);
+        }
+        Stamp late = new Stamp(1_000L * (TIMES + 1), Ids.of("home"));
+        News end = new News(TIMES, new Time(late, 0), Gate.of(late, List.of()));
+        exchange.receive(late, List.of(new Delivery(row, List.of(), List.of(end))));
+
+        Rows.Opened opened = rows.open(row, _ -> true);
+        assertThat(rows.thaw(row)).isTrue();
+        opened.closing().forEach(Runnable::run);
+
+        List<News> news = rows.get(row).news;
+        assertThat(news).map(News::token).doesNotHaveDuplicates().hasSize(TIMES + 1);
+        assertThat(news).filteredOn(item -> !item.gate().visible()).containsExactly(news.getLast());
+    }
+
     /** Ends the last insert, and brings another that rests on the token. */
     private Map<String, List<Delivery>> receive(int time, long token) {
         Stamp stamp = new Stamp(1_000L * time, Ids.of("home"));

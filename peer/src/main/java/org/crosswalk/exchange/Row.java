@@ -236,6 +236,13 @@ public final class Row {
         return endings;
     }
 
+    /** Gives an item of news another gate, and returns how to undo that. Archived news may be put in front of it meanwhile. */
+    Runnable putBehind(int position, Gate gate) {
+        News item = news.set(position, news.get(position).behind(gate));
+        int fromEnd = news.size() - position;
+        return () -> news.set(news.size() - fromEnd, item);
+    }
+
     /** Drops news, which must not be from the current round unless it ends no pass. */
     void forget(Predicate<News> isDropped) {
         int dropped = (int) news.subList(0, oldNews).stream().filter(isDropped).count();

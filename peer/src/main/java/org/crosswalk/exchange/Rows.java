@@ -143,9 +143,7 @@ public final class Rows {
             if (!item.gate().visible() && mayOpen.test(item.gate())) {
                 opened.carriers().add(item.gate().carrier());
                 opened.named().add(item.at().stamp());
-                int position = i;
-                opened.closing().add(() -> row.news.set(position, item));
-                row.news.set(i, item.behind(item.gate().opened(seals)));
+                opened.closing().add(row.putBehind(i, item.gate().opened(seals)));
             }
         }
         // News that takes something back from the first time on names no transaction.

@@ -139,9 +139,7 @@ public final class Swaps {
             if (needsRepairAndMore(item.gate())
                     && !item.at().equals(Time.FIRST)
                     && twins(row, item).anyMatch(old -> old.gate().visible())) {
-                int position = i;
-                undoing.add(() -> row.news.set(position, item));
-                rows.change(id).news.set(i, item.behind(repairsOf(item.gate())));
+                undoing.add(rows.change(id).putBehind(i, repairsOf(item.gate())));
             }
         }
         return undoing;
