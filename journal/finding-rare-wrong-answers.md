@@ -52,3 +52,8 @@ timing changes. So a shrunk case is now kept as text and replayed under many see
 | An export took a derivation for a repeat, although its copy was behind the gate of another transaction that had brought the same news first. | A repeat is dropped only if the copy opens no later. | `ExportsTest` |
 
 For the first we tried ignoring only the inserts whose end shows. That mended one seed, and the next had an insert that lasts. Asking for an outage, and not for screening, was wrong too: a transaction can stay parked after one, and a deleted row then came back.
+
+## Unsolved
+
+An alias notes from when a neighbour's bindings count (`Row.heardFrom`), and that time has no gate. If an unsealed transaction sets it, the passes that follow are still picked as an earlier one's, and show with it. Seed 21034229 at 1305993
+shrinks to four peers and two edits of one row, with no fault, and fails under a quarter of all timings. The final tables are right. The time needs a gate, as adverts and news have. Seed 20012429 at f937073 fails the same checker, and is not traced.
