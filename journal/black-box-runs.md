@@ -1,6 +1,6 @@
 # The runs before the last
 
-[The manual](../docs/faults.md) has the method and the latest figures. These are the earlier ones, each a single run. **All failed before ef551ba.**
+[The manual](../docs/faults.md) has the method and the latest figures. These are the earlier ones, each a single run. All on three machines failed.
 
 ## Three machines
 
@@ -19,14 +19,12 @@ A run before these, at 8d59193, is under [refusals](auditing-grading-week.md#ref
 | c6c38b7 | 550 s | 0 | 3 | in 22 cells | 51, 1 | rows vanished or took an earlier value while a backlog arrived |
 | a603f41 | 395 s | 0 | 0 | 4 | 0, 0 | a recovered peer's first read lacked an enrolment; on a ring, a name was a placeholder for 9 s |
 | 11d3d2d | 660 s | 0 | 2 | 159 | 0, 1 | a hub took back 74 cells for 5 s, rows from the load among them, a second after a wiped peer on their route was ready. Another peer took back a whole sheet for 3 s. The name again |
-| ef551ba | 475 s | 0 | 0 | 0 | 0, 0 | passed |
-| 3be33af | 450 s | 0 | 0 | 0 | 0, 0 | passed |
 
 A cell that goes back and returns counts as two changes. The same cells went wrong from run to run, although the timing differed, which pointed to the data rather than to races.
 The nodes' processors are shared, so the times to rest do not compare commits.
 
 The run at 11d3d2d was the slowest and much worse than the one before it. Its load took 266 s instead of 81 s, but on one machine the two commits loaded 50,000 rows in 42 s each,
-so the nodes were the likely cause. No later run was as slow, so their passing does not prove that its two large events are mended. Its one unnamed delivery was the audit's
+so the nodes were the likely cause. No later run was as slow, so none proves that its two large events are mended. Its one unnamed delivery was the audit's
 mistake: a change of faculty that showed only on exams entered after it.
 
 The peers that the faults hit were not recorded before a603f41, and may have been others. Since that run the audit also judges an origin's order and own edits, by listing the holds with each read.
@@ -52,6 +50,7 @@ In virtual time that check first gave a false alarm, because it asked an engine 
 | b904a2b | 145, 8 of 100,000 from 2,100,000 | 75, from 220,000 | a wiped peer's first read had sheets without their grades |
 | 00b6afa | 114, 16 of 100,000 from 2,200,000 | 51, from 230,000 | nothing |
 | c6c38b7 | 94, 12 of 100,000 from 3,000,000 | 11, from 300,000 | |
+| f937073 | 37, 8 of 100,000 from 20,000,000 | | 34 were too slow. In one a deleted row came back for good, which 1305993 mends |
 
 The first stopped short because three batches hung: the time limit counted only calls of the engine, and large work had moved into jobs.
 
