@@ -23,7 +23,7 @@ paths:
               additionalProperties: false
               properties:
                 id: {type: [string, "null"], minLength: 1, maxLength: 1000}
-                edits: {type: array, minItems: 1, maxItems: 100000, items: {$ref: "#/components/schemas/Edit"}}
+                edits: {type: array, minItems: 1, maxItems: 200000, description: Up to 100000 expects and as many other edits., items: {$ref: "#/components/schemas/Edit"}}
       responses:
         "200":
           description: The edits are on disk.
@@ -35,6 +35,43 @@ paths:
                 properties:
                   transaction: {type: string}
                   stamp: {type: string}
+                  generated:
+                    type: array
+                    description: The ids that the peer has made, if any.
+                    items:
+                      type: object
+                      required: [edit, table, row]
+                      properties:
+                        edit: {type: integer, description: The place of the edit in the request, minimum: 0}
+                        table: {type: string}
+                        row: {$ref: "#/components/schemas/Cells"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ids:
+    post:
+      operationId: reserveIds
+      summary: Get ids for a generated column before the commit
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [table, column]
+              additionalProperties: false
+              properties:
+                table: {type: string}
+                column: {type: string}
+                count: {type: integer, minimum: 1, maximum: 10000, default: 1}
+      responses:
+        "200":
+          description: Ids that nobody else is given.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ids]
+                properties:
+                  ids: {type: array, items: {type: [integer, string]}}
         default: {$ref: "#/components/responses/Error"}
   /v1/query:
     post:
@@ -295,6 +332,15 @@ components:
             op: {enum: [insert, upsert]}
             table: {type: string}
             row: {$ref: "#/components/schemas/Cells"}
+            overriding: {type: boolean, description: An insert may give a value to a column that is GENERATED ALWAYS.}
+        - type: object
+          required: [op, table, key, row]
+          additionalProperties: false
+          properties:
+            op: {const: expect}
+            table: {type: string}
+            key: {$ref: "#/components/schemas/Cells"}
+            row: {$ref: "#/components/schemas/Row"}
         - type: object
           required: [op, table, key, set]
           additionalProperties: false
@@ -392,6 +438,7 @@ components:
                     type: {type: string}
                     not_null: {type: boolean}
                     default: {$ref: "#/components/schemas/Value"}
+                    generated: {enum: [identity, identity_always, uuid]}
         peers: {$ref: "#/components/schemas/Names"}
         apis: {type: object, description: Each peer's address., additionalProperties: {type: string}}
         mappings:

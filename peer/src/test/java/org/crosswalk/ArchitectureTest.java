@@ -24,6 +24,7 @@ class ArchitectureTest {
                     "protocol",
                     "store",
                     "plan",
+                    "request",
                     "log",
                     "exchange",
                     "completion",

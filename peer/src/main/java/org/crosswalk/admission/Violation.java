@@ -3,13 +3,10 @@ package org.crosswalk.admission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.ValueException;
-import org.crosswalk.value.Values;
 
 /** A broken constraint, in the words that both a refusal and a hold use. */
 public record Violation(Reason reason, List<Integer> columns, String message) {
@@ -95,10 +92,7 @@ public record Violation(Reason reason, List<Integer> columns, String message) {
 
     /** Such as {@code exam(student = 7, course = 'L101')}. */
     public static String describe(Relation relation, List<Integer> columns, List<Value> values) {
-        return IntStream.range(0, columns.size())
-                .mapToObj(
-                        i -> relation.table().columns().get(columns.get(i)).name() + " = " + Values.text(values.get(i)))
-                .collect(Collectors.joining(", ", relation.table().name() + "(", ")"));
+        return relation.table().describe(columns, values);
     }
 
     private static boolean fails(Table.Check check, Value[] slots) {

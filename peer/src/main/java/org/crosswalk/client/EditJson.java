@@ -20,6 +20,9 @@ public final class EditJson {
         switch (edit) {
             case Edit.Insert(var table, var cells) -> {
                 out.writeStringField("op", "insert");
+                if (!table.overriddenIds(cells).isEmpty()) {
+                    out.writeBooleanField("overriding", true);
+                }
                 ValueJson.writeCells(out, "row", table, cells);
             }
             case Edit.Upsert(var table, var cells) -> {
@@ -34,6 +37,16 @@ public final class EditJson {
             case Edit.Delete(var table, var key) -> {
                 out.writeStringField("op", "delete");
                 writeKey(out, table, key);
+            }
+            case Edit.Expect(var table, var key, var cells) -> {
+                out.writeStringField("table", table.name());
+                out.writeStringField("op", "expect");
+                writeKey(out, table, key);
+                if (cells == null) {
+                    out.writeNullField("row");
+                } else {
+                    ValueJson.writeCells(out, "row", table, cells);
+                }
             }
             case Edit.Undo(var transaction, var table, var key) -> {
                 out.writeStringField("op", "undo");

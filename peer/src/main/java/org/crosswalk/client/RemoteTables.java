@@ -25,6 +25,9 @@ import org.crosswalk.protocol.Step;
 public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
     public static final int MAX_EDITS = 100_000;
 
+    /** How many ids one call reserves, which keeps the peer's turn short. */
+    public static final int MAX_IDS = 10_000;
+
     private static final Duration PAUSE = Duration.ofMillis(250);
 
     public RemoteTables(Peer peer, PeerClient client) {

@@ -19,11 +19,9 @@ final class ColumnReader {
         Value defaultValue = null;
         for (DefinitionParser.ColumnConstraintContext constraint : tree.columnConstraint()) {
             notNull |= constraint.NOT() != null;
-            if (constraint.AUTOINCREMENT() != null) {
-                problems.add(TypeNames.noNumbering(constraint.getStop()));
-            } else if (constraint.DEFAULT() != null && defaultValue != null) {
+            if (constraint.DEFAULT() != null && defaultValue != null) {
                 problems.add(new Mistake(constraint, "column " + name + " has a second DEFAULT"));
-            } else if (constraint.DEFAULT() != null) {
+            } else if (constraint.DEFAULT() != null && Generators.calledBy(constraint.value()) == null) {
                 try {
                     defaultValue = defaultValue(constraint.value(), name, type);
                 } catch (Mistake mistake) {

@@ -1,8 +1,10 @@
 package org.crosswalk.definition;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.crosswalk.definition.syntax.DefinitionParser;
@@ -24,6 +26,7 @@ final class TableDraft {
     private final Set<List<Integer>> indexes = new LinkedHashSet<>();
     private final List<Table.Check> checks = new ArrayList<>();
     private final List<Reference> references = new ArrayList<>();
+    private final Map<Integer, Table.Generator> generators = new HashMap<>();
     private List<Integer> key = List.of();
     private boolean keyDeclared;
     private boolean hasAllColumns = true;
@@ -57,10 +60,25 @@ final class TableDraft {
         }
         List<Integer> position = List.of(columns.size());
         columns.add(column);
+        problems.attempt(() -> setGenerator(position.getFirst(), Generators.of(tree, column)));
         for (DefinitionParser.ColumnConstraintContext constraint : tree.columnConstraint()) {
             keyDeclared |= constraint.PRIMARY() != null;
             rules.add(() -> rule(constraint, position));
         }
+    }
+
+    private void setGenerator(int position, Table.@Nullable Generator generator) {
+        if (generator != null) {
+            generators.put(position, generator);
+        }
+        if (generator != null && generator != Table.Generator.UUID) {
+            forbidNull(position);
+        }
+    }
+
+    private void forbidNull(int position) {
+        Table.Column column = columns.get(position);
+        columns.set(position, new Table.Column(column.name(), column.type(), true, column.defaultValue()));
     }
 
     void readRules() {
@@ -94,10 +112,7 @@ final class TableDraft {
                     "table " + name + " has a second PRIMARY KEY; for a key of two columns, write PRIMARY KEY (a, b)");
         }
         key = positions;
-        for (int position : key) {
-            Table.Column column = columns.get(position);
-            columns.set(position, new Table.Column(column.name(), column.type(), true, column.defaultValue()));
-        }
+        key.forEach(this::forbidNull);
     }
 
     void addIndex(List<Integer> positions, boolean unique) {
@@ -140,7 +155,8 @@ final class TableDraft {
                 uniques.stream().filter(unique -> !unique.equals(key)).toList(),
                 foreignKeys.stream().distinct().toList(),
                 List.copyOf(checks),
-                List.copyOf(indexes));
+                List.copyOf(indexes),
+                Map.copyOf(generators));
     }
 
     String name() {

@@ -1,6 +1,7 @@
 package org.crosswalk.definition;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.antlr.v4.runtime.Token;
@@ -12,12 +13,15 @@ import org.jspecify.annotations.Nullable;
 /** The names by which SQL's dialects know the seven types. */
 final class TypeNames {
     private static final Map<String, Kind> KINDS = new HashMap<>();
+    private static final List<String> SERIALS =
+            List.of("SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL2", "SERIAL4", "SERIAL8");
 
     static {
+        SERIALS.forEach(name -> aliases(Kind.INTEGER, name));
         aliases(Kind.INTEGER, "INTEGER", "INT", "BIGINT", "SMALLINT", "TINYINT", "MEDIUMINT", "INT2", "INT4", "INT8");
         aliases(Kind.REAL, "REAL", "FLOAT", "DOUBLE", "FLOAT4", "FLOAT8");
         aliases(Kind.DECIMAL, "DECIMAL", "NUMERIC", "DEC", "NUMBER");
-        aliases(Kind.TEXT, "TEXT", "VARCHAR", "CHAR", "CHARACTER", "NVARCHAR", "NCHAR", "VARCHAR2", "CLOB");
+        aliases(Kind.TEXT, "TEXT", "VARCHAR", "CHAR", "CHARACTER", "NVARCHAR", "NCHAR", "VARCHAR2", "CLOB", "UUID");
         aliases(Kind.BOOLEAN, "BOOLEAN", "BOOL");
         aliases(Kind.DATE, "DATE");
         aliases(Kind.TIMESTAMP, "TIMESTAMP", "TIMESTAMPTZ", "DATETIME");
@@ -33,9 +37,6 @@ final class TypeNames {
 
     static Kind kind(Token word) {
         String name = word.getText().toUpperCase(Locale.ROOT);
-        if (name.endsWith("SERIAL")) {
-            throw noNumbering(word);
-        }
         Kind kind = KINDS.get(name);
         if (kind == null) {
             throw Mistake.unknown(word.getLine(), "type", word.getText(), "", KINDS.keySet());
@@ -43,11 +44,8 @@ final class TypeNames {
         return kind;
     }
 
-    static Mistake noNumbering(Token word) {
-        return new Mistake(
-                word.getLine(),
-                word.getText()
-                        + " is not supported: a peer does not number rows. Use INTEGER, and give each row its id");
+    static boolean isSerial(TypeNameContext name) {
+        return SERIALS.contains(name.getStart().getText().toUpperCase(Locale.ROOT));
     }
 
     /** A size on any other kind, as in INT(11) or TIMESTAMP(3), limits nothing. */

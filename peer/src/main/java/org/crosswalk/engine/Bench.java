@@ -12,13 +12,18 @@ import org.crosswalk.admission.Tables;
 import org.crosswalk.completion.Cleared;
 import org.crosswalk.completion.Gates;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Author;
 import org.crosswalk.log.Log;
 import org.crosswalk.log.RefusedException;
 import org.crosswalk.log.Transaction;
+import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.request.IdMaker;
+import org.crosswalk.request.Intake;
+import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,16 +46,28 @@ record Bench(
     }
 
     /** Runs and admits a client's edits, unless they are refused or were committed before. */
-    Prepared prepare(@Nullable String id, List<Edit> edits, Stamp stamp) {
-        Outcome earlier = Log.answerTo(id, parts);
+    Prepared prepare(@Nullable String id, List<Edit> edits, IdMaker ids, Stamp stamp) {
+        Outcome earlier = Log.answerTo(id, edits, parts);
         if (earlier != null) {
             return new Prepared.Answer(earlier);
         }
+        return switch (Intake.of(id, edits, this::visible, ids, parts.batch())) {
+            case Intake.Refused(var refusal) -> new Prepared.Answer(refusal);
+            case Intake.Accepted request -> prepare(request, stamp);
+        };
+    }
+
+    @Nullable
+    List<Value> visible(Table table, List<Value> key) {
+        return table.widen(tables.get(RowId.of(parts.catalogue().relation(self, table.name()), key)));
+    }
+
+    private Prepared prepare(Intake.Accepted request, Stamp stamp) {
         record Run(Exchange.Result exchanged, Showing showing) {}
         AtomicReference<Run> last = new AtomicReference<>();
         Transaction transaction;
         try {
-            transaction = new Author(self, parts, tables, admission).apply(edits, stamp, own -> {
+            transaction = new Author(self, parts, tables, admission).apply(request.edits(), stamp, own -> {
                 Exchange.Result exchanged = exchange.commit(stamp, own.byRow());
                 Gates.Opening opening = gates.openOwn(stamp, exchanged.arrivals());
                 Admission.Result admitted = admission.admit(opening.rows(), opening.released());
@@ -63,7 +80,8 @@ record Bench(
         Run run = requireNonNull(last.get());
         return new Prepared.Commit(
                 stamp,
-                Log.encode(transaction, id, parts.catalogue()),
+                request,
+                Log.encode(transaction, request.memo(), parts.catalogue()),
                 run.exchanged().outgoing(),
                 run.exchanged().amendments(),
                 run.showing());

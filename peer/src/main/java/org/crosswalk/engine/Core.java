@@ -21,6 +21,7 @@ import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Log;
+import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
@@ -28,8 +29,10 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.recovery.Recovery;
+import org.crosswalk.request.IdMaker;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Store;
+import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a peer, opened on its store. They are all opened anew when the peer starts over. */
@@ -49,6 +52,7 @@ final class Core {
     final Usher usher;
 
     private final Bench bench;
+    private final IdMaker ids;
     private final Stamp blank;
     private final List<Step> shown = new ArrayList<>();
 
@@ -68,6 +72,7 @@ final class Core {
         usher = new Usher(bench, gatekeeper, foreman, this::addStep);
         completion = new Completion(self, parts, exchange.sightings(), this::receive, gatekeeper, limits);
         log = new Log(parts, start.nonce());
+        ids = new IdMaker(self, catalogue.network().peers().keySet(), start.peerKey(), start.nonce());
         blank = Unstamped.blank(parts.policy().self(), start.nonce());
         steps = new Steps(batch, catalogue, self, start.nonce());
         recovery = new Recovery(start, new Recovery.Parts(parts, exchange, completion, gatekeeper, log, admission));
@@ -81,7 +86,8 @@ final class Core {
         foreman.submit(
                 edits.size(),
                 on -> {
-                    Prepared prepared = on.prepare(id, edits, on.isBranch() ? blank : log.draw(wallMs.getAsLong()));
+                    Prepared prepared =
+                            on.prepare(id, edits, ids, on.isBranch() ? blank : log.draw(wallMs.getAsLong()));
                     return on.isBranch() && prepared instanceof Prepared.Commit commit
                             ? Unstamped.of(commit)
                             : prepared;
@@ -89,13 +95,17 @@ final class Core {
                 prepared -> answer.accept(
                         switch (prepared) {
                             case Prepared.Answer(Outcome outcome) -> outcome;
-                            case Prepared.Commit commit -> publish(id, commit, false);
+                            case Prepared.Commit commit -> publish(commit, false);
                             case Unstamped job -> {
                                 Prepared.Commit commit = job.stamp(log.draw(wallMs.getAsLong()), batch);
                                 admission.forget();
-                                yield publish(id, commit, true);
+                                yield publish(commit, true);
                             }
                         }));
+    }
+
+    List<Value> reserveIds(Table table, int column, int count) {
+        return ids.reserve(table, column, count, bench::visible, batch);
     }
 
     void show(Gates.@Nullable Opening opening) {
@@ -111,8 +121,8 @@ final class Core {
         return taken;
     }
 
-    private Outcome publish(@Nullable String id, Prepared.Commit commit, boolean wasJob) {
-        Outcome outcome = log.append(commit.stamp(), id, commit.page());
+    private Outcome publish(Prepared.Commit commit, boolean wasJob) {
+        Outcome outcome = log.append(commit.stamp(), commit.request(), commit.page());
         completion.commit(commit.stamp(), commit.outgoing(), commit.amendments());
         gatekeeper.commit(commit.stamp(), commit.showing().closed());
         addStep(wasJob ? usher.complete(commit.showing(), commit.stamp()) : commit.showing());

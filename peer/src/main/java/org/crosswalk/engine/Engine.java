@@ -81,6 +81,11 @@ public final class Engine {
         submissions.add(new Submission(request, id, edits));
     }
 
+    /** New ids for a generated column. The store notes them with the next turn. */
+    public List<Value> reserveIds(Table table, int column, int count) {
+        return core.reserveIds(table, column, count);
+    }
+
     /** A new connection, with a number never used before, replaces any older one to this neighbour. */
     public void connected(String neighbour, long connection) {
         connections.put(neighbour, connection);

@@ -17,6 +17,7 @@ import org.crosswalk.exchange.Gate;
 import org.crosswalk.exchange.Reader;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Writer;
+import org.crosswalk.request.Intake;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -28,7 +29,12 @@ import org.crosswalk.store.Encoder;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Unstamped(
-        Stamp blank, byte[] page, Map<String, List<byte[]>> outgoing, List<Amendment> amendments, Showing showing)
+        Stamp blank,
+        Intake.Accepted request,
+        byte[] page,
+        Map<String, List<byte[]>> outgoing,
+        List<Amendment> amendments,
+        Showing showing)
         implements Prepared {
     private static final int DELIVERIES_PER_PIECE = 100;
 
@@ -45,7 +51,8 @@ record Unstamped(
                         Lists.partition(deliveries, DELIVERIES_PER_PIECE).stream()
                                 .map(Unstamped::encode)
                                 .toList()));
-        return new Unstamped(commit.stamp(), commit.page(), outgoing, commit.amendments(), commit.showing());
+        return new Unstamped(
+                commit.stamp(), commit.request(), commit.page(), outgoing, commit.amendments(), commit.showing());
     }
 
     /** Fills in the stamp, here and in the batch that has just taken over the job's writes. */
@@ -62,7 +69,7 @@ record Unstamped(
                     pieces.stream().flatMap(piece -> decode(piece).stream()).toList());
         });
         return new Prepared.Commit(
-                stamp, page, deliveries, amendments, showing(any -> any.equals(blank) ? stamp : any));
+                stamp, request, page, deliveries, amendments, showing(any -> any.equals(blank) ? stamp : any));
     }
 
     private Showing showing(UnaryOperator<Stamp> fill) {

@@ -46,6 +46,7 @@ public final class Api {
         InquiryEndpoints inquiry = new InquiryEndpoints(network, name, keeper);
         return List.of(
                 new Route("POST", "/v1/transactions", WRITE, state.whenReady(new CommitEndpoint(peer, keeper))),
+                new Route("POST", "/v1/ids", WRITE, state.whenReady(new IdsEndpoint(peer, keeper))),
                 new Route("POST", "/v1/query", READ, state.whenReady(new QueryEndpoint(peer, keeper))),
                 new Route("GET", "/v1/changes", READ, state.whenReady(new ChangesEndpoint(peer, keeper))),
                 new Route("GET", "/v1/held", READ, state.whenReady(state::held)),

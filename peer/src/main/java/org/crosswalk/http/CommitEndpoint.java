@@ -1,10 +1,18 @@
 package org.crosswalk.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.crosswalk.driver.Keeper;
+import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.value.Value;
 
 /** {@code POST /v1/transactions}. */
 final class CommitEndpoint implements Route.Endpoint {
@@ -40,9 +48,29 @@ final class CommitEndpoint implements Route.Endpoint {
                     out.writeStartObject();
                     out.writeStringField("transaction", committed.transaction());
                     out.writeStringField("stamp", committed.stamp());
+                    if (!committed.generated().isEmpty()) {
+                        writeGenerated(out, committed.generated(), transaction.edits());
+                    }
                     out.writeEndObject();
                 });
             }
         });
+    }
+
+    private static void writeGenerated(JsonGenerator out, List<Outcome.Generated> generated, List<Edit> edits)
+            throws IOException {
+        Map<Integer, Map<Integer, Value>> byEdit = new TreeMap<>();
+        generated.forEach(
+                id -> byEdit.computeIfAbsent(id.edit(), _ -> new TreeMap<>()).put(id.column(), id.value()));
+        out.writeArrayFieldStart("generated");
+        for (Map.Entry<Integer, Map<Integer, Value>> ids : byEdit.entrySet()) {
+            Table table = ((Edit.OfRow) edits.get(ids.getKey())).table();
+            out.writeStartObject();
+            out.writeNumberField("edit", ids.getKey());
+            out.writeStringField("table", table.name());
+            ValueJson.writeCells(out, "row", table, ids.getValue());
+            out.writeEndObject();
+        }
+        out.writeEndArray();
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one edit of a transaction. Its fields may come in any order. */
 final class EditReader {
-    private static final String OPS = "insert, upsert, update, delete or undo";
+    private static final String OPS = "insert, upsert, update, delete, expect or undo";
 
     private EditReader() {}
 
@@ -31,6 +31,8 @@ final class EditReader {
         String op = null;
         Table table = null;
         String transaction = null;
+        boolean isOverriding = false;
+        boolean hasNullRow = false;
         Map<String, Map<Integer, Value>> parts = new HashMap<>();
         Map<String, TokenBuffer> beforeTable = new HashMap<>();
         for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
@@ -38,9 +40,13 @@ final class EditReader {
             switch (field) {
                 case "op" -> op = text(in, field);
                 case "transaction" -> transaction = text(in, field);
+                case "overriding" -> isOverriding = flag(in, field);
                 case "table" -> table = RowReader.table(peer, text(in, field));
                 case "row", "key", "set" -> {
-                    if (table == null) {
+                    if (field.equals("row") && in.hasToken(JsonToken.VALUE_NULL)) {
+                        hasNullRow = true;
+                        parts.put(field, Map.of());
+                    } else if (table == null) {
                         beforeTable.put(field, TokenBuffer.asCopyOfValue(in));
                     } else {
                         parts.put(field, RowReader.cells(in, table));
@@ -52,7 +58,7 @@ final class EditReader {
         if ("undo".equals(op) != (transaction != null)) {
             throw new MalformedException("'transaction' and the op undo go together");
         }
-        if (transaction != null && table == null && beforeTable.isEmpty()) {
+        if (transaction != null && table == null && beforeTable.isEmpty() && parts.isEmpty()) {
             return new Edit.Undo(transaction, null, List.of());
         }
         if (op == null || table == null) {
@@ -63,7 +69,32 @@ final class EditReader {
                 parts.put(part.getKey(), RowReader.cells(again, table));
             }
         }
-        return edit(op, table, transaction, parts);
+        if (hasNullRow && !op.equals("expect")) {
+            throw new MalformedException("expected an object with columns of " + table.name());
+        }
+        Edit edit = edit(op, table, transaction, parts);
+        if (edit instanceof Edit.Insert insert && !isOverriding) {
+            refuseOverriddenIds(insert);
+        }
+        return hasNullRow && edit instanceof Edit.Expect expect ? new Edit.Expect(table, expect.key(), null) : edit;
+    }
+
+    private static void refuseOverriddenIds(Edit.Insert insert) {
+        List<Integer> overridden = insert.table().overriddenIds(insert.cells());
+        if (!overridden.isEmpty()) {
+            throw new ApiError(
+                    409,
+                    "generated_always",
+                    RowReader.name(insert.table(), overridden.getFirst())
+                            + " is GENERATED ALWAYS; leave it out, or add \"overriding\": true to the edit");
+        }
+    }
+
+    private static boolean flag(JsonParser in, String field) throws IOException {
+        if (!in.currentToken().isBoolean()) {
+            throw new MalformedException("'" + field + "' must be true or false");
+        }
+        return in.getBooleanValue();
     }
 
     static String text(JsonParser in, String field) throws IOException {
@@ -78,6 +109,7 @@ final class EditReader {
         List<String> expected = switch (op) {
             case "insert", "upsert" -> List.of("row");
             case "update" -> List.of("key", "set");
+            case "expect" -> List.of("key", "row");
             case "delete", "undo" -> List.of("key");
             default -> throw new MalformedException("unknown op '" + op + "'; it is " + OPS);
         };
@@ -91,14 +123,16 @@ final class EditReader {
             case "insert" -> new Edit.Insert(table, row(table, first));
             case "upsert" -> new Edit.Upsert(table, row(table, first));
             case "update" -> new Edit.Update(table, RowReader.key(table, first), changes(table, last));
+            case "expect" -> new Edit.Expect(table, RowReader.key(table, first), last);
             case "undo" -> new Edit.Undo(requireNonNull(transaction), table, RowReader.key(table, first));
             default -> new Edit.Delete(table, RowReader.key(table, first));
         };
     }
 
     private static Map<Integer, Value> row(Table table, Map<Integer, Value> cells) {
+        table.lackingIds(cells).stream().filter(table.key()::contains).forEach(cells::remove);
         for (int position : table.key()) {
-            if (!cells.containsKey(position) && table.columns().get(position).defaultValue() instanceof Value.Null) {
+            if (!cells.containsKey(position) && !table.isFilledIn(position)) {
                 throw new MalformedException("the row needs its key column " + RowReader.name(table, position));
             }
         }

@@ -3,6 +3,7 @@ package org.crosswalk.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.crosswalk.client.Addresses;
 import org.crosswalk.json.Json;
@@ -63,6 +64,10 @@ record NetworkEndpoint(Network network, Peer peer) implements Route.Endpoint {
             out.writeBooleanField("not_null", column.notNull());
             out.writeFieldName("default");
             ValueJson.write(out, column.defaultValue());
+            Table.Generator generator = table.generators().get(table.position(column.name()));
+            if (generator != null) {
+                out.writeStringField("generated", generator.name().toLowerCase(Locale.ROOT));
+            }
             out.writeEndObject();
         }
         out.writeEndArray();

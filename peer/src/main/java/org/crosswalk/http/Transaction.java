@@ -38,8 +38,8 @@ record Transaction(@Nullable String id, List<Edit> edits) {
                 throw new MalformedException("there is more after the transaction's closing brace");
             }
         }
-        if (edits.isEmpty()) {
-            throw new MalformedException("a transaction needs 'edits', with at least one edit");
+        if (edits.stream().allMatch(Edit.Expect.class::isInstance)) {
+            throw new MalformedException("a transaction needs 'edits', with at least one edit that is not an expect");
         }
         return new Transaction(id, edits);
     }
@@ -57,16 +57,18 @@ record Transaction(@Nullable String id, List<Edit> edits) {
             throw new MalformedException("'edits' must be an array");
         }
         List<Edit> edits = new ArrayList<>();
+        int expects = 0;
         while (in.nextToken() != JsonToken.END_ARRAY) {
-            if (edits.size() == MAX_EDITS) {
-                throw ApiError.tooLarge("a transaction may have up to " + MAX_EDITS + " edits");
-            }
             try {
                 edits.add(EditReader.read(in, peer));
             } catch (MalformedException e) {
                 throw new MalformedException("edits[" + edits.size() + "]: " + e.getMessage());
             } catch (ValueException e) {
                 throw new ValueException("edits[" + edits.size() + "]: " + e.getMessage());
+            }
+            expects += edits.getLast() instanceof Edit.Expect ? 1 : 0;
+            if (Math.max(expects, edits.size() - expects) > MAX_EDITS) {
+                throw ApiError.tooLarge("a transaction may have up to " + MAX_EDITS + " edits, and as many expects");
             }
         }
         return edits;

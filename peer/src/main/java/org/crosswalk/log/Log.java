@@ -10,7 +10,10 @@ import java.util.function.Predicate;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.request.Intake;
+import org.crosswalk.request.Memo;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A peer's own transactions: the only data that cannot be computed again. */
 public final class Log {
-    /** A transaction as it is stored, followed by its {@link Widths} and by its client's id if it has one. */
+    /** A transaction as it is stored, followed by its {@link Widths} and by its client's id and {@link Memo} if it has one. */
     @SuppressWarnings("ArrayRecordComponent")
     public record Page(long clock, byte[] bytes) {}
 
@@ -75,22 +78,27 @@ public final class Log {
     }
 
     /** The answer that a client has had for this id, if any. */
-    public static @Nullable Outcome answerTo(@Nullable String id, Exchange.Parts parts) {
+    public static @Nullable Outcome answerTo(@Nullable String id, List<Edit> edits, Exchange.Parts parts) {
         byte[] earlier =
                 id == null ? null : parts.batch().get(Space.REQUEST.key().text(id));
-        return earlier == null ? null : committed(Stamp.read(new Decoder(earlier)), parts);
+        if (id == null || earlier == null) {
+            return null;
+        }
+        Decoder in = new Decoder(earlier);
+        Stamp stamp = Stamp.read(in);
+        return Memo.read(id, in).answer(edits, stamp.name(parts.catalogue()), stamp.toString());
     }
 
     /** What {@link #append} takes. */
-    public static byte[] encode(Transaction transaction, @Nullable String id, Catalogue catalogue) {
+    public static byte[] encode(Transaction transaction, @Nullable Memo memo, Catalogue catalogue) {
         Encoder out = Widths.write(transaction, catalogue, transaction.write(new Encoder()));
-        return (id == null ? out : out.text(id)).toBytes();
+        return (memo == null ? out : memo.write(out.text(memo.id()))).toBytes();
     }
 
     /** Logs a new transaction, and returns the answer for its client. */
-    public Outcome append(Stamp stamp, @Nullable String id, byte[] page) {
-        add(stamp, id, page);
-        return committed(stamp, parts);
+    public Outcome append(Stamp stamp, Intake.Accepted request, byte[] page) {
+        add(stamp, request.memo(), page);
+        return new Outcome.Committed(stamp.name(parts.catalogue()), stamp.toString(), request.generated());
     }
 
     static @Nullable Transaction stored(long clock, Exchange.Parts parts) {
@@ -106,7 +114,7 @@ public final class Log {
             return null;
         }
         observe(transaction.stamp().clock());
-        add(transaction.stamp(), in.hasMore() ? in.text() : null, page);
+        add(transaction.stamp(), in.hasMore() ? Memo.read(in.text(), in) : null, page);
         return transaction;
     }
 
@@ -178,12 +186,12 @@ public final class Log {
         return stamp;
     }
 
-    private void add(Stamp stamp, @Nullable String id, byte[] bytes) {
+    private void add(Stamp stamp, @Nullable Memo memo, byte[] bytes) {
         batch.put(key(stamp.clock()), bytes);
         batch.setCounter(LAST, Math.max(last(), stamp.clock()));
         batch.count(SIZE, 1);
-        if (id != null) {
-            batch.put(Space.REQUEST.key().text(id), stamp.write(new Encoder()));
+        if (memo != null) {
+            batch.put(Space.REQUEST.key().text(memo.id()), memo.write(stamp.write(new Encoder())));
         }
         if (stamp.clock() > recentAfter) {
             recent.put(stamp.clock(), new Page(stamp.clock(), bytes));
@@ -198,9 +206,5 @@ public final class Log {
 
     private static Encoder key(long clock) {
         return Space.LOG.key().fixed64(clock);
-    }
-
-    private static Outcome committed(Stamp stamp, Exchange.Parts parts) {
-        return new Outcome.Committed(stamp.name(parts.catalogue()), stamp.toString());
     }
 }

@@ -1,10 +1,14 @@
 package org.crosswalk.network;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param key the primary key, whose columns are all NOT NULL
  * @param uniques UNIQUE rules and unique indexes, other than the primary key
  * @param indexes the other indexes that the schema declares, which serve queries only
+ * @param generators the columns that get an id from the peer when an insert leaves them out
  */
 public record Table(
         String name,
@@ -21,7 +26,16 @@ public record Table(
         List<List<Integer>> uniques,
         List<ForeignKey> foreignKeys,
         List<Check> checks,
-        List<List<Integer>> indexes) {
+        List<List<Integer>> indexes,
+        Map<Integer, Generator> generators) {
+
+    public enum Generator {
+        /** An integer, where the insert gives none. */
+        IDENTITY,
+        /** An integer, and an insert that gives one must say that it means to. */
+        IDENTITY_ALWAYS,
+        UUID
+    }
 
     /** A column without a DEFAULT has NULL as its default. */
     public record Column(String name, Type type, boolean notNull, Value defaultValue) {}
@@ -49,9 +63,42 @@ public record Table(
                         .toList();
     }
 
+    /** Whether an insert that leaves the column out gives it a value. */
+    public boolean isFilledIn(int column) {
+        return generators.containsKey(column)
+                || columns.get(column).defaultValue().isReal();
+    }
+
+    /** The columns of an inserted row that are to get an id. A NULL asks for one where it could not stay. */
+    public List<Integer> lackingIds(Map<Integer, Value> cells) {
+        return generators.keySet().stream()
+                .filter(column -> !cells.containsKey(column)
+                        || (cells.get(column) instanceof Value.Null
+                                && columns.get(column).notNull()))
+                .sorted()
+                .toList();
+    }
+
+    /** The columns of an inserted row that have a value although they are GENERATED ALWAYS. */
+    public List<Integer> overriddenIds(Map<Integer, Value> cells) {
+        return generators.keySet().stream()
+                .filter(column -> generators.get(column) == Generator.IDENTITY_ALWAYS
+                        && !(cells.getOrDefault(column, Value.NULL) instanceof Value.Null))
+                .sorted()
+                .toList();
+    }
+
+    /** Such as {@code exam(student = 7, course = 'L101')}. */
+    public String describe(List<Integer> positions, List<Value> values) {
+        return IntStream.range(0, positions.size())
+                .mapToObj(i -> columns.get(positions.get(i)).name() + " = " + Values.text(values.get(i)))
+                .collect(Collectors.joining(", ", name + "(", ")"));
+    }
+
     /** With only its first columns, but all its other constraints. */
     public Table narrowed(int width) {
-        return new Table(name, columns.stream().limit(width).toList(), key, uniques, foreignKeys, checks, indexes);
+        return new Table(
+                name, columns.stream().limit(width).toList(), key, uniques, foreignKeys, checks, indexes, generators);
     }
 
     /** The position of the column with this name in any letter case, or -1. */

@@ -25,6 +25,13 @@ public sealed interface Edit {
 
     record Delete(Table table, List<Value> key) implements OfRow {}
 
+    /**
+     * Changes nothing, but has the transaction refused unless the row had these cells before it began.
+     *
+     * @param cells null if the row is to be absent
+     */
+    record Expect(Table table, List<Value> key, @Nullable Map<Integer, Value> cells) implements Edit {}
+
     /** Takes back an own transaction, in one row or, without a table, in all. It is the only edit of its transaction. */
     record Undo(String transaction, @Nullable Table table, List<Value> key) implements Edit {}
 }

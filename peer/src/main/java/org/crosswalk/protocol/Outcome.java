@@ -1,10 +1,20 @@
 package org.crosswalk.protocol;
 
+import java.util.List;
+import org.crosswalk.value.Value;
+
 /** The answer to a local transaction. */
 public sealed interface Outcome {
-    record Committed(String transaction, String stamp) implements Outcome {}
+    record Committed(String transaction, String stamp, List<Generated> generated) implements Outcome {
+        public Committed(String transaction, String stamp) {
+            this(transaction, stamp, List.of());
+        }
+    }
 
-    /** Nothing changed. The code is the reason of a hold, {@code duplicate_key} or {@code missing_row}. */
+    /** An id that the peer has made for a column, in the edit at this place of the request. */
+    record Generated(int edit, int column, Value value) {}
+
+    /** Nothing changed. The code is the one that the API gives with its 409. */
     record Refused(String code, String message) implements Outcome {}
 
     /** Nothing changed, and the same request may succeed later. */

@@ -27,7 +27,7 @@ public final class Reset {
     private static final String RESTORED = "restored";
 
     private static final Set<Space> KEPT_SPACES =
-            Set.of(Space.LOG, Space.REQUEST, Space.DEPOSIT, Space.DEFINITION, Space.SIGHTING);
+            Set.of(Space.LOG, Space.REQUEST, Space.ID_BLOCK, Space.DEPOSIT, Space.DEFINITION, Space.SIGHTING);
 
     private Reset() {}
 

@@ -6,8 +6,10 @@ public enum Space {
     COUNTER('c'),
     /** clock: an own transaction. */
     LOG('l'),
-    /** a client's id for a transaction: its stamp. */
+    /** a client's id for a transaction: its stamp, and the rest of its memo. */
     REQUEST('q'),
+    /** number: this peer has made ids in that block of its range. */
+    ID_BLOCK('B'),
     /** row id: its adverts, news, passes and visible values. */
     ROW('r'),
     /** row id, number: a finished part of that row's history. */

@@ -35,7 +35,7 @@ class OpenApiTest extends WithConsortium {
     }
 
     @Test
-    void everyCallIsAsDescribed() throws IOException {
+    void everyCallIsAsDescribed() throws IOException, InterruptedException {
         String grade = registry.commit("north", "INSERT INTO exam VALUES (1, 'LAW1', 7)");
         String held = registry.commit("north", "INSERT INTO exam VALUES (1, 'ART1', 7)");
         String override = registry.commit("laptop", "UPDATE grade SET grade = 9");
@@ -56,6 +56,7 @@ class OpenApiTest extends WithConsortium {
         send("laptop", "PUT", "/v1/offline", "{'offline': true}");
         send("laptop", "POST", "/v1/transactions", "{'edits': [{'op': 'undo', 'transaction': '" + override + "'}]}");
         send("south", "POST", "/v1/query", "{'sql': ['SELECT * FROM exam']}");
+        callForIds();
 
         assertThat(document.path("paths").propertyStream().map(path -> path.getKey()))
                 .containsExactlyInAnyOrderElementsOf(called);
@@ -73,6 +74,18 @@ class OpenApiTest extends WithConsortium {
                 .hasMessageContaining("every column");
         assertThatThrownBy(() -> rows(ada + "{'id': 3, 'name': 'Cy', 'faculty': 'Law'}}]}}"))
                 .hasMessageContaining("must have its 'key'");
+    }
+
+    private void callForIds() throws IOException, InterruptedException {
+        registry.close();
+        registry = new Registry(scratch.resolve("numbered"), WithNumberedRows.NETWORK);
+        get("campus", "/v1/network");
+        send("campus", "POST", "/v1/ids", "{'table': 'exam', 'column': 'id', 'count': 2}");
+        String edits = "{'op': 'expect', 'table': 'student', 'key': {'id': 1}, 'row': null}, "
+                + "{'op': 'insert', 'table': 'student', 'row': {'name': 'Ada'}, 'overriding': false}";
+        assertThat(send("campus", "POST", "/v1/transactions", "{'edits': [" + edits + "]}")
+                        .has("generated"))
+                .isTrue();
     }
 
     private String rows(String query) throws IOException {

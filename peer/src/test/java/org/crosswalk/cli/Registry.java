@@ -92,6 +92,14 @@ final class Registry implements AutoCloseable {
         return said.substring(said.lastIndexOf(' ') + 1, said.length() - 1);
     }
 
+    /** Stops the peer if it runs, and starts it on a data folder. */
+    void restart(String peer, Path data) throws IOException, InterruptedException {
+        if (peers.containsKey(peer)) {
+            stop(peer);
+        }
+        peers.put(peer, RunningPeer.start(folder, network, peer, data));
+    }
+
     void stop(String peer) throws IOException {
         requireNonNull(peers.remove(peer)).close();
     }

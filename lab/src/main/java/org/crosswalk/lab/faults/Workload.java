@@ -31,7 +31,7 @@ final class Workload {
     }
 
     void answered(Entry entry, Outcome answer) {
-        if (answer instanceof Outcome.Committed(String transaction, String stamp)) {
+        if (answer instanceof Outcome.Committed(String transaction, String stamp, var _)) {
             logbook.acks.put(entry.number(), new Logbook.Ack(entry, transaction, stamp, logbook.nowMs()));
             ledger.add(entry);
         } else if (!(entry.deed() instanceof Entry.Remark)) {

@@ -111,7 +111,8 @@ final class Editions {
                 table.uniques(),
                 table.foreignKeys(),
                 checks,
-                table.indexes());
+                table.indexes(),
+                table.generators());
     }
 
     private boolean isBehind(Host host) {

@@ -219,7 +219,8 @@ class RandomChangesTest {
                     table.uniques(),
                     table.foreignKeys(),
                     table.checks(),
-                    table.indexes());
+                    table.indexes(),
+                    table.generators());
             UnaryOperator<List<Mapping.Atom>> follow = atoms -> atoms.stream()
                     .map(atom -> new Mapping.Atom(widen.apply(atom.table()), atom.terms()))
                     .toList();

@@ -15,8 +15,11 @@ columnDefinition : name typeName columnConstraint* ;
 
 columnConstraint
     : (CONSTRAINT name)?
-      ( PRIMARY KEY (ASC | DESC)? | UNIQUE | NOT? NULL | DEFAULT value | check | references | AUTOINCREMENT )
+      ( PRIMARY KEY (ASC | DESC)? | UNIQUE | NOT? NULL | DEFAULT value | check | references | identity )
     ;
+
+identity : AUTOINCREMENT | GENERATED (ALWAYS | BY DEFAULT (ON NULL)?) AS (IDENTITY sequenceOptions? | computed='(' expression ')' WORD?) ;
+sequenceOptions : '(' (name | NUMBER | '-' | '.')* ')' ;
 
 tableConstraint
     : (CONSTRAINT name)? (PRIMARY KEY columnList | UNIQUE columnList | FOREIGN KEY columnList references | check)
@@ -80,7 +83,7 @@ name
     : WORD | QUOTED | ACTION | ADD | ALTER | AND | AS | ASC | AUTOINCREMENT | BETWEEN | CASCADE | COLUMN | DEFAULT
     | DEFERRABLE | DEFERRED | DELETE | DESC | ELSE | END | EXISTS | IF | IMMEDIATE | IN | INDEX | INITIALLY | IS | KEY
     | LIKE | MAPPING | NO | ON | OR | PRECISION | REFERENCES | RESTRICT | ROWID | SET | STRICT | TABLE | THEN | UPDATE
-    | VARYING | WHERE | WITH | WITHOUT
+    | VARYING | WHERE | WITH | WITHOUT | ALWAYS | BY | GENERATED | IDENTITY
     ;
 
 label : name | CASE | CAST | CHECK | CONSTRAINT | CREATE | FALSE | FOREIGN | NOT | NULL | PRIMARY | TRUE | UNIQUE | WHEN ;
@@ -88,10 +91,12 @@ label : name | CASE | CAST | CHECK | CONSTRAINT | CREATE | FALSE | FOREIGN | NOT
 ACTION : 'ACTION' ;
 ADD : 'ADD' ;
 ALTER : 'ALTER' ;
+ALWAYS : 'ALWAYS' ;
 AND : 'AND' ;
 AS : 'AS' ;
 ASC : 'ASC' ;
 BETWEEN : 'BETWEEN' ;
+BY : 'BY' ;
 CASCADE : 'CASCADE' ;
 CASE : 'CASE' ;
 CAST : 'CAST' ;
@@ -109,6 +114,8 @@ END : 'END' ;
 EXISTS : 'EXISTS' ;
 FALSE : 'FALSE' ;
 FOREIGN : 'FOREIGN' ;
+GENERATED : 'GENERATED' ;
+IDENTITY : 'IDENTITY' ;
 IF : 'IF' ;
 IMMEDIATE : 'IMMEDIATE' ;
 IN : 'IN' ;

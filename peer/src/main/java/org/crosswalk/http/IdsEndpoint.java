@@ -1,0 +1,72 @@
+package org.crosswalk.http;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.crosswalk.client.RemoteTables;
+import org.crosswalk.driver.Keeper;
+import org.crosswalk.json.Json;
+import org.crosswalk.json.ValueJson;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Value;
+
+/** {@code POST /v1/ids}: ids for rows that others in the same transaction are to refer to. */
+record IdsEndpoint(Peer peer, Keeper keeper) implements Route.Endpoint {
+    private static final String SHAPE = "the body must be a JSON object with 'table', 'column' and perhaps 'count'";
+
+    private record Order(Table table, int column, int count) {}
+
+    @Override
+    public CompletableFuture<Reply> answer(Request request) throws IOException {
+        Order order = read(request.body());
+        return keeper.instance()
+                .read(engine -> engine.reserveIds(order.table(), order.column(), order.count()))
+                .thenApply(ids -> Reply.json(200, out -> {
+                    out.writeStartObject();
+                    out.writeArrayFieldStart("ids");
+                    for (Value id : ids) {
+                        ValueJson.write(out, id);
+                    }
+                    out.writeEndArray();
+                    out.writeEndObject();
+                }));
+    }
+
+    private Order read(byte[] body) throws IOException {
+        Table table = null;
+        String column = null;
+        int count = 1;
+        try (JsonParser in = Json.FACTORY.createParser(body)) {
+            if (in.nextToken() != JsonToken.START_OBJECT) {
+                throw ApiError.malformed(SHAPE);
+            }
+            for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
+                in.nextToken();
+                switch (field) {
+                    case "table" -> table = RowReader.table(peer, EditReader.text(in, field));
+                    case "column" -> column = EditReader.text(in, field);
+                    case "count" -> count = count(in);
+                    default -> throw ApiError.malformed(SHAPE);
+                }
+            }
+            if (table == null || column == null || in.nextToken() != null) {
+                throw ApiError.malformed(SHAPE);
+            }
+        }
+        if (!table.generators().containsKey(table.position(column))) {
+            throw ApiError.malformed(table.name() + " has no generated column '" + column + "'");
+        }
+        return new Order(table, table.position(column), count);
+    }
+
+    private static int count(JsonParser in) throws IOException {
+        if (!in.hasToken(JsonToken.VALUE_NUMBER_INT)
+                || in.getDoubleValue() < 1
+                || in.getDoubleValue() > RemoteTables.MAX_IDS) {
+            throw ApiError.malformed("'count' must be a whole number from 1 to " + RemoteTables.MAX_IDS);
+        }
+        return in.getIntValue();
+    }
+}

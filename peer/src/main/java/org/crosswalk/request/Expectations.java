@@ -1,0 +1,52 @@
+package org.crosswalk.request;
+
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that what a transaction's author has read still holds. */
+public final class Expectations {
+    /** The code of the refusal. */
+    public static final String STALE = "stale";
+
+    private Expectations() {}
+
+    /** The refusal for the first expectation that fails, if any does. */
+    static Outcome.@Nullable Refused check(List<Edit> edits, VisibleRows rows) {
+        for (Edit edit : edits) {
+            if (edit instanceof Edit.Expect(var table, var key, var cells)) {
+                String change = change(table, cells, rows.get(table, key));
+                if (change != null) {
+                    return new Outcome.Refused(STALE, table.describe(table.key(), key) + " " + change);
+                }
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable String change(
+            Table table, @Nullable Map<Integer, Value> expected, @Nullable List<Value> row) {
+        if (expected == null) {
+            return row == null ? null : "exists, but was expected to be absent";
+        }
+        if (row == null) {
+            return "is not there any more";
+        }
+        for (Map.Entry<Integer, Value> cell : expected.entrySet()) {
+            Value now = row.get(cell.getKey());
+            if (!now.equals(cell.getValue())) {
+                return "has changed since it was read: %s is %s, not %s"
+                        .formatted(
+                                table.columns().get(cell.getKey()).name(),
+                                Values.text(now),
+                                Values.text(cell.getValue()));
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,14 @@
+package org.crosswalk.request;
+
+import java.util.List;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** The peer's tables as they are just before a transaction. */
+@FunctionalInterface
+public interface VisibleRows {
+    /** The row with all its columns, or null if none has this key. */
+    @Nullable
+    List<Value> get(Table table, List<Value> key);
+}

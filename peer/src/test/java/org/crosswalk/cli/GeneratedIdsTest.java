@@ -1,0 +1,93 @@
+package org.crosswalk.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.crosswalk.rocks.Backups;
+import org.junit.jupiter.api.Test;
+
+class GeneratedIdsTest extends WithNumberedRows {
+    @Test
+    void theCommitReturnsTheIdsAndSoDoesItsRepeat() throws Exception {
+        String request = """
+                {'id': 'two', 'edits': [
+                  {'op': 'insert', 'table': 'student', 'row': {'id': 7, 'name': 'Ada', 'token': null}},
+                  {'op': 'upsert', 'table': 'student', 'row': {'id': 7, 'name': 'Ada L'}},
+                  {'op': 'upsert', 'table': 'student', 'row': {'name': 'Bo'}},
+                  {'op': 'insert', 'table': 'exam', 'row': {'id': null, 'student': 7}}]}""";
+        JsonNode answer = send("campus", request);
+
+        assertThat(answer.path("generated").findValuesAsText("edit")).containsExactly("2", "3");
+        JsonNode bo = answer.at("/generated/0/row");
+        assertThat(bo.path("id").asText()).matches("\\d{15}");
+        assertThat(UUID.fromString(bo.path("token").asText()).version()).isEqualTo(4);
+        registry.ok("wait");
+        assertThat(registry.rows("laptop", "SELECT id, token FROM student ORDER BY id"))
+                .containsExactly("7,", bo.path("id") + "," + bo.path("token").asText());
+        assertThat(registry.rows("laptop", "SELECT id FROM exam"))
+                .containsExactly(answer.at("/generated/1/row/id").asText());
+
+        registry.restart("campus", scratch.resolve("empty"));
+        registry.ok("wait");
+        assertThat(send("campus", request)).isEqualTo(answer);
+        assertThat(registry.rows("campus", "SELECT count(*) FROM student")).containsExactly("2");
+    }
+
+    @Test
+    void aReservedIdCanBeReferredToAndOneThatWasEnteredByHandIsSkipped() throws IOException {
+        long id = post("campus", "/v1/ids", "{'table': 'student', 'column': 'ID'}")
+                .at("/ids/0")
+                .asLong();
+        String exam = "{'op': 'insert', 'table': 'exam', 'row': {'id': 1, 'student': " + id + "}";
+        String both =
+                "{'edits': [{'op': 'insert', 'table': 'student', 'row': {'id': " + id + ", 'name': 'Ada'}}, " + exam;
+
+        assertThat(refused("generated_always", both + "}]}")).contains("exam.id");
+        send("campus", both + ", 'overriding': true}]}");
+        registry.commit("campus", "INSERT INTO student SELECT max(id) + 1, 'Bo', NULL FROM student");
+
+        assertThat(send("campus", students("c", 1)).at("/generated/0/row/id").asLong())
+                .isEqualTo(id + 2);
+        assertThatThrownBy(() -> post("campus", "/v1/ids", "{'table': 'tally', 'column': 'id'}"))
+                .hasMessageContaining("no generated column");
+        assertThatThrownBy(() -> post("campus", "/v1/ids", "{'table': 'exam', 'column': 'id', 'count': 1e99}"))
+                .hasMessageContaining("1 to 10000");
+    }
+
+    @Test
+    void anOfflineLaptopAndARestoredBackupMakeOtherIds() throws Exception {
+        Path backup = scratch.resolve("laptop.zip");
+        send("laptop", students("a", 10));
+        registry.ok("offline", "laptop");
+        registry.ok("backup", "laptop", backup);
+        registry.ok("online", "laptop");
+        send("laptop", students("b", 1500));
+        registry.ok("wait");
+        registry.stop("laptop");
+        Path restored = scratch.resolve("restored");
+        Backups.restore(backup, restored);
+        registry.restart("laptop", restored);
+
+        send("laptop", students("c", 1500));
+        send("campus", students("d", 1500));
+        registry.ok("online", "laptop");
+        registry.ok("wait");
+
+        for (String peer : registry.network.peers().keySet()) {
+            assertThat(registry.rows(peer, "SELECT count(*), count(DISTINCT token) FROM student"))
+                    .containsExactly("4510,4510");
+        }
+    }
+
+    private static String students(String group, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> "{'op': 'insert', 'table': 'student', 'row': {'name': '" + group + i + "'}}")
+                .collect(Collectors.joining(", ", "{'edits': [", "]}"));
+    }
+}
