@@ -116,6 +116,19 @@ paths:
                         columns: {$ref: "#/components/schemas/Names"}
                         rows: {type: array, items: {type: array, items: {$ref: "#/components/schemas/Value"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/export:
+    get:
+      operationId: export
+      summary: Export a whole table, as of one moment
+      parameters:
+        - {name: table, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: CSV with a header, in the order of the key.
+          headers:
+            Row-Count: {description: The rows below the header., schema: {type: integer}}
+          content: {text/csv: {}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/changes:
     get:
       operationId: changes
@@ -125,7 +138,7 @@ paths:
         - {name: Last-Event-ID, in: header, schema: {type: string}}
       responses:
         "200":
-          description: Server-sent events. The schema is that of each event's data.
+          description: Server-sent events. The schema is that of each event's data. An id may also come without data.
           headers:
             Last-Event-ID: {description: The event after which the stream starts., schema: {type: string}}
           content:

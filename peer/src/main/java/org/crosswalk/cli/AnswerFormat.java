@@ -24,9 +24,10 @@ enum AnswerFormat {
         switch (this) {
             case TABLE -> table(answer, out);
             case JSON -> out.println(new String(Json.bytes(json -> json(answer, json)), UTF_8));
-            case CSV -> new SheetWriter(out, answer.columns()).write(answer.rows());
+            case CSV -> new SheetWriter(out).write(answer.columns(), answer.rows());
         }
-        out.flush();
+        // A script must not go on to delete the rows that it has failed to save.
+        Output.require(out);
     }
 
     private static void table(Answer answer, PrintWriter out) {

@@ -1,16 +1,22 @@
 package org.crosswalk.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.PrintWriter;
+import java.io.Reader;
 import java.io.Writer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Callable;
+import org.crosswalk.client.PeerClient;
 import org.crosswalk.client.RemoteTables;
-import org.crosswalk.sheet.Export;
-import org.crosswalk.sheet.Progress;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,8 +27,6 @@ import picocli.CommandLine.Spec;
 /** {@code crosswalk export}. */
 @Command(name = "export", description = "Writes a table as CSV that is safe to open in a spreadsheet.")
 final class ExportCommand implements Callable<Integer> {
-    private static final int PAGE_ROWS = 50_000;
-
     @Spec
     private CommandSpec spec;
 
@@ -37,20 +41,30 @@ final class ExportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        RemoteTables remote = peer.tables();
-        Export export = new Export(remote, remote.table(table), PAGE_ROWS);
-        Progress progress = new Progress(spec.commandLine().getErr());
         PrintWriter out = spec.commandLine().getOut();
         if (file == null) {
-            export.writeTo(out, progress);
+            writeTo(out);
         } else {
-            out.println("Exported " + toFile(export, file.toAbsolutePath(), progress) + " rows to " + file + ".");
+            long rows = toFile(file.toAbsolutePath());
+            out.println("Exported " + rows + (rows == 1 ? " row to " : " rows to ") + file + ".");
         }
-        return out.checkError() ? 1 : 0;
+        return 0;
+    }
+
+    /** Returns the number of rows. */
+    private long writeTo(Writer out) throws IOException {
+        RemoteTables remote = peer.tables();
+        PeerClient.Export export = remote.client().export(remote.table(table).name());
+        try (Reader csv = new InputStreamReader(export.csv(), UTF_8)) {
+            csv.transferTo(out);
+        } catch (IOException e) {
+            throw new IOException("the export was cut short: " + Main.describe(e), e);
+        }
+        return export.rows();
     }
 
     /** The file appears only when it is whole, so a failure leaves an older one as it was. */
-    private static long toFile(Export export, Path file, Progress progress) throws IOException {
+    private long toFile(Path file) throws IOException {
         Path folder = file.getParent();
         if (folder == null || !Files.isDirectory(folder)) {
             throw new IOException("there is no folder " + folder);
@@ -61,10 +75,13 @@ final class ExportCommand implements Callable<Integer> {
         Path partial = Files.createTempFile(folder, "export", ".partial");
         partial.toFile().deleteOnExit();
         long rows;
-        try (Writer out = Files.newBufferedWriter(partial)) {
+        try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE);
+                Writer out = Channels.newWriter(channel, UTF_8)) {
             // Without a byte order mark, Excel does not read UTF-8.
             out.write('\uFEFF');
-            rows = export.writeTo(out, progress);
+            rows = writeTo(out);
+            out.flush();
+            channel.force(true);
         }
         Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
         return rows;

@@ -44,6 +44,9 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--upsert", description = "Change the rows that are there already, instead of failing on them.")
     private boolean upsert;
 
+    @Option(names = "--erase-empty", description = "With --upsert, let an empty cell erase the value that is there.")
+    private boolean eraseEmpty;
+
     @Option(names = "--dry-run", description = "Only check the file.")
     private boolean dryRun;
 
@@ -89,7 +92,8 @@ final class ImportCommand implements Callable<Integer> {
             throw new ParameterException(spec.commandLine(), "--years-from takes a year of four digits, such as 1950");
         }
         ignored.forEach(heading -> columns.put(heading, ""));
-        SheetOptions options = new SheetOptions(encoding, columns, decimal, dates, yearsFrom, nullText);
+        SheetOptions options =
+                new SheetOptions(encoding, columns, decimal, dates, yearsFrom, nullText, upsert && !eraseEmpty);
         PrintWriter err = spec.commandLine().getErr();
         Progress progress = new Progress(err);
         RemoteTables remote = peer.tables();

@@ -46,7 +46,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(commandLine().execute(arguments));
+        System.exit(commandLine().setOut(Output.standard()).execute(arguments));
     }
 
     /** Exit codes are 0 for success, 1 for a failure and 2 for a command that was not understood. */
@@ -54,8 +54,19 @@ public final class Main {
         return new CommandLine(new Main())
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionStrategy(Main::run)
                 .setParameterExceptionHandler((problem, _) -> misuse(problem))
                 .setExecutionExceptionHandler((problem, command, _) -> failure(problem, command));
+    }
+
+    private static int run(CommandLine.ParseResult parsed) {
+        int exitCode = new CommandLine.RunLast().execute(parsed);
+        CommandLine command = parsed.commandSpec().commandLine();
+        if (command.getOut().checkError()) {
+            command.getErr().println("crosswalk: " + Output.FAILED + ". The command itself ran to its end.");
+            return Math.max(1, exitCode);
+        }
+        return exitCode;
     }
 
     private static int misuse(ParameterException problem) {

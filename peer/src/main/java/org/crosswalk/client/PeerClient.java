@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Tls;
+import org.crosswalk.json.Json;
 import org.crosswalk.network.Peer;
 import org.crosswalk.protocol.Status;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls one peer's API with the token from the network's folder. It is safe to share between threads. */
 public final class PeerClient {
     /** Decimals keep all their digits, and fields that a newer peer adds are ignored. */
-    private static final ObjectMapper JSON = JsonMapper.builder()
+    private static final ObjectMapper JSON = JsonMapper.builder(Json.FACTORY.copy())
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -179,6 +180,14 @@ public final class PeerClient {
         return open(request("/v1/backup"));
     }
 
+    /** A whole table as CSV, from one snapshot. Reading it fails if it is cut short. */
+    public record Export(long rows, InputStream csv) {}
+
+    public Export export(String table) throws IOException {
+        HttpResponse<InputStream> response = respond(request("/v1/export?table=" + encoded(table)));
+        return new Export(response.headers().firstValueAsLong("Row-Count").orElseThrow(), response.body());
+    }
+
     public JsonNode get(String path) throws IOException {
         return parse(open(request(path)));
     }
@@ -206,6 +215,10 @@ public final class PeerClient {
     }
 
     private InputStream open(HttpRequest.Builder request) throws IOException {
+        return respond(request).body();
+    }
+
+    private HttpResponse<InputStream> respond(HttpRequest.Builder request) throws IOException {
         HttpResponse<InputStream> response;
         try {
             response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
@@ -225,6 +238,6 @@ public final class PeerClient {
                     error.path("code").asText(),
                     error.path("message").asText());
         }
-        return response.body();
+        return response;
     }
 }

@@ -48,6 +48,7 @@ public final class Api {
                 new Route("POST", "/v1/transactions", WRITE, state.whenReady(new CommitEndpoint(peer, keeper))),
                 new Route("POST", "/v1/ids", WRITE, state.whenReady(new IdsEndpoint(peer, keeper))),
                 new Route("POST", "/v1/query", READ, state.whenReady(new QueryEndpoint(peer, keeper))),
+                new Route("GET", "/v1/export", READ, state.whenReady(new ExportEndpoint(peer, keeper))),
                 new Route("GET", "/v1/changes", READ, state.whenReady(new ChangesEndpoint(peer, keeper))),
                 new Route("GET", "/v1/held", READ, state.whenReady(state::held)),
                 new Route("GET", "/v1/why", READ, state.whenReady(state::why)),

@@ -2,11 +2,15 @@ package org.crosswalk.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.crosswalk.driver.UnavailableException;
+import org.crosswalk.json.Json;
 import org.crosswalk.json.MalformedException;
 import org.crosswalk.rocks.StoreException;
 import org.crosswalk.sql.QueryException;
@@ -22,8 +26,13 @@ final class ApiError extends RuntimeException {
 
     private final int status;
     private final String code;
+    private final transient Map<String, String> headers;
 
     ApiError(int status, String code, String message) {
+        this(status, code, message, Map.of());
+    }
+
+    private ApiError(int status, String code, String message, Map<String, String> headers) {
         super(
                 message.length() > MAX_MESSAGE_CHARS ? message.substring(0, MAX_MESSAGE_CHARS) + "..." : message,
                 null,
@@ -31,6 +40,15 @@ final class ApiError extends RuntimeException {
                 false);
         this.status = status;
         this.code = code;
+        this.headers = headers;
+    }
+
+    static ApiError methodNotAllowed(String path, List<String> allowed) {
+        return new ApiError(
+                405,
+                "method_not_allowed",
+                path + " takes " + String.join(" or ", allowed),
+                Map.of("allow", String.join(", ", allowed)));
     }
 
     static ApiError malformed(String message) {
@@ -75,7 +93,7 @@ final class ApiError extends RuntimeException {
     }
 
     Reply.Body reply() {
-        return Reply.json(status, out -> {
+        byte[] json = Json.bytes(out -> {
             out.writeStartObject();
             out.writeObjectFieldStart("error");
             out.writeStringField("code", code);
@@ -83,5 +101,6 @@ final class ApiError extends RuntimeException {
             out.writeEndObject();
             out.writeEndObject();
         });
+        return new Reply.Body(status, Reply.JSON, Unpooled.wrappedBuffer(json), headers);
     }
 }

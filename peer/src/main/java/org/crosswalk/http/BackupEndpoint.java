@@ -19,6 +19,7 @@ import org.crosswalk.rocks.Backups;
 /** {@code GET /v1/backup}. Backups are made one at a time, while the peer goes on working. */
 final class BackupEndpoint implements Route.Endpoint {
     private static final Logger LOG = Logger.getLogger("api");
+    private static final String TYPE = "application/zip";
     private static final int CHUNK_BYTES = 256 << 10;
 
     /** The copy keeps old files of the store alive, so a client that stops reading must not hold it for ever. */
@@ -33,6 +34,9 @@ final class BackupEndpoint implements Route.Endpoint {
 
     @Override
     public CompletableFuture<Reply> answer(Request request) {
+        if (request.isHead()) {
+            return CompletableFuture.completedFuture(Reply.Stream.empty(TYPE));
+        }
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         var _ = worker.run(() -> send(reply)).exceptionally(problem -> {
             LOG.warning("a backup failed: " + problem.getMessage());
@@ -46,7 +50,7 @@ final class BackupEndpoint implements Route.Endpoint {
             Path copy = keeper.data().emptyScratch();
             keeper.copyStore(copy);
             CompletableFuture<Channel> opened = new CompletableFuture<>();
-            reply.complete(new Reply.Stream("application/zip", Map.of(), opened::complete));
+            reply.complete(new Reply.Stream(TYPE, Map.of(), opened::complete));
             Channel channel = opened.join();
             try {
                 Backups.write(keeper.data(), copy, new BufferedOutputStream(new Chunks(channel), CHUNK_BYTES));

@@ -2,14 +2,13 @@ package org.crosswalk.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,9 +20,15 @@ import org.crosswalk.protocol.Step;
 /**
  * One client's stream of changes. While the client keeps up, it is sent the steps as they are published. Nothing is
  * queued for one that does not: it gets the steps from the store when it has room for them.
+ *
+ * <p>A client resumes from the last id that it was sent. So wherever the stream has come to a step without an event, at
+ * its start or after other tables' steps, it sends that id alone, which an EventSource keeps without firing an event.
  */
 final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.Follower {
+    static final String TYPE = "text/event-stream";
+
     private static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(256 << 10, 1 << 20);
+    private static final byte[] DATA = "\ndata: ".getBytes(US_ASCII);
     private static final byte[] END_OF_EVENT = "\n\n".getBytes(US_ASCII);
     private static final int CHANGES_A_FETCH = 5000;
     private static final int MAX_STEPS_A_FETCH = 256;
@@ -32,6 +37,7 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
     private final Set<String> tables;
     private final Channel channel;
     private long lastSent;
+    private long lastNamed = -1;
     private boolean fetching;
     private int stepsAFetch = 1;
 
@@ -46,15 +52,16 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
         return Long.toHexString(instance.steps().series()) + "-" + step;
     }
 
-    /** The stream of the steps after this one. Its head says where it starts, so that it can be resumed from the first moment. */
+    /** The stream of the steps after this one. */
     static Reply reply(Instance instance, long after, Set<String> tables) {
         return new Reply.Stream(
-                "text/event-stream",
+                TYPE,
                 Map.of("Last-Event-ID", eventId(instance, after)),
                 channel -> new ChangeStream(channel, instance, after, tables).start());
     }
 
     private void start() {
+        flush();
         channel.config().setWriteBufferWaterMark(BUFFER);
         channel.pipeline().addFirst(this);
         instance.steps().follow(this);
@@ -69,7 +76,7 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
 
     @Override
     public void ended() {
-        channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
+        Reply.Stream.end(channel);
     }
 
     @Override
@@ -86,7 +93,7 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
                 lastSent = step.number();
             }
         }
-        channel.flush();
+        flush();
         if (lastSent < steps.getLast().number()) {
             catchUp();
         }
@@ -97,11 +104,23 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
                 .filter(change -> tables.contains(change.table().name()))
                 .toList();
         if (!changes.isEmpty()) {
-            byte[] start = ("id: " + eventId(instance, step.number()) + "\ndata: ").getBytes(US_ASCII);
             byte[] data = Json.bytes(out -> Answers.event(out, step.transactions(), changes));
-            var _ = channel.write(
-                    new DefaultHttpContent(Unpooled.wrappedBuffer(start, data, END_OF_EVENT)), channel.voidPromise());
+            write(step.number(), Unpooled.wrappedBuffer(DATA, data));
         }
+    }
+
+    private void flush() {
+        if (lastNamed < lastSent) {
+            write(lastSent, Unpooled.EMPTY_BUFFER);
+        }
+        channel.flush();
+    }
+
+    private void write(long step, ByteBuf fields) {
+        ByteBuf id = Unpooled.copiedBuffer("id: " + eventId(instance, step), US_ASCII);
+        ByteBuf event = Unpooled.wrappedBuffer(id, fields, Unpooled.wrappedBuffer(END_OF_EVENT));
+        var _ = channel.write(new DefaultHttpContent(event), channel.voidPromise());
+        lastNamed = step;
     }
 
     private void catchUp() {

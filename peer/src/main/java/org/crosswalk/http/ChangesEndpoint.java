@@ -29,6 +29,9 @@ record ChangesEndpoint(Peer peer, Keeper keeper) implements Route.Endpoint {
         if (failure != null) {
             throw failure;
         }
+        if (request.isHead()) {
+            return CompletableFuture.completedFuture(Reply.Stream.empty(ChangeStream.TYPE));
+        }
         String lastId = request.headers().get("Last-Event-ID", "");
         if (lastId.isEmpty()) {
             return CompletableFuture.completedFuture(

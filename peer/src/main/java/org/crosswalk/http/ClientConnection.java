@@ -129,7 +129,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private void answer(ChannelHandlerContext context, Admitted request) {
         CompletableFuture<? extends Reply> reply = lobby.answer(
                 request.route(),
-                new Request(request.uri(), request.head().headers(), upload.take()),
+                new Request(
+                        request.head().method(), request.uri(), request.head().headers(), upload.take()),
                 context.executor());
         answering = true;
         var _ = reply.whenCompleteAsync(

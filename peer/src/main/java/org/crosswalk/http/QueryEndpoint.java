@@ -14,6 +14,7 @@ import org.crosswalk.json.Json;
 import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Peer;
 import org.crosswalk.sql.Results;
+import org.crosswalk.sql.Tables;
 import org.crosswalk.value.Value;
 
 /** {@code POST /v1/query}. The answer is built whole before it is sent, because a late statement may still fail. */
@@ -31,7 +32,10 @@ final class QueryEndpoint implements Route.Endpoint {
 
     @Override
     public CompletableFuture<Reply> answer(Request request) {
-        return workers.run(() -> run(Query.read(request.body(), peer)));
+        return workers.run(() -> {
+            Query query = Query.read(request.body(), peer);
+            return Tables.retrying(() -> run(query));
+        });
     }
 
     private Reply run(Query query) throws IOException {

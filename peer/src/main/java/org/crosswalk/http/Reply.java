@@ -3,6 +3,7 @@ package org.crosswalk.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -11,6 +12,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.crosswalk.json.Json;
@@ -38,6 +40,15 @@ sealed interface Reply {
 
     /** A response of unknown length. Once its head is sent, {@code writer} has the connection, on the event loop. */
     record Stream(String contentType, Map<String, String> headers, Consumer<Channel> writer) implements Reply {
+        /** What a HEAD gets in place of a stream. */
+        static Stream empty(String contentType) {
+            return new Stream(contentType, Map.of(), Stream::end);
+        }
+
+        static void end(Channel channel) {
+            channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
+        }
+
         HttpResponse head() {
             HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
             head.headers()

@@ -3,6 +3,7 @@ package org.crosswalk.http;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.util.List;
@@ -12,10 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that has arrived whole. */
 @SuppressWarnings("ArrayRecordComponent")
-record Request(QueryStringDecoder uri, HttpHeaders headers, byte[] body) {
+record Request(HttpMethod method, QueryStringDecoder uri, HttpHeaders headers, byte[] body) {
     /** Reads a field's value, on whose first token the parser stands. */
     interface FieldReader<T> {
         T read(JsonParser in) throws IOException;
+    }
+
+    /** The codec drops the body of any answer to it, but a {@link Reply.Stream} must not be started. */
+    boolean isHead() {
+        return method.equals(HttpMethod.HEAD);
     }
 
     /** A misspelt parameter would otherwise be ignored, and the answer would look right. */

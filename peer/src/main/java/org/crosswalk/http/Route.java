@@ -2,6 +2,7 @@ package org.crosswalk.http;
 
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.crosswalk.credentials.Keyring;
@@ -28,6 +29,11 @@ record Route(String method, String path, Keyring.Access needs, Endpoint endpoint
                 Keyring.Access.NONE,
                 _ -> CompletableFuture.completedFuture(
                         new Reply.Body(200, "text/plain", Unpooled.EMPTY_BUFFER, headers)));
+    }
+
+    /** HEAD is a GET whose body is left out. */
+    List<String> methods() {
+        return method.equals("GET") ? List.of("GET", "HEAD") : List.of(method);
     }
 
     boolean shares(String requested) {

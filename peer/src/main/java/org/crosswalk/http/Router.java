@@ -32,7 +32,7 @@ record Router(List<Route> routes, Keyring keyring) {
                 : Access.NONE;
         Route found = null;
         for (Route route : routes) {
-            if (found == null && route.matches(path) && route.method().equals(method)) {
+            if (found == null && route.matches(path) && route.methods().contains(method)) {
                 found = route;
             }
         }
@@ -47,10 +47,10 @@ record Router(List<Route> routes, Keyring keyring) {
         }
         List<String> methods = routes.stream()
                 .filter(route -> route.matches(path))
-                .map(Route::method)
+                .flatMap(route -> route.methods().stream())
                 .toList();
         throw methods.isEmpty()
                 ? new ApiError(404, "not_found", "there is no " + path)
-                : new ApiError(405, "method_not_allowed", path + " takes " + String.join(" or ", methods));
+                : ApiError.methodNotAllowed(path, methods);
     }
 }

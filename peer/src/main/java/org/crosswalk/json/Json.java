@@ -2,16 +2,26 @@ package org.crosswalk.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import org.crosswalk.value.Type;
 
 /** Streaming JSON, strict when read and with plain decimals when written. */
 public final class Json {
+    /** Twice what the longest value needs, so that a number which just fails to fit is refused as not fitting. */
+    private static final int MAX_NUMBER_CHARS = 4 * Type.MAX_DIGITS;
+
     public static final JsonFactory FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNumberLength(MAX_NUMBER_CHARS)
+                    // A request's body and a query's answer have limits of their own.
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .build())
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN)
             .build();

@@ -53,6 +53,10 @@ public final class CheckedSheet {
         if (reader.firstRounding != null) {
             progress.note("Numbers are rounded to fit their columns, first on " + reader.firstRounding + ".");
         }
+        if (reader.firstSkipped != null) {
+            progress.note("Empty cells leave the table's values as they are, first on " + reader.firstSkipped
+                    + ". With --erase-empty they erase them.");
+        }
     }
 
     public long rows() {

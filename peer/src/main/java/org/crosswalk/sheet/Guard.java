@@ -1,6 +1,8 @@
 package org.crosswalk.sheet;
 
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
@@ -8,10 +10,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a text a text. An apostrophe goes before one that a spreadsheet would run as a formula, and before one that an
  * import would read as something else: as NULL, as a placeholder, or without the spaces round it.
+ *
+ * <p>A spreadsheet that splits at semicolons or tabs does not heed our quotes, and starts a cell after each of those and
+ * after a line break. So an apostrophe also goes there, if a formula follows.
  */
 final class Guard {
     private static final String PLACEHOLDER = "?placeholder:";
-    private static final String FORMULA_STARTS = "=+-@\uFF1D\uFF0B\uFF0D\uFF20";
+
+    /** What starts a formula, after anything that a spreadsheet may strip or skip, and after apostrophes. */
+    private static final String FORMULA =
+            "[['\"\\p{Z}\\p{Cc}\\p{Cf}]&&[^;\\t\\r\\n]]*+[=+\\-@\uFF1D\uFF0B\uFF0D\uFF20]";
+
+    private static final Pattern FIRST_FORMULA = Pattern.compile(FORMULA);
+    private static final Pattern INNER_FORMULA = Pattern.compile("([;\\t\\r\\n])(?=" + FORMULA + ")");
+    private static final Pattern INNER_GUARD = Pattern.compile("([;\\t\\r\\n])'(?=" + FORMULA + ")");
 
     /** The end-of-file mark of DOS, a space without width, two marks of direction, and the byte order mark. */
     private static final String UNSEEN = "\u001A\u200B\u200E\u200F\uFEFF";
@@ -25,13 +37,15 @@ final class Guard {
         return switch (value) {
             case Value.Null _ -> "";
             case Value.Placeholder unknown -> PLACEHOLDER + Values.hex(unknown);
-            case Value.Text(String text) when needsApostrophe(text) -> "'" + text;
+            case Value.Text(String text) ->
+                (needsApostrophe(text) ? "'" : "") + INNER_FORMULA.matcher(text).replaceAll("$1'");
             default -> Values.plain(value);
         };
     }
 
     /** NULL, a placeholder, or the text that the cell stands for. */
-    static Value read(String cell, @Nullable String nullText) {
+    static Value read(String written, @Nullable String nullText) {
+        String cell = INNER_GUARD.matcher(written).replaceAll("$1");
         if (cell.startsWith("'") && needsApostrophe(cell)) {
             return new Value.Text(cell.substring(1));
         }
@@ -44,6 +58,26 @@ final class Guard {
         }
         boolean formula = text.startsWith("=") && TEXT_FORMULA.matcher(text).matches();
         return new Value.Text(formula ? text.substring(2, text.length() - 1) : text);
+    }
+
+    /** An import leaves out a line that repeats the header, so a row that reads like it starts with an apostrophe. */
+    static List<String> writeRow(List<String> cells, List<String> headings) {
+        return isLike(cells, headings) ? withFirst(cells, "'" + cells.getFirst()) : cells;
+    }
+
+    static List<String> readRow(List<String> cells, List<String> headings) {
+        return cells.getFirst().startsWith("'") && isLike(cells, headings)
+                ? withFirst(cells, cells.getFirst().substring(1))
+                : cells;
+    }
+
+    private static boolean isLike(List<String> cells, List<String> headings) {
+        return cells.getFirst().endsWith(headings.getFirst())
+                && withFirst(cells, cells.getFirst().replaceFirst("^'+", "")).equals(headings);
+    }
+
+    private static List<String> withFirst(List<String> cells, String first) {
+        return Stream.concat(Stream.of(first), cells.stream().skip(1)).toList();
     }
 
     /** Unlike {@link String#strip}, this takes off no-break spaces too, and the unseen marks that copying leaves. */
@@ -66,7 +100,7 @@ final class Guard {
             start++;
         }
         return start == text.length()
-                || FORMULA_STARTS.indexOf(text.charAt(start)) >= 0
+                || FIRST_FORMULA.matcher(text).lookingAt()
                 || text.startsWith(PLACEHOLDER, start)
                 || isSpace(text.charAt(start))
                 || isSpace(text.charAt(text.length() - 1));

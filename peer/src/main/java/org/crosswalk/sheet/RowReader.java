@@ -36,6 +36,10 @@ final class RowReader {
     @Nullable
     String firstRounding;
 
+    /** The first empty cell that was left out where it could have been NULL, if any has been read. */
+    @Nullable
+    String firstSkipped;
+
     RowReader(Table table, Header header, SheetOptions options) {
         this.table = table;
         this.header = header;
@@ -71,7 +75,7 @@ final class RowReader {
         }
     }
 
-    /** By the position of their columns. An empty cell is NULL, or is left out where only a default can stand. */
+    /** By the position of their columns. An empty cell is NULL, or is left out where only a default can stand or the options say so. */
     Map<Integer, Value> read(Sheet.Row row) {
         Map<Integer, Value> cells = new HashMap<>();
         for (int i = 0; i < Math.max(row.cells().size(), header.columns().size()); i++) {
@@ -123,6 +127,10 @@ final class RowReader {
                 if (column.defaultValue() instanceof Value.Null) {
                     throw new ValueException("it is empty, but needs a value");
                 }
+                return;
+            }
+            if (value instanceof Value.Null && options.skipsEmpty()) {
+                firstSkipped = firstSkipped == null ? "line " + row.line() + ": " + column.name() : firstSkipped;
                 return;
             }
             Type type = column.type();

@@ -55,7 +55,7 @@ final class Sheet implements AutoCloseable {
             List<String> cells = List.of(records.next().values());
             cells.forEach(cell -> SheetText.checkEncoding(cell, line, options));
             if (!isFiller(cells)) {
-                return new Row(line, cells);
+                return new Row(line, Guard.readRow(cells, header.headings()));
             }
         }
     }

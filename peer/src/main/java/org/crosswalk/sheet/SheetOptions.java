@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the table's column for a heading of another name; an empty name leaves that column of the file out
  * @param yearsFrom the first of the hundred years that two digits may stand for
  * @param nullText a text that stands for an empty cell, such as {@code n/a}
+ * @param skipsEmpty an empty cell gives no value, as if its column were not in the file
  */
 public record SheetOptions(
         Charset encoding,
@@ -18,7 +19,8 @@ public record SheetOptions(
         @Nullable DecimalMark decimal,
         @Nullable DateOrder dates,
         @Nullable Integer yearsFrom,
-        @Nullable String nullText) {
+        @Nullable String nullText,
+        boolean skipsEmpty) {
     public enum DecimalMark {
         POINT,
         COMMA

@@ -12,25 +12,45 @@ public final class SheetWriter {
             CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
 
     private final Appendable out;
+    private List<String> headings = List.of();
 
-    public SheetWriter(Appendable out, List<String> columns) throws IOException {
+    public SheetWriter(Appendable out) {
         this.out = out;
-        write(List.of(columns.stream().<Value>map(Value.Text::new).toList()));
     }
 
-    public void write(List<List<Value>> rows) throws IOException {
+    public void write(List<String> columns, List<List<Value>> rows) throws IOException {
+        header(columns);
         for (List<Value> row : rows) {
-            for (int i = 0; i < row.size(); i++) {
-                String cell = Guard.write(row.get(i));
-                // Quotes keep spaces, and keep a cell whole for a spreadsheet that expects another separator.
-                boolean quoted = cell.startsWith("'") || cell.contains(";") || cell.contains("\t");
-                if (cell.isEmpty()) {
-                    out.append(i == 0 ? "" : ",");
-                } else {
-                    (quoted ? QUOTED : CSVFormat.RFC4180).print(cell, out, i == 0);
-                }
-            }
-            CSVFormat.RFC4180.println(out);
+            row(row);
         }
+    }
+
+    public void header(List<String> columns) throws IOException {
+        List<Value> names = columns.stream().<Value>map(Value.Text::new).toList();
+        headings = names.stream().map(Guard::write).toList();
+        print(names, headings);
+    }
+
+    public void row(List<Value> row) throws IOException {
+        print(row, Guard.writeRow(row.stream().map(Guard::write).toList(), headings));
+    }
+
+    private void print(List<Value> row, List<String> cells) throws IOException {
+        // To a spreadsheet that expects another separator the whole line is one cell, which a minus makes a formula.
+        boolean startsFormula = cells.getFirst().startsWith("-");
+        for (int i = 0; i < cells.size(); i++) {
+            String cell = cells.get(i);
+            // Quotes keep spaces, and keep a cell whole for a spreadsheet that takes several separators.
+            boolean quoted = cell.startsWith("'")
+                    || cell.contains(";")
+                    || cell.contains("\t")
+                    || (startsFormula && row.get(i) instanceof Value.Text);
+            if (cell.isEmpty()) {
+                out.append(i == 0 ? "" : ",");
+            } else {
+                (quoted ? QUOTED : CSVFormat.RFC4180).print(cell, out, i == 0);
+            }
+        }
+        CSVFormat.RFC4180.println(out);
     }
 }

@@ -32,6 +32,9 @@ final class Copy implements AutoCloseable {
 
     private static final long LOG_BYTES = 8 << 20;
 
+    /** Past this, queries no longer put a checkpoint off. */
+    private static final long LONG_LOG_BYTES = 4 * LOG_BYTES;
+
     private final Connection connection;
     private final Checksums checksums;
     private final Path log;
@@ -180,6 +183,10 @@ final class Copy implements AutoCloseable {
         }
     }
 
+    boolean logIsLong() throws IOException {
+        return Files.size(log) > LONG_LOG_BYTES;
+    }
+
     /** Whether every commit is now on the disk, which a query on an older snapshot can prevent. */
     boolean checkpoint() throws SQLException, IOException {
         boolean isComplete = checksums.follow(() -> checkpoint("PASSIVE"));
@@ -189,7 +196,7 @@ final class Copy implements AutoCloseable {
             checkpoint("TRUNCATE");
             Sqlite.execute(connection, "PRAGMA busy_timeout = 3000");
         }
-        checkpointAtBytes = isComplete ? LOG_BYTES : Files.size(log) + LOG_BYTES;
+        checkpointAtBytes = Files.size(log) + LOG_BYTES;
         return isComplete;
     }
 

@@ -4,6 +4,8 @@ import java.time.Duration;
 
 /** When a query's time is up. */
 record Deadline(Duration limit, long startNs) {
+    static final Deadline NONE = after(Duration.ofNanos(Long.MAX_VALUE));
+
     static Deadline after(Duration limit) {
         return new Deadline(limit, System.nanoTime());
     }

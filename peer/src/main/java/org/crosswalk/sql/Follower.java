@@ -114,7 +114,7 @@ final class Follower implements Runnable {
     }
 
     /** Returns false if a step that it needs is no longer kept. */
-    private boolean catchUp(Backlog.Work work) throws SQLException, IOException {
+    private boolean catchUp(Backlog.Work work) throws SQLException, IOException, InterruptedException {
         long inMemoryAfter = work.upTo() - work.steps().size();
         while (applied < inMemoryAfter) {
             int limit = (int) Math.min(PAGE_STEPS, inMemoryAfter - applied);
@@ -131,12 +131,26 @@ final class Follower implements Runnable {
         return true;
     }
 
-    private void apply(List<Step> steps) throws SQLException, IOException {
+    private void apply(List<Step> steps) throws SQLException, IOException, InterruptedException {
         copy().begin();
         for (Step step : steps) {
             copy().write(step.changes());
         }
         commit(steps.getLast().number());
+        boundLog();
+    }
+
+    private void boundLog() throws SQLException, IOException, InterruptedException {
+        if (!copy().logIsLong()) {
+            readers.endDrain();
+        } else if (readers.drain()) {
+            readers.pause();
+            try {
+                durable = copy().checkpoint() && applied >= wholeFrom ? applied : durable;
+            } finally {
+                readers.resume();
+            }
+        }
     }
 
     private void commit(long step) throws SQLException, IOException {

@@ -9,7 +9,9 @@ public final class QueryException extends RuntimeException {
         INVALID(400, "bad_query"),
         TOO_SLOW(400, "query_timeout"),
         TOO_LARGE(413, "too_large"),
-        UNAVAILABLE(503, "unavailable");
+        UNAVAILABLE(503, "unavailable"),
+        /** It was stopped so that the log could be emptied, and can start again at once. */
+        GAVE_WAY(503, "unavailable");
 
         public final int status;
         public final String code;
@@ -33,6 +35,10 @@ public final class QueryException extends RuntimeException {
 
     static QueryException catchingUp() {
         return new QueryException(Reason.UNAVAILABLE, "the tables are being brought up to date; try again");
+    }
+
+    static QueryException gaveWay() {
+        return new QueryException(Reason.GAVE_WAY, "the query gave way to upkeep of the tables; try again");
     }
 
     public Reason reason() {

@@ -7,11 +7,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.sql.QueryException.Reason;
 import org.crosswalk.sql.layout.Cells;
 import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.sql.syntax.SqlText;
 import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.sql.translate.Callbacks;
 import org.crosswalk.sql.translate.Translation;
@@ -35,6 +38,8 @@ final class Reader implements AutoCloseable {
     private final SQLiteConnection connection;
     private final Callbacks callbacks;
     private long answerBytes;
+    private boolean overlaid;
+    private BooleanSupplier mustGiveWay = () -> false;
 
     Reader(Path file, Peer peer) throws SQLException {
         SQLiteConfig config = new SQLiteConfig();
@@ -48,15 +53,34 @@ final class Reader implements AutoCloseable {
         callbacks = new Callbacks(connection);
     }
 
-    /** Answers from a snapshot that shows the given step or a later one. After an exception, close the reader. */
-    void run(List<String> statements, List<Step.Change> pending, long step, Deadline deadline, Results results)
-            throws SQLException, IOException {
+    /** Takes a snapshot that shows the given step or a later one. After any exception, close the reader. */
+    void begin(long step, BooleanSupplier givesWay) throws SQLException {
+        mustGiveWay = givesWay;
         answerBytes = 0;
+        overlaid = false;
         connection.setAutoCommit(false);
+        connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, Integer.MAX_VALUE);
         if (Copy.step(connection) < step) {
             throw QueryException.catchingUp();
         }
-        connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, MAX_ANSWER_BYTES);
+    }
+
+    void end() throws SQLException {
+        if (overlaid) {
+            connection.rollback();
+        }
+        connection.setAutoCommit(true);
+    }
+
+    /** All rows in the order of their key. That needs no sort, so it has no limits. */
+    void scan(Table table, Results results) throws SQLException, IOException {
+        String sql = "SELECT * FROM " + SqlText.name(table.name()) + " ORDER BY " + SqlText.columns(table, table.key());
+        execute(new Translation(sql, peer), Deadline.NONE, false, results);
+    }
+
+    void query(List<String> statements, List<Step.Change> pending, Deadline deadline, Results results)
+            throws SQLException, IOException {
+        overlaid = !pending.isEmpty();
         Overlay.lay(connection, pending);
         for (int i = 0; i < statements.size(); i++) {
             String which = statements.size() == 1 ? "" : "statement " + (i + 1) + ": ";
@@ -70,31 +94,39 @@ final class Reader implements AutoCloseable {
                 throw QueryException.invalid(which + "the query is nested too deeply");
             }
         }
-        if (!pending.isEmpty()) {
-            connection.rollback();
-        }
-        connection.setAutoCommit(true);
     }
 
     private void answer(String sql, Deadline deadline, Results results) throws SQLException, IOException {
+        if (mustGiveWay.getAsBoolean()) {
+            throw QueryException.gaveWay();
+        }
         if (deadline.hasPassed()) {
             throw deadline.exceeded();
         }
         Translation query = new Translation(sql, peer);
-        callbacks.serve(
-                query, () -> deadline.hasPassed() || Thread.currentThread().isInterrupted());
         int maxValueBytes = Math.min(MAX_ANSWER_BYTES, MAX_BUFFERED_BYTES / query.buffers());
         connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, maxValueBytes);
+        execute(query, deadline, true, results);
+    }
+
+    private void execute(Translation query, Deadline deadline, boolean limited, Results results)
+            throws SQLException, IOException {
+        callbacks.serve(
+                query,
+                () -> deadline.hasPassed()
+                        || mustGiveWay.getAsBoolean()
+                        || Thread.currentThread().isInterrupted());
         try (Statement statement = connection.createStatement();
                 ResultSet rows = statement.executeQuery(query.sql())) {
             results.begin(query.columns());
-            copyRows(rows, query.types(), results);
+            copyRows(rows, query.types(), limited, results);
             results.end();
             callbacks.rest();
         } catch (SQLException e) {
             callbacks.rethrowFailure();
             switch (Sqlite.code(e)) {
-                case SQLITE_INTERRUPT -> throw deadline.exceeded();
+                case SQLITE_INTERRUPT ->
+                    throw mustGiveWay.getAsBoolean() ? QueryException.gaveWay() : deadline.exceeded();
                 case SQLITE_TOOBIG, SQLITE_NOMEM ->
                     throw new QueryException(Reason.TOO_LARGE, "the query needs too much memory");
                 case SQLITE_ERROR -> throw QueryException.invalid(Sqlite.reason(e));
@@ -103,9 +135,10 @@ final class Reader implements AutoCloseable {
         }
     }
 
-    private void copyRows(ResultSet rows, List<SqlType> types, Results results) throws SQLException, IOException {
-        for (int count = 1; rows.next(); count++) {
-            if (count > MAX_ROWS) {
+    private void copyRows(ResultSet rows, List<SqlType> types, boolean limited, Results results)
+            throws SQLException, IOException {
+        for (long count = 1; rows.next(); count++) {
+            if (limited && count > MAX_ROWS) {
                 throw new QueryException(
                         Reason.TOO_LARGE, "an answer may have " + MAX_ROWS + " rows; page it with LIMIT and OFFSET");
             }
@@ -113,7 +146,7 @@ final class Reader implements AutoCloseable {
             for (int i = 0; i < row.length; i++) {
                 Object cell = rows.getObject(i + 1);
                 answerBytes += cell instanceof String text ? text.length() + 3 : cell instanceof byte[] ? 50 : 8;
-                if (answerBytes > MAX_ANSWER_BYTES) {
+                if (limited && answerBytes > MAX_ANSWER_BYTES) {
                     throw new QueryException(
                             Reason.TOO_LARGE,
                             "the answers may have " + (MAX_ANSWER_BYTES >> 20) + " MiB; ask for less");

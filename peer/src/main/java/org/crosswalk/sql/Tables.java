@@ -1,13 +1,19 @@
 package org.crosswalk.sql;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
 
 /** A peer's visible tables, for SQL. It is opened and closed with the engine, and any thread may call it. */
@@ -15,6 +21,12 @@ public final class Tables implements AutoCloseable {
     private static final Duration SYNC_DELAY = Duration.ofSeconds(10);
     private static final Duration TIME_LIMIT = Duration.ofSeconds(30);
 
+    /** One try at reading, with results of its own. */
+    public interface Attempt<T> {
+        T run() throws IOException;
+    }
+
+    private final Path folder;
     private final Duration timeLimit;
     private final Backlog backlog;
     private final Readers readers;
@@ -32,6 +44,7 @@ public final class Tables implements AutoCloseable {
     Tables(Path folder, Peer peer, long series, long lastStep, Feed feed, Duration syncDelay, Duration timeLimit)
             throws IOException {
         Path file = Files.createDirectories(folder).resolve("tables.db");
+        this.folder = folder;
         this.timeLimit = timeLimit;
         backlog = new Backlog(lastStep, syncDelay);
         readers = new Readers(file, peer);
@@ -59,9 +72,36 @@ public final class Tables implements AutoCloseable {
      * @throws QueryException if there is no answer
      */
     public void query(List<String> statements, List<Step.Change> pending, Results results) throws IOException {
+        read((reader, deadline) -> reader.query(statements, pending, deadline, results));
+    }
+
+    /** As {@link #query}, for all rows of a table in the order of their key, however many they are. */
+    public void scan(Table table, Results results) throws IOException {
+        read((reader, _) -> reader.scan(table, results));
+    }
+
+    /** Makes the attempt anew if its query or scan gives way, which it does at most once for each time the log fills. */
+    public static <T> T retrying(Attempt<T> attempt) throws IOException {
+        while (true) {
+            try {
+                return attempt.run();
+            } catch (QueryException e) {
+                if (e.reason() != QueryException.Reason.GAVE_WAY) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Room for an answer that is too large for the heap. The file is gone once it is closed, or the process ends. */
+    public FileChannel temporaryFile() throws IOException {
+        return FileChannel.open(Files.createTempFile(folder, "answer", null), READ, WRITE, DELETE_ON_CLOSE);
+    }
+
+    private void read(Readers.Request request) throws IOException {
         try {
             long step = backlog.awaitCurrent(Deadline.after(timeLimit));
-            readers.run(statements, pending, step, Deadline.after(timeLimit), results);
+            readers.run(step, Deadline.after(timeLimit), request);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new QueryException(QueryException.Reason.UNAVAILABLE, "the peer is stopping");

@@ -3,17 +3,10 @@ package org.crosswalk.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.crosswalk.client.PeerClient;
-import org.crosswalk.client.RemoteTables;
-import org.crosswalk.network.Peer;
-import org.crosswalk.sheet.Export;
-import org.crosswalk.sheet.Progress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -37,19 +30,29 @@ class ImportCommandTest extends WithRegistry {
     }
 
     @Test
-    void pagesOfAnExportMissNoRowWithAPlaceholderInItsKey() throws IOException {
+    void anExportMissesNoRowWithAPlaceholderInItsKey() throws IOException {
         registry.ok("import", "north", "student", sheet("id,name,faculty", "1,a,Law", "2,b,Law", "3,c,Law"));
         registry.ok("import", "south", "seat", sheet("desk,visitor", "a,7", "a,8", "b,7"));
         registry.ok("wait");
-        Peer south = registry.network.peer("south");
-        RemoteTables remote = new RemoteTables(south, PeerClient.of(registry.folder, south));
-        StringBuilder csv = new StringBuilder();
-
-        new Export(remote, remote.table("seat"), 2).writeTo(csv, new Progress(new PrintWriter(Writer.nullWriter())));
-
-        assertThat(csv.toString().lines().skip(1))
+        assertThat(registry.ok("export", "south", "seat").lines().skip(1))
                 .hasSize(6)
                 .containsExactlyElementsOf(registry.rows("south", "SELECT * FROM seat ORDER BY desk, visitor"));
+    }
+
+    @Test
+    void anEmptyCellErasesAValueOnlyWhenToldTo() throws IOException {
+        registry.ok(
+                "sql",
+                "north",
+                "INSERT INTO student (id, name) VALUES (1, 'Ada');"
+                        + "INSERT INTO exam (student, course, grade) VALUES (1, 'A', 7), (1, 'B', 7)");
+        Path file = sheet("student,course,grade", "1,A,8", "1,B,", "1,C,");
+        String grades = "SELECT course, grade FROM exam ORDER BY course";
+        assertThat(registry.run("import", "north", "exam", file, "--upsert").err())
+                .contains("first on line 3: grade", "--erase-empty");
+        assertThat(registry.rows("north", grades)).containsExactly("A,8.00", "B,7.00", "C,");
+        registry.ok("import", "north", "exam", file, "--upsert", "--erase-empty");
+        assertThat(registry.rows("north", grades)).containsExactly("A,8.00", "B,", "C,");
     }
 
     @Test

@@ -216,11 +216,19 @@ class RunningPeerTest {
     }
 
     private static Event next(BufferedReader changes) throws IOException {
-        Event event = new Event(
-                changes.readLine().substring("id: ".length()),
-                changes.readLine().substring("data: ".length()));
+        Event event = block(changes);
+        return event.data().isEmpty() ? next(changes) : event;
+    }
+
+    /** What comes before the next empty line, which may be an id without data. */
+    private static Event block(BufferedReader changes) throws IOException {
+        String id = changes.readLine().substring("id: ".length());
+        String data = changes.readLine();
+        if (data.isEmpty()) {
+            return new Event(id, "");
+        }
         assertThat(changes.readLine()).isEmpty();
-        return event;
+        return new Event(id, data.substring("data: ".length()));
     }
 
     private static void assertError(ThrowingCallable call, int status, String code) {

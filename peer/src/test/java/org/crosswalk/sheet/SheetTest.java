@@ -39,7 +39,7 @@ class SheetTest {
             .peer("north")
             .tables()
             .get("grade");
-    private static final SheetOptions PLAIN = new SheetOptions(UTF_8, Map.of(), null, null, null, null);
+    private static final SheetOptions PLAIN = new SheetOptions(UTF_8, Map.of(), null, null, null, null, false);
     private static final String CLEAN = "student_id,name,mark,day\n1001,Zoë,8.5,2025-06-30\n1002,Bo,,2025-02-01\n";
     private static final List<String> ROWS = List.of("1001|Zoë|8.500|2025-06-30", "1002|Bo|NULL|2025-02-01");
 
@@ -123,7 +123,8 @@ class SheetTest {
                 SheetOptions.DecimalMark.COMMA,
                 SheetOptions.DateOrder.MDY,
                 1950,
-                "n/a");
+                "n/a",
+                false);
         String text =
                 "Nr;name;Room;mark;day;passed\n1.001;Zoë;7;1,234;01/02/2025;Yes\n2;n/a;;n/a;;\n3;;;;1/2/49;\n4;;;;2-Jan-50;\n";
         assertThat(lines(text.getBytes(ISO_8859_1), options))
@@ -185,13 +186,34 @@ class SheetTest {
         List<List<Value>> rows = new ArrayList<>(List.of(List.of(new Value.Placeholder(1, 2), Value.NULL)));
         for (int id = -2000; id < 2000; id++) {
             StringBuilder text = new StringBuilder();
-            random.ints(random.nextInt(5), 0, pieces.size()).forEach(i -> text.append(pieces.get(i)));
+            random.ints(random.nextInt(7), 0, pieces.size()).forEach(i -> text.append(pieces.get(i)));
             rows.add(List.of(new Value.Int(id), new Value.Text(text.toString())));
             assertThat(Guard.write(rows.getLast().getLast())).doesNotMatch("(?s)\\s*[-=+@\t\r].*");
         }
         StringBuilder csv = new StringBuilder();
-        new SheetWriter(csv, List.of("student_id", "name")).write(rows);
+        new SheetWriter(csv).write(List.of("student_id", "name"), rows);
+        assertThat(csv.toString().split("[;\t\r\n]"))
+                .as("the cells of a spreadsheet that splits elsewhere")
+                .noneMatch(cell -> cell.matches("[\\h\"]*[-=+@].*") && !cell.matches("-\\d+,\".*"));
         assertThat(read(csv.toString().getBytes(UTF_8), PLAIN)).isEqualTo(rows);
+    }
+
+    @Test
+    void aRowThatReadsLikeTheHeaderComesBack() throws IOException {
+        Table tag = NetworkReader.read(Map.of(
+                        "peers/north/peer.toml",
+                        "api = \"127.0.0.1:7001\"",
+                        "peers/north/schema.sql",
+                        "CREATE TABLE tag (name TEXT PRIMARY KEY);"))
+                .peer("north")
+                .tables()
+                .get("tag");
+        List<List<Value>> rows = Stream.of("name", "'name", "''name", "surname")
+                .map(text -> List.<Value>of(new Value.Text(text)))
+                .toList();
+        StringBuilder csv = new StringBuilder();
+        new SheetWriter(csv).write(List.of("name"), rows);
+        assertThat(read(tag, csv.toString().getBytes(UTF_8), PLAIN)).isEqualTo(rows);
     }
 
     private List<String> lines(byte[] file, SheetOptions options) throws IOException {
@@ -201,9 +223,13 @@ class SheetTest {
     }
 
     private List<List<Value>> read(byte[] bytes, SheetOptions options) throws IOException {
+        return read(GRADE, bytes, options);
+    }
+
+    private List<List<Value>> read(Table table, byte[] bytes, SheetOptions options) throws IOException {
         Path file = Files.write(folder.resolve("sheet.csv"), bytes);
         List<List<Value>> rows = new ArrayList<>();
-        new CheckedSheet(file, GRADE, options, new Progress(new PrintWriter(Writer.nullWriter())))
+        new CheckedSheet(file, table, options, new Progress(new PrintWriter(Writer.nullWriter())))
                 .forEach((_, cells) -> rows.add(List.copyOf(new TreeMap<>(cells).values())));
         return rows;
     }

@@ -11,12 +11,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Peer;
@@ -261,6 +267,65 @@ class FollowerTest {
             });
             assertThat(counts).containsExactly(new Value.Int(1), new Value.Int(1));
         }
+    }
+
+    @Test
+    void slowQueriesThatAlwaysOverlapDoNotLetTheLogGrow() throws Exception {
+        String name = "x".repeat(100_000);
+        Deque<SlowQuery> running = new ArrayDeque<>();
+        try (Tables tables = engine.open(folder)) {
+            long longestLog = 0;
+            for (int round = 0; round < 40; round++) {
+                running.add(new SlowQuery(tables));
+                tables.publish(engine.step(IntStream.range(0, 20)
+                        .mapToObj(id -> put("student", id, engine.lastStep() + name))
+                        .toArray(Step.Change[]::new)));
+                assertThat(Tables.retrying(() -> ask(tables, COUNT))).isEqualTo("[[20]]");
+                longestLog = Math.max(longestLog, Files.size(folder.resolve("tables.db-wal")));
+                if (running.size() == 2) {
+                    running.remove().finish();
+                }
+            }
+            running.remove().finish();
+            assertThat(longestLog).as("of 160 MB that were written").isLessThan(64 << 20);
+        }
+    }
+
+    /** A request that has its snapshot once it is constructed, and goes on with more statements until it is told to end. */
+    private static final class SlowQuery implements Results {
+        private final CountDownLatch started = new CountDownLatch(1);
+        private final CountDownLatch mayEnd = new CountDownLatch(1);
+        private final FutureTask<Boolean> answered;
+
+        SlowQuery(Tables tables) throws InterruptedException {
+            answered = new FutureTask<>(() -> Tables.retrying(() -> {
+                tables.query(Collections.nCopies(500, "SELECT 1"), List.of(), this);
+                return true;
+            }));
+            Thread.ofPlatform().daemon().start(answered);
+            started.await();
+        }
+
+        void finish() throws Exception {
+            mayEnd.countDown();
+            assertThat(answered.get()).isTrue();
+        }
+
+        @Override
+        public void begin(List<String> columns) throws IOException {
+            started.countDown();
+            try {
+                var _ = mayEnd.await(50, TimeUnit.MILLISECONDS);
+            } catch (InterruptedException e) {
+                throw new IOException(e);
+            }
+        }
+
+        @Override
+        public void row(List<Value> row) {}
+
+        @Override
+        public void end() {}
     }
 
     /** Nobody asks, so it is the timer that makes the step durable. */
