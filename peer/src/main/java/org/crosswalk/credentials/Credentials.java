@@ -1,5 +1,7 @@
 package org.crosswalk.credentials;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ public record Credentials(Path folder) {
     static final String REVOKED = "revoked";
     static final String NETWORK_KEY = "network.key";
     static final String PEER_KEY = "peer.key";
+    static final String TIES_STORES = "ties-stores";
     private static final String HAS_RUN = "has-run";
 
     public static Credentials of(Path network, String peer) {
@@ -41,6 +44,16 @@ public record Credentials(Path folder) {
 
     public byte[] peerKey() throws IOException {
         return key(PEER_KEY);
+    }
+
+    /** Tells one pair of network key and peer key from another, and gives neither away. */
+    public String fingerprint() throws IOException {
+        return Hashing.sha256().hashBytes(Bytes.concat(networkKey(), peerKey())).toString();
+    }
+
+    /** Whether every store that these keys have written names them. Keys that are older than that rule do not say so. */
+    public boolean tieAllTheirStores() {
+        return Files.exists(folder.resolve(TIES_STORES));
     }
 
     public boolean hasRunBefore() {

@@ -46,6 +46,7 @@ public final class Issuer {
                 if (!hasCredentials(peer.name())) {
                     Map<String, String> files = new HashMap<>(authority.issue(peer));
                     files.put(Credentials.PEER_KEY, Authority.newSecret());
+                    files.put(Credentials.TIES_STORES, "A store that does not name these keys is not theirs.\n");
                     for (String file :
                             List.of(Credentials.AUTHORITY_CERTIFICATE, Credentials.NETWORK_KEY, Credentials.REVOKED)) {
                         files.put(file, authority.shared(file));

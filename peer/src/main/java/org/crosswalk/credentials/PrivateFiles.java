@@ -27,6 +27,11 @@ public final class PrivateFiles {
         return Files.createDirectories(folder, asFileAttribute(fromString("rwx------")));
     }
 
+    /** Closes a folder to all but its owner. */
+    public static Path restrict(Path folder) throws IOException {
+        return Files.setPosixFilePermissions(folder, fromString("rwx------"));
+    }
+
     public static void write(Path file, String content) throws IOException {
         write(file, draft -> Files.writeString(draft, content));
     }

@@ -42,6 +42,9 @@ public final class NativeLibraries {
         if (System.getProperty(SQLITE_FOLDER) == null) {
             System.setProperty(SQLITE_FOLDER, unpackSqlite().toString());
         }
+        // Netty's own choice is the temporary folder, from which many servers let no code run.
+        System.getProperties()
+                .putIfAbsent("io.netty.native.workdir", Installation.cache().toString());
         loaded = true;
     }
 

@@ -50,13 +50,15 @@ public final class RunningPeer implements AutoCloseable {
     /** Returns once the peer answers. */
     public static RunningPeer start(Path networkFolder, Network network, String name, Path dataFolder)
             throws IOException, InterruptedException {
-        new Issuer(networkFolder, network).ensure(List.of(name));
         Credentials credentials = Credentials.of(networkFolder, name);
-        Keyring keyring = new Keyring(credentials);
+        DataFolder.requireCredentials(dataFolder, credentials);
+        new Issuer(networkFolder, network).ensure(List.of(name));
         NativeLibraries.load();
+        Keyring keyring = new Keyring(credentials);
         DataFolder data = DataFolder.open(dataFolder, name);
         Sockets sockets = new Sockets();
         try {
+            data.tieTo(credentials);
             RunningPeer peer = new RunningPeer(network, name, credentials, keyring, data, sockets);
             peer.resume(network);
             LOG.info(name + " answers at " + Addresses.apiUri(network.peer(name)) + ", with its data in " + dataFolder);

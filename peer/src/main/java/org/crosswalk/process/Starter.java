@@ -19,6 +19,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.client.Sweep;
+import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
@@ -58,9 +59,15 @@ public final class Starter {
     }
 
     public SortedMap<String, Result> start(Collection<String> peers) throws IOException, InterruptedException {
+        Issuer issuer = new Issuer(networkFolder, network);
+        if (!issuer.issued().containsAll(peers)) {
+            for (String name : network.peers().keySet()) {
+                DataFolder.requireCredentials(folder.resolve(name), Credentials.of(networkFolder, name));
+            }
+        }
         boolean hasData = network.peers().keySet().stream().map(folder::resolve).anyMatch(DataFolder::isOne);
         new Applied(networkFolder).updateAtStart(Sources.of(networkFolder), network, hasData);
-        new Issuer(networkFolder, network).ensure(peers);
+        issuer.ensure(peers);
         List<String> shared = ClassCache.addTo(Installation.peerOptions(), peers.size());
         List<String> plain = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1"));
         plain.addAll(shared);

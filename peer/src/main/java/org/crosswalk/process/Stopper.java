@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.rocks.DataFolder;
 
 /** Stops the peers that were started in a folder. */
 public final class Stopper {
@@ -30,7 +31,7 @@ public final class Stopper {
         running.values().forEach(ProcessHandle::destroyForcibly);
         awaitEnd(running);
         for (Background peer : peers) {
-            if (!running.containsKey(peer) && Files.isDirectory(folder.resolve(peer.name()))) {
+            if (!running.containsKey(peer) && DataFolder.isOne(folder.resolve(peer.name()))) {
                 Files.deleteIfExists(peer.pidFile());
             }
         }

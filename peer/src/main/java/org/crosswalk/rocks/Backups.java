@@ -34,8 +34,8 @@ public final class Backups {
         ZipOutputStream zip = new ZipOutputStream(to);
         // The store's files are compressed already.
         zip.setLevel(Deflater.NO_COMPRESSION);
-        zip.putNextEntry(new ZipEntry(DataFolder.LABEL));
-        Files.copy(data.path().resolve(DataFolder.LABEL), zip);
+        zip.putNextEntry(new ZipEntry(Label.FILE));
+        Files.copy(data.path().resolve(Label.FILE), zip);
         for (Path file : files(storeCopy)) {
             zip.putNextEntry(new ZipEntry(STORE + file.getFileName()));
             Files.copy(file, zip);
@@ -45,12 +45,16 @@ public final class Backups {
 
     /** Returns the name of the peer whose data a backup holds. It fails for a file that was cut short. */
     public static String peerOf(Path backup) throws IOException {
+        return labelOf(backup).peer();
+    }
+
+    private static Label labelOf(Path backup) throws IOException {
         try (ZipFile zip = new ZipFile(backup.toFile())) {
-            ZipEntry label = zip.getEntry(DataFolder.LABEL);
+            ZipEntry label = zip.getEntry(Label.FILE);
             if (label == null || zip.getEntry(STORE + "CURRENT") == null) {
                 throw new ZipException("it holds no store");
             }
-            return DataFolder.peerOf(zip.getInputStream(label), backup);
+            return Label.read(zip.getInputStream(label), backup);
         } catch (ZipException e) {
             throw notABackup(backup, e);
         }
@@ -58,7 +62,8 @@ public final class Backups {
 
     /** Fills a data folder that has no store. The store appears only once all of it has passed its checksums. */
     public static void restore(Path backup, Path folder) throws IOException {
-        try (DataFolder data = DataFolder.open(folder, peerOf(backup))) {
+        Label label = labelOf(backup);
+        try (DataFolder data = DataFolder.open(folder, label.peer())) {
             if (Files.exists(data.store())) {
                 throw new IOException(folder + " holds data, which may be newer than the backup; move it away first");
             }
@@ -69,6 +74,7 @@ public final class Backups {
                     store.verify();
                     Reset.markRestored(store);
                 }
+                label.writeTo(folder);
                 Files.move(draft, data.store(), ATOMIC_MOVE);
                 PrivateFiles.sync(folder);
             } catch (ZipException | StoreException e) {

@@ -4,19 +4,29 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Properties;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
 
-/** One peer's data folder, locked for as long as this is open. A label in it gives its format and the peer's name. */
+/**
+ * One peer's data folder, locked for as long as this is open. It has a {@link Label}. The folder may hold a user's files
+ * too, which are never touched.
+ */
 public final class DataFolder implements AutoCloseable {
-    static final String LABEL = "crosswalk-data";
-    private static final String FORMAT = "4";
+    private static final String STORE = "store";
+    private static final String TABLES = "tables";
+    private static final String LOCK = "lock";
+    private static final String SCRATCH = ".crosswalk-scratch";
+
+    /** The last is what a new file system comes with. */
+    private static final Set<String> OWN_NAMES = Set.of(Label.FILE, STORE, TABLES, LOCK, SCRATCH, "lost+found");
 
     private final Path path;
     private final FileChannel lock;
@@ -31,7 +41,7 @@ public final class DataFolder implements AutoCloseable {
     }
 
     public static boolean isOne(Path path) {
-        return Files.exists(path.resolve(LABEL));
+        return Files.exists(path.resolve(Label.FILE));
     }
 
     /** Makes the folder if there is none. */
@@ -39,23 +49,46 @@ public final class DataFolder implements AutoCloseable {
         if (Files.isRegularFile(path)) {
             throw new IOException(path + " is a file, not a folder");
         }
-        FileChannel lock = FileChannel.open(PrivateFiles.createFolder(path).resolve("lock"), CREATE, WRITE);
+        for (String name : List.of(STORE, TABLES)) {
+            if (Files.exists(path.resolve(name)) && !isOne(path)) {
+                throw new IOException("%s is not a peer's data folder, and has a '%s' of its own; name another folder"
+                        .formatted(path, name));
+            }
+        }
+        FileChannel lock = FileChannel.open(PrivateFiles.createFolder(path).resolve(LOCK), CREATE, WRITE);
         try {
             if (!tryLock(lock)) {
                 throw new IOException(path + " is in use by a running peer");
             }
-            if (isOne(path)) {
-                checkLabel(path, peer);
-            } else {
-                PrivateFiles.write(path.resolve(LABEL), "format=" + FORMAT + "\npeer=" + peer + "\n");
+            if (!isOne(path)) {
+                new Label(peer, "").writeTo(path);
+            }
+            String owner = Label.of(path).peer();
+            if (!owner.equals(peer)) {
+                throw new IOException(path + " holds the data of " + owner + ", not of " + peer);
             }
             DataFolder folder = new DataFolder(path, lock);
+            folder.keepOthersOut();
             folder.emptyScratch();
             return folder;
         } catch (IOException e) {
             lock.close();
             throw e;
         }
+    }
+
+    /** Call it before credentials are made: new ones would only be in the way of the right ones. */
+    public static void requireCredentials(Path path, Credentials credentials) throws IOException {
+        if (isOne(path) && Files.exists(path.resolve(STORE)) && !credentials.exist()) {
+            throw wrongKeys(path, credentials.folder() + " is missing");
+        }
+    }
+
+    private static IOException wrongKeys(Path path, String cause) {
+        return new IOException(
+                ("%s holds data that needs the keys it was written with, and %s. Put back the secrets/ that it"
+                                + " ran with, or, to start afresh, move the data of all peers away")
+                        .formatted(path, cause));
     }
 
     private static boolean tryLock(FileChannel lock) throws IOException {
@@ -66,24 +99,34 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    private static void checkLabel(Path path, String peer) throws IOException {
-        try (InputStream label = Files.newInputStream(path.resolve(LABEL))) {
-            String owner = peerOf(label, path);
-            if (!owner.equals(peer)) {
-                throw new IOException(path + " holds the data of " + owner + ", not of " + peer);
+    /** Rows are in private folders in any case. The folder itself is closed only if nothing else is kept in it. */
+    private void keepOthersOut() throws IOException {
+        PrivateFiles.restrict(PrivateFiles.createFolder(tables()));
+        boolean isOurs = Files.getOwner(path).equals(Files.getOwner(tables()));
+        try (Stream<Path> entries = Files.list(path)) {
+            if (isOurs
+                    && entries.allMatch(
+                            entry -> OWN_NAMES.contains(entry.getFileName().toString()))) {
+                PrivateFiles.restrict(path);
             }
         }
     }
 
-    /** Reads a label, and fails unless this version knows its format. */
-    static String peerOf(InputStream label, Path source) throws IOException {
-        Properties fields = new Properties();
-        fields.load(label);
-        if (!FORMAT.equals(fields.getProperty("format"))) {
-            throw new IOException(source + " has data format " + fields.getProperty("format", "unknown")
-                    + ", and this version of Crosswalk reads format " + FORMAT);
+    /**
+     * Ties the store to these keys, or fails if it was written with others. Under another network key its placeholders
+     * would get new names, and under another peer key the log that its neighbours keep could not be read.
+     */
+    public void tieTo(Credentials credentials) throws IOException {
+        Label label = Label.of(path);
+        String keys = credentials.fingerprint();
+        if (label.keys().equals(keys)) {
+            return;
         }
-        return fields.getProperty("peer", "");
+        boolean mayBeItsKeys = label.keys().isEmpty() && !credentials.tieAllTheirStores();
+        if (Files.exists(store()) && !mayBeItsKeys) {
+            throw wrongKeys(path, credentials.folder() + " has others");
+        }
+        new Label(label.peer(), keys).writeTo(path);
     }
 
     public Path path() {
@@ -91,21 +134,22 @@ public final class DataFolder implements AutoCloseable {
     }
 
     public Path store() {
-        return path.resolve("store");
+        return path.resolve(STORE);
     }
 
     /** The copy of the tables that serves queries, which can be made again from the store. */
     public Path tables() {
-        return path.resolve("tables");
+        return path.resolve(TABLES);
     }
 
-    /** Removes the folder in which a store is put together for a backup or from one, and returns its path. */
+    /** Clears the place where a store is put together for a backup or from one, and returns a free path in it. */
     public Path emptyScratch() throws IOException {
-        Path scratch = path.resolve("scratch");
-        PrivateFiles.deleteAll(scratch);
-        // RocksDB builds its copy under this name first.
-        PrivateFiles.deleteAll(path.resolve("scratch.tmp"));
-        return scratch;
+        Path scratch = PrivateFiles.createFolder(path.resolve(SCRATCH));
+        // RocksDB builds its copy under the second name first.
+        for (String name : List.of(STORE, STORE + ".tmp")) {
+            PrivateFiles.deleteAll(scratch.resolve(name));
+        }
+        return scratch.resolve(STORE);
     }
 
     public long freeBytes() throws IOException {

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.store.Store;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -39,22 +40,31 @@ public final class RocksStore implements Store, AutoCloseable {
 
     public static RocksStore open(Path folder) throws IOException {
         RocksDB.loadLibrary();
-        SyncMark mark = new SyncMark(Files.createDirectories(folder));
-        long synced = mark.read();
+        SyncMark mark = new SyncMark(PrivateFiles.restrict(PrivateFiles.createFolder(folder)));
         Tuning tuning = new Tuning();
-        RocksStore store;
         try {
-            store = new RocksStore(tuning, RocksDB.open(tuning.options, folder.toString()), mark);
-        } catch (RocksDBException e) {
+            requireSynced(mark.read(), tuning, folder);
+            return new RocksStore(tuning, RocksDB.open(tuning.options, folder.toString()), mark);
+        } catch (RocksDBException | IOException e) {
             tuning.close();
             mark.close();
-            throw StoreException.of(e);
+            throw e instanceof RocksDBException ofRocks ? StoreException.of(ofRocks) : StoreException.damaged(e);
         }
-        if (store.db.getLatestSequenceNumber() < synced) {
-            store.close();
-            throw StoreException.damaged(new IOException("its log has lost writes that were synced"));
+    }
+
+    /** It only reads: opening for writing would delete a damaged log, with the whole records behind the damage. */
+    private static void requireSynced(long synced, Tuning tuning, Path folder) throws RocksDBException, IOException {
+        if (synced == 0) {
+            return;
         }
-        return store;
+        if (!Files.exists(folder.resolve("CURRENT"))) {
+            throw new IOException("its file CURRENT is missing");
+        }
+        try (RocksDB found = RocksDB.openReadOnly(tuning.options, folder.toString())) {
+            if (found.getLatestSequenceNumber() < synced) {
+                throw new IOException("its log has lost writes that were synced");
+            }
+        }
     }
 
     @Override

@@ -1,9 +1,12 @@
 package org.crosswalk.rocks;
 
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -18,7 +21,7 @@ final class Tuning implements AutoCloseable {
     private final Cache cache = new LRUCache(CACHE_BYTES, 1);
     private final BloomFilter filter = new BloomFilter(10);
 
-    final Options options = new Options()
+    final Options options = noticingLostLogs()
             .setCreateIfMissing(true)
             .setParanoidChecks(true)
             .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
@@ -45,6 +48,19 @@ final class Tuning implements AutoCloseable {
             // Indexes and filters stay in memory outside the cache. They take about two bytes a key.
             .setTableFormatConfig(
                     new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
+
+    /**
+     * Each log names the one before it. Otherwise a manifest that has lost its end would pass for a whole one, and the
+     * table files that it no longer lists would be deleted. Java has no setter for this option.
+     */
+    private static Options noticingLostLogs() {
+        Properties settings = new Properties();
+        settings.setProperty("track_and_verify_wals", "true");
+        try (DBOptions database = DBOptions.getDBOptionsFromProps(settings);
+                ColumnFamilyOptions family = new ColumnFamilyOptions()) {
+            return new Options(database, family);
+        }
+    }
 
     @Override
     public void close() {

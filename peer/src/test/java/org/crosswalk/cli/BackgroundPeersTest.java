@@ -13,8 +13,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.crosswalk.client.ApiException;
 import org.crosswalk.client.PeerClient;
+import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
@@ -97,6 +100,48 @@ class BackgroundPeersTest {
         run(0, "up", net, "--data", data);
         run(0, "wait", net, "--timeout", 100);
         assertThat(site.students("north")).isEqualTo(4);
+    }
+
+    @Test
+    void dataStartsOnlyWithTheKeysThatWroteIt() throws Exception {
+        restoreNorthWithTwoOfFourStudents();
+        Path secrets = net.resolve("secrets");
+        Path mislaid = Files.move(secrets, net.resolveSibling("mislaid"));
+        assertThat(run(1, "up", net, "--data", data)).contains("is missing. Put back the secrets/");
+        assertThat(secrets).doesNotExist();
+
+        run(0, "bundle", net, "north", net.resolveSibling("bundle"));
+        assertThat(run(1, "up", net, "--data", data)).contains("north has others", "south has others", "2 failed");
+
+        PrivateFiles.deleteAll(secrets);
+        Files.move(mislaid, secrets);
+        site.up();
+        site.settle();
+        assertThat(site.students("north")).isEqualTo(4);
+    }
+
+    @Test
+    void aPeerStartsThoughNoCodeMayRunFromTheTemporaryFolder(@TempDir Path temporary) throws Exception {
+        assumeTrue(
+                Site.succeeds("mount", "-t", "tmpfs", "-o", "noexec", "tmpfs", temporary),
+                "mounting a file system needs root on Linux");
+        List<String> command = new ArrayList<>(List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-Djava.io.tmpdir=" + temporary,
+                "-cp",
+                System.getProperty("java.class.path")));
+        command.addAll(List.of(Main.class.getName(), "peer", net.toString(), "north", "--data", data.toString()));
+        new Issuer(net, network.read()).ensure(List.of("north"));
+        Process north = new ProcessBuilder(command).start();
+        try {
+            await(
+                    "north answers or ends",
+                    () -> !north.isAlive() || site.client("north").answers());
+            assertThat(north.isAlive()).isTrue();
+        } finally {
+            north.destroyForcibly().waitFor();
+            system("umount", temporary);
+        }
     }
 
     private void restoreNorthWithTwoOfFourStudents() throws Exception {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -32,8 +33,46 @@ class DataFolderTest {
 
     @Test
     void refusesAnotherFormat() throws IOException {
-        Files.writeString(folder.resolve(DataFolder.LABEL), "format=99\npeer=north\n");
+        Files.writeString(folder.resolve(Label.FILE), "format=99\npeer=north\n");
         assertThatThrownBy(() -> DataFolder.open(folder, "north")).hasMessageContaining("data format 99");
+    }
+
+    @Test
+    void leavesAUsersFilesAloneAndKeepsItsRowsFromOthers() throws IOException {
+        Path live = Files.createDirectories(folder.resolve("live"));
+        Files.setPosixFilePermissions(live, PosixFilePermissions.fromString("rwxr-xr-x"));
+        for (String name : List.of("scratch", "scratch.tmp")) {
+            Files.writeString(Files.createDirectory(live.resolve(name)).resolve("thesis.txt"), "chapter 1");
+        }
+        backup();
+        DataFolder.open(live, "north").close();
+        assertThat(live.resolve("scratch/thesis.txt")).hasContent("chapter 1");
+        assertThat(live.resolve("scratch.tmp/thesis.txt")).hasContent("chapter 1");
+        assertThat(permissions(live)).isEqualTo("rwxr-xr-x");
+        for (String name : List.of("store", "tables", ".crosswalk-scratch")) {
+            assertThat(permissions(live.resolve(name))).isEqualTo("rwx------");
+        }
+    }
+
+    @Test
+    void closesAnEmptyFolderToOthers() throws IOException {
+        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+        DataFolder.open(folder, "north").close();
+        assertThat(permissions(folder)).isEqualTo("rwx------");
+    }
+
+    @Test
+    void doesNotMoveIntoAUsersFolderOfTheSameName() throws IOException {
+        for (String name : List.of("store", "tables")) {
+            Path inUse = Files.createDirectories(folder.resolve("with " + name).resolve(name))
+                    .getParent();
+            assertThatThrownBy(() -> DataFolder.open(inUse, "north")).hasMessageContaining("'" + name + "' of its own");
+            assertThat(inUse.toFile().list()).containsExactly(name);
+        }
+    }
+
+    private static String permissions(Path path) throws IOException {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
     }
 
     @Test

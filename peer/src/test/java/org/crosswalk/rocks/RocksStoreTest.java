@@ -126,6 +126,43 @@ class RocksStoreTest {
     }
 
     @Test
+    void leavesADamagedStoreAsItWasSoThatItCanBeMended() throws IOException {
+        writeSyncedThenUnsynced();
+        flipByte(fileEndingIn(".log"), 500);
+        assertThatThrownBy(() -> RocksStore.open(folder)).hasMessageContaining("the store is damaged");
+        flipByte(fileEndingIn(".log"), 500);
+
+        Path current = Files.move(folder.resolve("CURRENT"), folder.resolve("mislaid"));
+        assertThatThrownBy(() -> RocksStore.open(folder)).hasMessageContaining("the store is damaged");
+        Files.move(current, folder.resolve("CURRENT"));
+        try (RocksStore store = RocksStore.open(folder)) {
+            assertThat(store.get("synced".getBytes(UTF_8))).hasSize(1000);
+            assertThat(store.get("unsynced".getBytes(UTF_8))).hasSize(1000);
+        }
+    }
+
+    @Test
+    void refusesAListOfFilesThatHasLostItsEnd(@TempDir Path other) throws IOException {
+        Path manifest = folder.resolve("MANIFEST-000005");
+        long lengthBefore;
+        try (RocksStore store = RocksStore.open(folder)) {
+            store.write(List.of(new Write(new byte[] {1}, new byte[] {1})));
+            lengthBefore = Files.size(manifest);
+            // A copy moves the log into a table file, which the manifest then lists.
+            store.copyTo(other.resolve("copy"));
+            store.write(List.of(new Write(new byte[] {2}, new byte[] {2})));
+            store.sync();
+        }
+        byte[] whole = Files.readAllBytes(manifest);
+        Files.write(manifest, Arrays.copyOf(whole, (int) lengthBefore + 3));
+        assertThatThrownBy(() -> RocksStore.open(folder)).hasMessageContaining("the store is damaged");
+        Files.write(manifest, whole);
+        try (RocksStore store = RocksStore.open(folder)) {
+            assertThat(store.get(new byte[] {1})).containsExactly(1);
+        }
+    }
+
+    @Test
     void neverServesADamagedTableFile() throws IOException {
         writeSyncedThenUnsynced();
         RocksStore.open(folder).close();
