@@ -1,5 +1,6 @@
 package org.crosswalk.exchange;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Decoder;
@@ -10,18 +11,16 @@ import org.crosswalk.value.Value;
 /**
  * Names a row of a table, or one of the hidden rows that exchange keeps in the same way.
  *
- * @param owner the id of the table or, for an export, of the rule; 0 for an alias
+ * @param owner the id of the table; 0 for a hidden row
  */
 public record RowId(Kind kind, int owner, List<Value> key) {
     /** Stored by position, so new kinds go at the end. */
     public enum Kind {
         TABLE,
-        /** Holds the entries of a table's row that name a placeholder which may yet be replaced. */
-        STAGED,
+        /** Keeps one match's derivations of a gathered row, where the mapping makes no child that could. */
+        HOLDER,
         /** Its key is a placeholder, and its one cell says what that stands for. */
         ALIAS,
-        /** Stands between a rule and a head row that many matches give, so that the row is sent only once. */
-        EXPORT,
         /** Is only ever sent. Its key is the tag of a subject, whose rows may come to the receiver. */
         SCOUT
     }
@@ -36,8 +35,8 @@ public record RowId(Kind kind, int owner, List<Value> key) {
         return new RowId(Kind.ALIAS, 0, List.of(placeholder));
     }
 
-    public RowId as(Kind other) {
-        return new RowId(other, owner, key);
+    public boolean isOfTable() {
+        return kind == Kind.TABLE;
     }
 
     public static RowId read(Decoder in) {
@@ -53,27 +52,33 @@ public record RowId(Kind kind, int owner, List<Value> key) {
         return writePrefix(out, key.size());
     }
 
+    /** A hash that is the same at every peer, and wide enough to stand for the row. */
+    public long fingerprint() {
+        return Hashing.komihash5_0().hashBytesToLong(write(new Encoder()).toBytes());
+    }
+
     /** Taking this key as the first values of keys of the given length, writes what their encodings start with. */
     Encoder writePrefix(Encoder out, int keyLength) {
         return writeOwner(out).number(keyLength).tuple(key);
     }
 
+    @SuppressWarnings("EnumOrdinal")
     private Encoder writeOwner(Encoder out) {
         return out.octet(kind.ordinal()).fixed32(owner);
     }
 
     @Override
     public int hashCode() {
-        int hash = owner + kind.ordinal();
-        for (Value value : key) {
+        int hash = owner;
+        for (int i = 0; i < key.size(); i++) {
             // A plain sum of multiples of 31 would make keys of small numbers collide.
-            hash = hash * 0x9e3779b1 + value.hashCode();
+            hash = hash * 0x9e3779b1 + key.get(i).hashCode();
         }
         return hash;
     }
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof RowId id && kind == id.kind && owner == id.owner && key.equals(id.key);
+        return this == other || (other instanceof RowId id && kind == id.kind && owner == id.owner && key.equals(id.key));
     }
 }

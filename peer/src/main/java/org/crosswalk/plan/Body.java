@@ -27,7 +27,7 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
         }
 
         /** The slot of a column, or -1. */
-        int slotOf(int column) {
+        public int slotOf(int column) {
             int position = relation.keyPosition(column);
             return position >= 0
                     ? key.get(position)

@@ -139,8 +139,8 @@ final class Flows {
             case Term.Invented invented -> invented.sort() != Names.Sort.LOOSE;
             case Term.Rooted _ -> true;
             case Term.Computed _ ->
-                !term.converts()
-                        && sources(body, term.slots().getFirst()).stream().allMatch(c -> node(c).mayBeBindable);
+                term.slots().stream()
+                        .anyMatch(slot -> sources(body, slot).stream().allMatch(c -> node(c).mayBeBindable));
         };
     }
 

@@ -73,7 +73,7 @@ public record Guard(Body body, Body.Atom atom, int slot, int subject, Body.@Null
     }
 
     /** Whether another atom of the body refers to this one by a foreign key. */
-    static boolean isParent(Body body, Body.Atom parent) {
+    public static boolean isParent(Body body, Body.Atom parent) {
         return body.atoms().stream()
                 .anyMatch(child -> child.relation().table().foreignKeys().stream()
                         .anyMatch(key ->

@@ -42,27 +42,26 @@ public record Rule(
     /**
      * How one cell of the head is made.
      *
-     * @param reads the cells of the body that it needs; the first is the carrier, whose source the new entry inherits
+     * @param reads the cells of the body that it needs; the first is the carrier, whose source the new fact inherits
+     * @param isStopgap whether it only fills a column that the mapping does not know, and so comes and goes with the existence
      */
-    public record Cell(int column, Term term, List<Read> reads, boolean isDefault, boolean converts, Sharing sharing) {
+    public record Cell(
+            int column,
+            Term term,
+            List<Read> reads,
+            boolean isDefault,
+            boolean isStopgap,
+            boolean converts,
+            Sharing sharing) {
         public Read carrier() {
             return reads.getFirst();
         }
     }
 
-    /**
-     * One cell of one body atom, and the slot that it binds: -1 for the row's existence.
-     *
-     * @param asParent the foreign keys by which the carrier's row refers to this one, if the cell is read only to find it
-     * @param isImplied whether the carrier cannot be without it: it is the existence of its row, or identifies a parent
-     */
-    public record Read(int atom, int column, int slot, int asParent, boolean isImplied) {
-        Read(int atom, int column, int slot) {
-            this(atom, column, slot, 0, false);
-        }
-    }
+    /** One cell of one body atom, and the slot that it binds: -1 for the row's existence. */
+    public record Read(int atom, int column, int slot) {}
 
-    /** Whether other transactions than the first may also derive an entry, unseen because it was sent only once. */
+    /** Whether other matches may derive the same fact. */
     public enum Sharing {
         NONE,
         /** They would derive it from the same source. */

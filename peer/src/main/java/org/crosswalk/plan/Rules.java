@@ -55,10 +55,15 @@ final class Rules {
     static Rule compile(int id, int mapping, Body body, Head head, Toll toll, Set<Integer> echoes) {
         Rules rules = new Rules(body, head, head.key());
         boolean computes = toll.fromRealValues() > 0;
-        List<Rule.Cell> cells = new ArrayList<>(List.of(rules.cell(EXISTS, TRUE, false, computes)));
+        boolean leavesOut = head.terms().keySet().stream().anyMatch(column -> isStopgap(head, column));
+        Rule.Cell existence = rules.cell(EXISTS, TRUE, computes || leavesOut);
+        List<Rule.Cell> cells = new ArrayList<>(List.of(existence));
         head.terms().forEach((column, term) -> {
-            if (head.relation().keyPosition(column) < 0) {
-                cells.add(rules.cell(column, term, head.defaults().contains(column), computes || term.converts()));
+            if (isStopgap(head, column)) {
+                boolean isDefault = head.defaults().contains(column);
+                cells.add(new Rule.Cell(column, term, existence.reads(), isDefault, true, true, existence.sharing()));
+            } else if (head.relation().keyPosition(column) < 0) {
+                cells.add(rules.cell(column, term, computes || Subject.copiedBy(body, term) < 0));
             }
         });
         List<Integer> group = rules.isOneToOne() ? null : rules.keySlots;
@@ -79,6 +84,12 @@ final class Rules {
                 echoes);
     }
 
+    private static boolean isStopgap(Head head, int column) {
+        return head.relation().keyPosition(column) < 0
+                && (head.defaults().contains(column)
+                        || (head.terms().get(column) instanceof Term.Invented term && term.sort() == Names.Sort.LOOSE));
+    }
+
     /** The table of the body row that the head row stands for, and whose source its existence inherits. */
     static Relation driver(Body body, Head head) {
         return body.atoms().get(new Rules(body, head, head.key()).driver).relation();
@@ -90,7 +101,7 @@ final class Rules {
         Term value = new Term.Computed(new Expression.Variable(id), relation.type(id), 0);
         Rules rules = new Rules(body, new Head(relation, new TreeMap<>(), Set.of(), List.of()), List.of(name));
         Rule.Cell cell =
-                new Rule.Cell(0, value, rules.reads(new Read(0, EXISTS, -1), value), false, true, Rule.Sharing.NONE);
+                new Rule.Cell(0, value, rules.reads(new Read(0, EXISTS, -1), value), false, false, true, Rule.Sharing.NONE);
         return new Rule(
                 0,
                 0,
@@ -122,7 +133,7 @@ final class Rules {
         return IntStream.range(0, body.atoms().size()).boxed().max(fitness).orElseThrow();
     }
 
-    private Rule.Cell cell(int column, Term term, boolean isDefault, boolean converts) {
+    private Rule.Cell cell(int column, Term term, boolean converts) {
         Read direct = term.slots().stream()
                 .map(this::source)
                 .min(Comparator.comparing((Read read) -> read.column() == EXISTS)
@@ -133,7 +144,8 @@ final class Rules {
         Rule.Sharing sharing = isOneToOne()
                 ? Rule.Sharing.NONE
                 : isDetermined(carrier.atom()) ? Rule.Sharing.SAME_SOURCE : Rule.Sharing.ANY_SOURCE;
-        return new Rule.Cell(column, term, reads(carrier, term), isDefault, converts || asker != null, sharing);
+        boolean changes = converts || asker != null || sharing != Rule.Sharing.NONE;
+        return new Rule.Cell(column, term, reads(carrier, term), false, false, changes, sharing);
     }
 
     private List<Read> reads(Read carrier, Term term) {
@@ -146,23 +158,7 @@ final class Rules {
                 }
             }
         }
-        return reads.stream()
-                .map(read -> read.equals(carrier) || !(read.slot() < 0 || structural.get(read.slot()))
-                        ? read
-                        : related(read, carrier))
-                .toList();
-    }
-
-    private Read related(Read read, Read carrier) {
-        boolean isOwnRow = read.atom() == carrier.atom();
-        Body.Atom child = atom(carrier.atom());
-        Body.Atom parent = atom(read.atom());
-        return new Read(
-                read.atom(),
-                read.column(),
-                read.slot(),
-                isOwnRow ? 0 : Kinship.between(child, parent),
-                isOwnRow ? read.column() == EXISTS : Kinship.implies(child, parent, read.column()));
+        return List.copyOf(reads);
     }
 
     /** The cell that gives a slot its value. The source of a key column is that of its row. */

@@ -29,10 +29,10 @@ public sealed interface Term {
         public Value evaluate(Value[] slots, Names names) {
             Value value = expression.evaluate(slots);
             if (value instanceof Value.Placeholder && converts()) {
-                return names.name(
-                        Names.Sort.LOOSE,
-                        role,
-                        slots().stream().map(slot -> slots[slot]).toList());
+                // What is made from a placeholder that may be replaced has to follow it.
+                List<Value> arguments = slots().stream().map(slot -> slots[slot]).toList();
+                boolean follows = arguments.stream().anyMatch(Names::isBindable);
+                return names.name(follows ? Names.Sort.NAMED : Names.Sort.LOOSE, role, arguments);
             }
             return type.fitOrKeep(value);
         }

@@ -1,0 +1,90 @@
+package org.crosswalk.exchange;
+
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+
+/**
+ * One value for one cell, as it was spelt when it arrived.
+ *
+ * @param column a position, or {@link Relation#EXISTS}
+ * @param source the transaction that entered it
+ * @param reference see {@link Entry#reference}
+ * @param flags its kind, whether it failed, and its sharing
+ * @param conversions how often it was changed on its way
+ * @param depth the cost of the steps on its way that could make rows without end
+ */
+public record Fact(int column, Value value, Stamp source, Stamp reference, int flags, int conversions, int depth) {
+    public static final int DEFAULT = 1;
+    public static final int INVENTED = 2;
+    public static final int STOPGAP = 4;
+    public static final int PATCH = 8;
+    public static final int ERASURE = 16;
+    public static final int REPLACING = 32;
+    public static final int FAILED = 64;
+
+    /** Its sharing is {@code SAME_SOURCE} or more. */
+    public static final int SHARED = 128;
+
+    /** Its sharing is {@code ANY_SOURCE}, so its source is only the start of a run. */
+    public static final int RESTATED = 256;
+
+    /** A cycle that converts is ended long before this; it is the last resort. */
+    public static final int MAX_CONVERSIONS = 250;
+
+    static final int KIND = DEFAULT | INVENTED | STOPGAP | PATCH | ERASURE | REPLACING;
+
+    /** The one cell of an alias. */
+    public static final int BINDING = 0;
+
+    public static Fact binding(Value value, Stamp source) {
+        return new Fact(BINDING, value, source, source, 0, 0, 0);
+    }
+
+    /** Whether it has any of these flags. */
+    public boolean is(int any) {
+        return (flags & any) != 0;
+    }
+
+    public boolean isOfFamily(Fact other) {
+        return column == other.column
+                && ((flags ^ other.flags) & KIND) == 0
+                && source.equals(other.source)
+                && reference.equals(other.reference);
+    }
+
+    /** Whether the other does not stand beside this one. A stopgap yields only to an existence that is spelt in its row. */
+    public boolean outranks(Fact other, boolean areSpeltAlike) {
+        return conversions < other.conversions
+                && (isOfFamily(other)
+                        || (areSpeltAlike
+                                && other.is(STOPGAP)
+                                && column == Relation.EXISTS
+                                && !is(ERASURE)
+                                && source.equals(other.source)
+                                && reference.equals(other.reference)));
+    }
+
+    /** Whether they are equal but for their depth. */
+    public boolean saysSame(Fact other) {
+        return conversions == other.conversions
+                && flags == other.flags
+                && isOfFamily(other)
+                && value.equals(other.value);
+    }
+
+    /** Whether nothing can be observed of the other while this one is there, here or further on. */
+    boolean dominates(Fact other) {
+        return depth <= other.depth && (conversions < other.conversions ? isOfFamily(other) : saysSame(other));
+    }
+
+    // The generated methods go through method handles, which only the optimising compiler sees through.
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Fact fact && depth == fact.depth && saysSame(fact);
+    }
+
+    @Override
+    public int hashCode() {
+        return ((source.hashCode() * 31 + column) * 31 + flags) * 31 + conversions + 251 * value.hashCode();
+    }
+}
