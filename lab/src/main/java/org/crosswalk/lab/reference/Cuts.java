@@ -1,78 +1,139 @@
 package org.crosswalk.lab.reference;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
-import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 
-/** The markers that have ever reached one row, and which entries they cut. */
+/** The markers that one peer has logged and the erasures that it has accepted, and which facts they cut. */
 final class Cuts {
-    private final Site site;
-    private final RowId row;
-    private final Set<Entry> markers = new LinkedHashSet<>();
-    private final Set<Stamp> existences = new HashSet<>();
-
-    Cuts(Site site, RowId row) {
-        this.site = site;
-        this.row = row;
-    }
-
-    /** From now on this entry counts as having arrived. */
-    void remember(Entry entry) {
-        if (entry.isMarker() && (row.kind() == RowId.Kind.TABLE || row.kind() == RowId.Kind.STAGED)) {
-            markers.add(entry);
-        } else if (entry.column() == Relation.EXISTS && !(entry.value() instanceof Value.Null)) {
-            existences.add(entry.source());
+    /** The facts of one source in one cell. */
+    private record Aim(RowId row, int column, Stamp source) {
+        static Aim at(Statement statement) {
+            return new Aim(
+                    statement.row(), statement.fact().column(), statement.fact().source());
         }
     }
 
-    void rememberAll(Cuts other) {
-        markers.addAll(other.markers);
-        existences.addAll(other.existences);
+    private record Marker(Stamp transaction, Entry.Kind kind) {}
+
+    private final Site site;
+    private final Map<Aim, List<Marker>> markers = new HashMap<>();
+
+    /** For each aim, the latest source among the accepted erasures. */
+    private final Map<Aim, Stamp> accepted = new HashMap<>();
+
+    /** The own existence facts that have ever been here. */
+    private final Set<Aim> existences = new HashSet<>();
+
+    /** For each row whose own existence was erased, the stamp before which all its own facts are cut. */
+    private final Map<RowId, Stamp> erasedRows = new HashMap<>();
+
+    Cuts(Site site) {
+        this.site = site;
     }
 
-    /** The transactions whose markers cut this entry. */
-    List<Stamp> of(Entry entry) {
-        return of(entry, _ -> true);
+    Cuts(Cuts earlier) {
+        site = earlier.site;
+        markers.putAll(earlier.markers);
+        accepted.putAll(earlier.accepted);
+        existences.addAll(earlier.existences);
+        erasedRows.putAll(earlier.erasedRows);
     }
 
-    /** The same, without the markers that mappings have brought home. */
-    List<Stamp> editsOf(Entry entry) {
-        return of(entry, marker -> marker.conversions() == 0);
+    void log(Stamp transaction, RowId row, Entry marker) {
+        markers.merge(
+                new Aim(row, marker.column(), marker.reference()),
+                List.of(new Marker(transaction, marker.kind())),
+                (earlier, added) ->
+                        Stream.concat(earlier.stream(), added.stream()).toList());
     }
 
-    private List<Stamp> of(Entry entry, Predicate<Entry> counts) {
-        if (markers.isEmpty() || entry.isMarker() || entry.value() instanceof Value.Null) {
+    /** Accepts the erasures among the facts of a phase, for all later ones. Returns whether more is cut now. */
+    boolean accept(Facts facts) {
+        boolean cutsMore = false;
+        for (Statement statement : facts.statements()) {
+            Fact fact = statement.fact();
+            if (statement.isExistence() && site.isOwn(fact.source())) {
+                existences.add(Aim.at(statement));
+            } else if (isAcceptable(statement)) {
+                for (Placement placement : facts.of(statement)) {
+                    cutsMore |=
+                            raise(accepted, new Aim(placement.row(), fact.column(), fact.reference()), fact.source());
+                }
+            }
+        }
+        for (Map.Entry<Aim, Stamp> erasure : accepted.entrySet()) {
+            if (existences.contains(erasure.getKey())) {
+                cutsMore |= raise(erasedRows, erasure.getKey().row(), erasure.getValue());
+            }
+        }
+        return cutsMore;
+    }
+
+    boolean cuts(Statement statement) {
+        return !markersThatCut(statement).isEmpty() || isErased(statement);
+    }
+
+    /** The transactions whose markers cut a fact. */
+    List<Stamp> markersThatCut(Statement statement) {
+        Fact fact = statement.fact();
+        List<Marker> aimed = markers.get(Aim.at(statement));
+        if (aimed == null || fact.value() instanceof Value.Null) {
             return List.of();
         }
-        return markers.stream()
-                .filter(marker -> counts.test(marker) && cuts(marker, entry))
-                .map(Entry::source)
-                .toList();
+        List<Stamp> cutting = new ArrayList<>();
+        for (Marker marker : aimed) {
+            if ((marker.kind() == Entry.Kind.UNDO || !fact.is(Fact.ERASURE))
+                    && !isUndone(new Aim(statement.row(), fact.column(), marker.transaction()))) {
+                cutting.add(marker.transaction());
+            }
+        }
+        return cutting;
     }
 
-    private boolean cuts(Entry marker, Entry entry) {
-        boolean aimed = marker.column() == entry.column() && marker.target().equals(entry.source());
-        if (aimed && site.isOwn(marker.source())) {
-            return markers.stream()
-                    .noneMatch(undo -> undo.kind() == Entry.Kind.UNDO
-                            && undo.column() == marker.column()
-                            && undo.target().equals(marker.source()));
+    private boolean isUndone(Aim aim) {
+        for (Marker marker : markers.getOrDefault(aim, List.of())) {
+            if (marker.kind() == Entry.Kind.UNDO) {
+                return true;
+            }
         }
-        String table = site.catalogue().relation(row.owner()).table().name();
-        boolean takesTheRow = marker.column() == Relation.EXISTS
-                && site.isOwn(marker.target())
-                && existences.contains(marker.target())
-                && entry.source().isBefore(marker.source());
-        return (aimed || takesTheRow)
-                && site.isOwn(entry.source())
-                && marker.kind() == Entry.Kind.ERASE
-                && site.trust().acceptsDeletes(table, site.originOf(marker));
+        return false;
+    }
+
+    private boolean isErased(Statement statement) {
+        Fact fact = statement.fact();
+        return !accepted.isEmpty()
+                && site.isOwn(fact.source())
+                && !fact.is(Fact.ERASURE)
+                && !(fact.value() instanceof Value.Null)
+                && (accepted.containsKey(Aim.at(statement))
+                        || fact.source().isBefore(erasedRows.getOrDefault(statement.row(), Stamp.FIRST)));
+    }
+
+    private boolean isAcceptable(Statement statement) {
+        Fact fact = statement.fact();
+        return fact.is(Fact.ERASURE)
+                && statement.row().isOfTable()
+                && site.isOwn(fact.reference())
+                && !site.isOwn(fact.source())
+                && site.trust()
+                        .acceptsDeletes(site.relation(statement.row()).table().name(), site.origin(fact.source()));
+    }
+
+    private static <K> boolean raise(Map<K, Stamp> latest, K key, Stamp stamp) {
+        boolean rises = latest.getOrDefault(key, Stamp.FIRST).isBefore(stamp);
+        if (rises) {
+            latest.put(key, stamp);
+        }
+        return rises;
     }
 }

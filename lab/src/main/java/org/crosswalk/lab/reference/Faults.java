@@ -12,8 +12,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.crosswalk.exchange.Entry;
-import org.crosswalk.exchange.RowId;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
@@ -22,19 +20,20 @@ import org.crosswalk.value.ValueException;
 /** One peer's tables under a set of held units, and whom their faults blame. */
 final class Faults {
     private final Site site;
-    private final Set<Unit> held;
+    private final Outlook outlook;
     private final Set<Unit> blamed = new LinkedHashSet<>();
     private final Map<String, Map<List<Value>, List<Value>>> tables = new TreeMap<>();
 
-    Faults(Site site, Set<Unit> held) {
-        this.site = site;
-        this.held = held;
+    Faults(History history, Set<Unit> held) {
+        site = history.site();
+        outlook = new Outlook(history, held);
         for (Relation relation : site.catalogue().relationsOf(site.name())) {
             tables.putIfAbsent(relation.table().name(), new LinkedHashMap<>());
             for (View row : rows(relation)) {
                 if (row.shows()) {
                     show(row);
                     blamed.addAll(blamedByValues(row));
+                    row.moversOfHeldUpdates().forEach(blamed::add);
                     relation.table().foreignKeys().forEach(reference -> judgeReference(row, reference));
                 } else {
                     row.editsOfHeldRow().forEach(blamed::add);
@@ -84,13 +83,14 @@ final class Faults {
     }
 
     private void judgeUnique(Relation relation, List<Integer> unique) {
-        Comparator<Unit> standing = Comparator.comparingInt(
-                        (Unit unit) -> -site.trust().rank(relation.table().name(), site.origin(unit.stamp())))
+        Comparator<Unit> standing = Comparator.comparingInt((Unit unit) -> -site.rank(relation, unit.stamp()))
                 .thenComparing(Unit.byStanding(_ -> 0));
         rows(relation).stream()
                 .filter(row -> row.shows() && !row.values(unique).contains(Value.NULL))
                 .collect(Collectors.groupingBy(row -> row.values(unique)))
                 .values()
+                .stream()
+                .filter(rivals -> rivals.size() > 1)
                 .forEach(rivals -> rivals.stream()
                         .map(row -> row.culprit(unique))
                         .sorted(standing)
@@ -150,17 +150,15 @@ final class Faults {
     }
 
     private List<View> rows(Relation relation) {
-        return site.rows(RowId.Kind.TABLE, relation).stream()
-                .map(row -> new View(relation, row, held, false))
-                .toList();
+        return outlook.rows(relation);
     }
 
     private Relation parentOf(Table.ForeignKey reference) {
         return site.catalogue().relation(site.name(), reference.parent());
     }
 
-    private static Predicate<Entry> valued(Value value) {
-        return entry -> entry.value().equals(value);
+    private static Predicate<View.Part> valued(Value value) {
+        return part -> part.value().equals(value);
     }
 
     /** What cannot be computed does not hold. */

@@ -1,10 +1,12 @@
 package org.crosswalk.lab.reference;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
@@ -14,99 +16,155 @@ import org.crosswalk.plan.Term;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.ValueException;
 
-/** Makes the entry that one match of a rule gives, if it gives one. */
-record Firing(Catalogue catalogue, Names names, Rule rule, Match match) {
-    Optional<Fact> offer() {
-        Optional<Value> value = evaluate(match.cell().term());
-        return evaluate(rule.key().getFirst())
-                .filter(key -> !(key instanceof Value.Null) && match.carrier().kind() == Entry.Kind.VALUE)
-                .filter(key -> value.isPresent() && !value.get().equals(key))
-                .flatMap(key -> Fact.binding(key, value.orElseThrow(), match.carrier()));
+/** Makes what one match of a rule gives. */
+final class Firing {
+    /** A fact for the rule's target, or for an offer's own peer, and the placeholders that it introduces there. */
+    record Made(Statement statement, int depth, List<Value> introduced) {}
+
+    private final Catalogue catalogue;
+    private final Names names;
+    private final Match match;
+    private final Rule rule;
+    private final Rule.Cell cell;
+    private final Fact carrier;
+    private final Value[] spelt;
+    private final Value[] placed;
+
+    Firing(Catalogue catalogue, Names names, Match match) {
+        this.catalogue = catalogue;
+        this.names = names;
+        this.match = match;
+        rule = match.rule();
+        cell = match.cell();
+        carrier = match.carrier();
+        spelt = match.spelt();
+        placed = match.placed();
     }
 
-    Optional<Fact> head(Relation target) {
-        Entry carrier = match.carrier();
-        boolean isErase = carrier.kind() == Entry.Kind.ERASE;
-        boolean isExistence = match.cell().column() == Relation.EXISTS;
-        String origin = catalogue.peer(carrier.source().origin());
-        if (!isWanted()
-                || (isErase && carrier.column() == Relation.EXISTS && !(isExistence && rule.erases()))
-                || catalogue
-                        .network()
-                        .peer(target.peer())
-                        .trust()
-                        .distrusts(target.table().name(), origin)) {
-            return Optional.empty();
-        }
-        List<Optional<Value>> key = rule.key().stream().map(this::evaluate).toList();
-        RowId row = RowId.of(target, key.stream().map(this::inKey).toList());
-        Optional<Value> value = match.read().stream().anyMatch(entry -> entry.kind() == Entry.Kind.FAILED)
-                ? Optional.empty()
-                : evaluate(match.cell().term());
+    List<Made> made() {
+        Relation target = rule.target();
+        return target == null ? offer() : head(target);
+    }
 
-        if (isExistence && !isErase && key.contains(Optional.<Value>empty())) {
-            return made(row, Entry.Kind.FAILED, rule.failure(catalogue));
-        } else if (isExistence && !isErase && key.contains(Optional.of(Value.NULL))) {
-            return made(row, Entry.Kind.FAILED, Value.NULL);
-        } else if (value.isEmpty()) {
-            return isErase ? Optional.empty() : made(row, Entry.Kind.FAILED, rule.failure(catalogue));
-        } else if (value.get() instanceof Value.Null) {
-            return Optional.empty();
-        } else if (isErase) {
-            return made(row, Entry.Kind.ERASE, value.get());
+    private List<Made> offer() {
+        return carrier.is(Fact.FAILED | Fact.ERASURE)
+                ? List.of()
+                : unify(evaluate(cell.term(), spelt), evaluate(rule.key().getFirst(), placed), carrier.source());
+    }
+
+    private List<Made> head(Relation target) {
+        boolean readsFailure = match.readings().anyMatch(read -> read.fact().is(Fact.FAILED));
+        Optional<Value> value = readsFailure ? Optional.empty() : evaluate(cell.term(), spelt);
+        boolean isNull = value.equals(Optional.of(Value.NULL));
+        if ((isNull && carrier.is(Fact.STOPGAP)) || (carrier.is(Fact.ERASURE) && (isNull || value.isEmpty()))) {
+            return List.of();
         }
-        boolean isDefault = match.cell().isDefault() || carrier.kind() == Entry.Kind.DEFAULT;
-        return made(row, isDefault ? Entry.Kind.DEFAULT : Entry.Kind.VALUE, value.get());
+        List<Optional<Value>> key =
+                rule.key().stream().map(term -> evaluate(term, spelt)).toList();
+        Fact fact = fact(target, key, value);
+        int depth = match.readings().mapToInt(Reading::depth).max().orElseThrow()
+                + rule.toll().forMatch(spelt);
+        if (!isWanted() || isStopped(target, fact, depth)) {
+            return List.of();
+        }
+
+        List<Made> made = new ArrayList<>();
+        List<Value> introduced = new ArrayList<>();
+        for (int i = 0; i <= key.size(); i++) {
+            Term term = i < key.size() ? rule.key().get(i) : cell.term();
+            Optional<Value> result = i < key.size() ? key.get(i) : value;
+            if (!term.converts()) {
+                result.filter(Names::isBindable).ifPresent(introduced::add);
+            } else if (result.isPresent() && !Arrays.equals(spelt, placed)) {
+                made.addAll(unify(result, evaluate(term, placed), fact.source()));
+            }
+        }
+        RowId row = RowId.of(target, key.stream().map(this::inKey).toList());
+        made.add(new Made(new Statement(row, fact), depth, introduced));
+        return made;
+    }
+
+    private Fact fact(Relation target, List<Optional<Value>> key, Optional<Value> computed) {
+        Value value = computed.orElseGet(() -> rule.failure(catalogue));
+        boolean hasFailed = computed.isEmpty();
+        if (cell.column() == Relation.EXISTS && !carrier.is(Fact.ERASURE)) {
+            if (key.contains(Optional.<Value>empty())) {
+                value = rule.failure(catalogue);
+                hasFailed = true;
+            } else if (key.contains(Optional.of(Value.NULL))) {
+                value = Value.NULL;
+                hasFailed = true;
+            }
+        }
+        boolean gathers = cell.sharing() == Rule.Sharing.ANY_SOURCE;
+        Stamp source = gathers && !carrier.is(Fact.PATCH) ? carrier.reference() : carrier.source();
+        int flags = (Statement.kindOf(carrier) & ~Fact.STOPGAP)
+                | (cell.isDefault() ? Fact.DEFAULT : 0)
+                | (cell.isStopgap() ? Fact.STOPGAP : 0)
+                | (cell.term() instanceof Term.Computed ? 0 : Fact.INVENTED)
+                | (hasFailed ? Fact.FAILED : 0)
+                | (carrier.flags() & (Fact.SHARED | Fact.RESTATED))
+                | (cell.sharing() == Rule.Sharing.NONE ? 0 : Fact.SHARED)
+                | (gathers ? Fact.RESTATED : 0);
+        boolean converts = cell.converts() || Ids.of(target.peer()) == source.origin();
+        return new Fact(
+                cell.column(),
+                value,
+                source,
+                carrier.reference(),
+                flags,
+                carrier.conversions() + (converts ? 1 : 0),
+                0);
     }
 
     private boolean isWanted() {
         return rule.ifPlaceholder().isEmpty()
                 || rule.ifPlaceholder().stream()
-                        .anyMatch(term -> evaluate(term).orElse(null) instanceof Value.Placeholder);
+                        .anyMatch(term -> evaluate(term, spelt).orElse(Value.NULL) instanceof Value.Placeholder);
+    }
+
+    private boolean isStopped(Relation target, Fact fact, int depth) {
+        int origin = fact.source().origin();
+        boolean isEcho = (fact.column() == Relation.EXISTS || fact.is(Fact.STOPGAP))
+                && depth > 0
+                && rule.echoes().contains(origin);
+        return isEcho
+                || depth > Rule.MAX_DEPTH
+                || fact.conversions() > Fact.MAX_CONVERSIONS
+                || catalogue
+                        .network()
+                        .peer(target.peer())
+                        .trust()
+                        .distrusts(target.table().name(), catalogue.peer(origin));
     }
 
     private Value inKey(Optional<Value> computed) {
         return computed.filter(value -> !(value instanceof Value.Null))
-                .orElseGet(() -> names.name(Names.Sort.LOOSE, rule.id(), match.valuesOf(Term.slotsOf(rule.key()))));
+                .orElseGet(() -> names.name(
+                        Names.Sort.LOOSE,
+                        rule.id(),
+                        Term.slotsOf(rule.key()).stream()
+                                .map(slot -> spelt[slot])
+                                .toList()));
     }
 
-    private Optional<Fact> made(RowId row, Entry.Kind kind, Value value) {
-        Entry carrier = match.carrier();
-        Rule.Cell cell = match.cell();
-        boolean sharingRose = cell.sharing().compareTo(carrier.sharing()) > 0;
-        boolean converted = cell.converts()
-                || sharingRose
-                || Ids.of(Objects.requireNonNull(rule.target()).peer())
-                        == carrier.source().origin()
-                || (carrier.column() != Relation.EXISTS && !carrier.value().equals(value));
-        int conversions = carrier.conversions() + (converted ? 1 : 0);
-        int depth = match.read().stream().mapToInt(Entry::depth).max().orElseThrow()
-                + rule.toll().forMatch(match.values());
-        boolean isEcho = cell.column() == Relation.EXISTS
-                && depth > 0
-                && rule.echoes().contains(carrier.source().origin());
-        if (isEcho || depth > Rule.MAX_DEPTH || conversions > Entry.MAX_CONVERSIONS) {
-            return Optional.empty();
+    private static List<Made> unify(Optional<Value> one, Optional<Value> other, Stamp source) {
+        if (one.isEmpty() || other.isEmpty() || one.equals(other)) {
+            return List.of();
         }
-        Rule.Sharing sharing = sharingRose ? cell.sharing() : carrier.sharing();
-        return Optional.of(new Fact(
-                row,
-                new Entry(
-                        cell.column(),
-                        kind,
-                        value,
-                        carrier.source(),
-                        carrier.target(),
-                        conversions,
-                        depth,
-                        carrier.patch(),
-                        sharing)));
+        boolean isLower = Winners.lower(one.get(), other.get()) < 0;
+        Value lower = isLower ? one.get() : other.get();
+        Value higher = isLower ? other.get() : one.get();
+        // Whatever is lower than a bindable placeholder is real or bindable.
+        return Names.isBindable(higher)
+                ? List.of(new Made(Statement.binding(higher, lower, source), 0, List.of()))
+                : List.of();
     }
 
     /** Empty if the term cannot be computed. */
-    private Optional<Value> evaluate(Term term) {
+    private Optional<Value> evaluate(Term term, Value[] slots) {
         try {
-            return Optional.of(term.evaluate(match.values(), names));
+            return Optional.of(term.evaluate(slots, names));
         } catch (ValueException _) {
             return Optional.empty();
         }

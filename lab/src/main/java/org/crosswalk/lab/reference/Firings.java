@@ -1,52 +1,107 @@
 package org.crosswalk.lab.reference;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import org.crosswalk.exchange.RowId;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.crosswalk.plan.Body;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
-import org.jspecify.annotations.Nullable;
 
-/** What a rule gives depends only on what passes in its body's tables. Most phases repeat that, so it is remembered. */
+/** What a rule gives depends only on the rows that it is tried on. Most phases repeat those, so it is remembered. */
 final class Firings {
-    /** An entry that a rule gives, and the export row that it must pass first, if any. */
-    record Made(Fact fact, @Nullable RowId export) {}
+    /** A column of an atom has the same slot as a column of an earlier one. */
+    private record Link(int column, int earlierAtom, int earlierColumn) {}
+
+    /** For one rule: the links of each atom, and what each choice of rows gives. */
+    private record Memory(List<List<Link>> links, Map<List<Row>, List<Firing.Made>> made) {}
 
     private final Catalogue catalogue;
     private final Names names;
-    private final IdentityHashMap<Rule, Map<List<Passing>, List<Made>>> known = new IdentityHashMap<>();
+    private final Runnable onTry;
+    private final IdentityHashMap<Rule, Memory> memories = new IdentityHashMap<>();
+    private final Map<List<Reading>, Row> rows = new HashMap<>();
 
-    Firings(Catalogue catalogue, Names names) {
+    /** Equal facts are made one object, which is quick to compare. */
+    private final Map<Statement, Statement> statements = new HashMap<>();
+
+    Firings(Catalogue catalogue, Names names, Runnable onTry) {
         this.catalogue = catalogue;
         this.names = names;
+        this.onTry = onTry;
     }
 
-    /** The same input gives the very same list. */
-    List<Made> of(Site site, Rule rule, Runnable onTry) {
-        List<Passing> tables = rule.body().atoms().stream()
-                .map(atom -> site.passing(atom.relation()))
-                .toList();
-        return known.computeIfAbsent(rule, _ -> new HashMap<>()).computeIfAbsent(tables, _ -> fire(site, rule, onTry));
+    Row row(List<Reading> readings) {
+        return rows.computeIfAbsent(readings, Row::new);
     }
 
-    private List<Made> fire(Site site, Rule rule, Runnable onTry) {
-        Relation target = rule.target();
-        List<Integer> group = rule.group();
-        List<Made> made = new ArrayList<>();
-        for (Match match : Match.all(site, rule, onTry)) {
-            Firing firing = new Firing(catalogue, names, rule, match);
-            if (target == null) {
-                firing.offer().ifPresent(fact -> made.add(new Made(fact, null)));
-            } else {
-                RowId export = group == null ? null : new RowId(RowId.Kind.EXPORT, rule.id(), match.valuesOf(group));
-                firing.head(target).ifPresent(fact -> made.add(new Made(fact, export)));
+    /** Tries a rule on every choice of one row for each atom that has a row which {@code isNew}. */
+    void fire(Rule rule, Function<Relation, Collection<Row>> tables, Predicate<Row> isNew, Consumer<Firing.Made> out) {
+        Memory memory = memories.computeIfAbsent(rule, _ -> new Memory(links(rule.body()), new HashMap<>()));
+        List<List<Row>> choices = List.of(List.of());
+        for (int atom = 0; atom < rule.body().atoms().size(); atom++) {
+            List<List<Row>> longer = new ArrayList<>();
+            for (Row row : tables.apply(rule.body().atoms().get(atom).relation())) {
+                for (List<Row> choice : choices) {
+                    onTry.run();
+                    if (mayJoin(rule.body(), memory.links().get(atom), choice, row)) {
+                        longer.add(new ArrayList<>(choice));
+                        longer.getLast().add(row);
+                    }
+                }
+            }
+            choices = longer;
+        }
+        for (List<Row> choice : choices) {
+            if (Iterables.any(choice, isNew::test)) {
+                memory.made().computeIfAbsent(choice, _ -> made(rule, choice)).forEach(out);
             }
         }
-        return made.stream().distinct().toList();
+    }
+
+    private List<Firing.Made> made(Rule rule, List<Row> choice) {
+        return Match.all(rule, choice, onTry).stream()
+                .flatMap(match -> new Firing(catalogue, names, match).made().stream())
+                .map(made -> new Firing.Made(
+                        statements.computeIfAbsent(made.statement(), same -> same), made.depth(), made.introduced()))
+                .distinct()
+                .toList();
+    }
+
+    /** Only spares the work on rows that {@link Match} would find to disagree. */
+    private static boolean mayJoin(Body body, List<Link> links, List<Row> earlier, Row row) {
+        Relation relation = body.atoms().get(earlier.size()).relation();
+        for (Link link : links) {
+            Relation other = body.atoms().get(link.earlierAtom()).relation();
+            if (!row.mayJoin(relation, link.column(), earlier.get(link.earlierAtom()), other, link.earlierColumn())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static List<List<Link>> links(Body body) {
+        List<List<Link>> all = new ArrayList<>();
+        for (Body.Atom atom : body.atoms()) {
+            List<Link> links = new ArrayList<>();
+            for (int earlier = 0; earlier < all.size(); earlier++) {
+                for (int slot : atom.slots().toList()) {
+                    int column = body.atoms().get(earlier).columnOf(slot);
+                    if (column >= 0) {
+                        links.add(new Link(atom.columnOf(slot), earlier, column));
+                    }
+                }
+            }
+            all.add(links);
+        }
+        return all;
     }
 }

@@ -1,69 +1,103 @@
 package org.crosswalk.lab.reference;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.crosswalk.exchange.Entry;
+import java.util.stream.Collectors;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
-import org.crosswalk.plan.Relation;
 import org.jspecify.annotations.Nullable;
 
-/** The spells in which entries stood in one row of a table, as they were at the ends of transactions. */
+/** One peer's spells after some transactions, and the markers that it has logged in them. It never changes. */
 final class History {
-    /** {@code end} is null while it lasts. */
-    record Spell(
-            Entry entry, Unit source, Unit start, @Nullable Unit end) {}
-
     private final Site site;
-    private final RowId row;
     private final Cuts cuts;
-    private final List<Spell> spells = new ArrayList<>();
+    private final Facts facts;
 
-    History(Site site, RowId row, Cuts cuts) {
+    /** By the row in which they are spelt. */
+    private final Map<RowId, List<Spell>> spells;
+
+    private @Nullable Meaning meaning;
+
+    /** Before the first transaction. */
+    History(Site site, Cuts cuts) {
+        this(site, cuts, new Facts(), Map.of());
+    }
+
+    private History(Site site, Cuts cuts, Facts facts, Map<RowId, List<Spell>> spells) {
         this.site = site;
-        this.row = row;
         this.cuts = cuts;
+        this.facts = facts;
+        this.spells = spells;
     }
 
-    List<Spell> spells() {
-        return spells;
+    Site site() {
+        return site;
     }
 
-    /** The spells of the other rows whose keys the placeholders in this one's have ever been bound to. */
-    Stream<Spell> sequel(Relation relation) {
-        return site.rows(RowId.Kind.TABLE, relation).stream()
-                .filter(other -> !other.id().equals(row))
-                .filter(other -> IntStream.range(0, row.key().size())
-                        .allMatch(i -> site.everBoundTo(row.key().get(i)).stream()
-                                .map(relation.type(relation.table().key().get(i))::fitOrKeep)
-                                .anyMatch(other.id().key().get(i)::equals)))
-                .flatMap(other -> other.history().spells().stream());
+    Cuts cuts() {
+        return cuts;
     }
 
-    /** The direct units of the own markers that cut this entry. */
-    Stream<Unit> ownCutters(Entry entry) {
-        return cuts.editsOf(entry).stream().filter(site::isOwn).map(stamp -> Unit.of(site, stamp, true));
+    Set<RowId> rows() {
+        return spells.keySet();
     }
 
-    void record(Stamp now, List<Entry> standing, Set<Fact> direct) {
-        spells.replaceAll(spell -> {
-            if (spell.end() != null || standing.contains(spell.entry())) {
-                return spell;
-            }
-            Unit end = Unit.of(site, now, cuts.editsOf(spell.entry()).contains(now));
-            return new Spell(spell.entry(), spell.source(), spell.start(), end);
+    List<Spell> speltIn(RowId row) {
+        return spells.getOrDefault(row, List.of());
+    }
+
+    Meaning meaning() {
+        if (meaning == null) {
+            meaning = new Holds(this).settle();
+        }
+        return meaning;
+    }
+
+    /** The history after a transaction that ends with these facts, cuts and logged facts. */
+    History after(Stamp now, Facts present, Cuts cutsNow, List<Statement> logged) {
+        if (present == facts && !site.isOwn(now)) {
+            return this;
+        }
+        Set<Statement> standing = standing(present);
+        Map<RowId, List<Spell>> next = new LinkedHashMap<>();
+        spells.forEach((row, earlier) -> {
+            List<Spell> later = new ArrayList<>(earlier);
+            later.replaceAll(spell -> {
+                if (spell.end() != null || standing.remove(spell.statement())) {
+                    return spell;
+                }
+                boolean isDirect = cutsNow.markersThatCut(spell.statement()).contains(now);
+                return new Spell(spell.statement(), spell.source(), spell.start(), Unit.of(site, now, isDirect));
+            });
+            next.put(row, later);
         });
-        for (Entry entry : standing) {
-            if (!entry.isMarker()
-                    && spells.stream()
-                            .noneMatch(spell ->
-                                    spell.end() == null && spell.entry().equals(entry))) {
-                Unit start = Unit.of(site, now, entry.source().equals(now) && direct.contains(new Fact(row, entry)));
-                spells.add(new Spell(entry, Unit.of(site, entry.source(), true), start, null));
+        Set<Statement> direct = logged.stream()
+                .filter(statement -> statement.fact().source().equals(now))
+                .flatMap(statement -> site.withNulls(statement).stream())
+                .collect(Collectors.toSet());
+        for (Statement statement : standing) {
+            Unit source = Unit.of(site, statement.fact().source(), true);
+            next.computeIfAbsent(statement.row(), _ -> new ArrayList<>())
+                    .add(new Spell(statement, source, Unit.of(site, now, direct.contains(statement)), null));
+        }
+        return new History(site, cutsNow, present, next);
+    }
+
+    private static Set<Statement> standing(Facts facts) {
+        Set<Statement> standing = new LinkedHashSet<>();
+        Map<RowId, List<Placement>> rows = new HashMap<>();
+        for (Statement statement : facts.statements()) {
+            if (!statement.fact().is(Fact.ERASURE)
+                    && Winners.stands(statement, rows.computeIfAbsent(statement.row(), facts::speltIn))) {
+                standing.add(statement);
             }
         }
+        return standing;
     }
 }

@@ -1,14 +1,25 @@
 package org.crosswalk.lab.reference;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Finds one peer's held set: it holds whatever is blamed, and then lifts whatever can be lifted. */
-record Holds(Site site) {
+final class Holds {
+    private final History history;
+    private final Site site;
+    private final Map<Set<Unit>, Faults> known = new HashMap<>();
+
+    Holds(History history) {
+        this.history = history;
+        site = history.site();
+    }
+
     Meaning settle() {
         Set<Unit> blamed = new LinkedHashSet<>();
         holdBlamed(blamed, UnaryOperator.identity());
@@ -44,14 +55,17 @@ record Holds(Site site) {
     }
 
     private Faults faults(Set<Unit> blamed) {
-        return new Faults(site, held(blamed));
+        return known.computeIfAbsent(held(blamed), held -> new Faults(history, held));
     }
 
     /** The blamed units, and those that {@code strict_order} holds behind them. */
     private Set<Unit> held(Set<Unit> blamed) {
         Set<Unit> held = new HashSet<>(blamed);
-        site.rows().stream()
-                .flatMap(row -> row.history().spells().stream())
+        if (blamed.isEmpty() || site.trust().strictOrder().isEmpty()) {
+            return held;
+        }
+        history.rows().stream()
+                .flatMap(row -> history.speltIn(row).stream())
                 .flatMap(spell ->
                         Stream.concat(Stream.of(spell.source(), spell.start()), Stream.ofNullable(spell.end())))
                 .filter(unit -> site.trust().strictOrder().contains(site.origin(unit.stamp())))

@@ -3,10 +3,9 @@ package org.crosswalk.lab.reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
-import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.plan.Body;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
@@ -17,102 +16,139 @@ import org.crosswalk.value.ValueException;
 import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
 
-/** One way to meet the reads of one cell of a rule: the entries that were read, the carrier first, and the slots. */
-record Match(Rule.Cell cell, List<Entry> read, List<@Nullable Value> slots) {
-    /** Tries every choice of body rows, and in them every choice of passing entries. */
-    static List<Match> all(Site site, Rule rule, Runnable onTry) {
-        List<Match> found = new ArrayList<>();
-        for (Choice choice : choices(site, rule.body(), onTry)) {
-            for (Rule.Cell cell : rule.cells()) {
-                Stream<Match> matches = Stream.of(new Match(cell, List.of(), choice.slots()));
-                for (Rule.Read next : cell.reads()) {
-                    matches = matches.flatMap(
-                            match -> match.meet(rule, next, choice.rows().get(next.atom()), onTry));
+/**
+ * One way to meet the reads of one cell of a rule, or the first few of them.
+ *
+ * @param met for each read the fact that meets it, or null if the read is left out
+ * @param slots the placed values
+ */
+record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nullable Value> slots) {
+    /** Tries every choice of facts in the given row of each atom. */
+    static List<Match> all(Rule rule, List<Row> rows, Runnable onTry) {
+        Body body = rule.body();
+        List<@Nullable Value> slots = new ArrayList<>(body.constants());
+        for (int i = 0; i < rows.size(); i++) {
+            Body.Atom atom = body.atoms().get(i);
+            for (int position = 0; position < atom.key().size(); position++) {
+                Type type = atom.relation().type(atom.relation().table().key().get(position));
+                if (!bind(
+                        body,
+                        slots,
+                        atom.key().get(position),
+                        type,
+                        rows.get(i).key().get(position))) {
+                    return List.of();
                 }
-                matches.filter(match -> rule.body().conditions().stream().allMatch(match::isTrue))
-                        .forEach(found::add);
             }
+        }
+        List<Match> found = new ArrayList<>();
+        for (Rule.Cell cell : rule.cells()) {
+            new Match(rule, cell, List.of(), slots).complete(rows, onTry, found);
         }
         return found;
     }
 
-    Entry carrier() {
-        return read.getFirst();
+    /** Whether a read tests even the facts that are no stopgaps. */
+    static boolean tests(Rule rule, Rule.Cell cell, Rule.Read read) {
+        return read.column() != Relation.EXISTS
+                && (!read.equals(cell.carrier()) || rule.structural().get(read.slot()));
     }
 
-    Value[] values() {
+    Fact carrier() {
+        return Objects.requireNonNull(met.getFirst()).fact();
+    }
+
+    Stream<Reading> readings() {
+        return met.stream().filter(Objects::nonNull);
+    }
+
+    Value[] placed() {
         return slots.toArray(new Value[0]);
     }
 
-    List<Value> valuesOf(List<Integer> wanted) {
-        return wanted.stream()
-                .map(slot -> Objects.requireNonNull(slots.get(slot)))
-                .toList();
+    /** The slots as they are spelt by the first atom that has them, the carrier's first. */
+    Value[] spelt() {
+        Value[] spelt = new Value[slots.size()];
+        spell(cell.carrier().atom(), spelt);
+        for (int atom = 0; atom < rule.body().atoms().size(); atom++) {
+            spell(atom, spelt);
+        }
+        return spelt;
     }
 
-    /** A row for each atom so far, whose keys agree. */
-    private record Choice(List<Row> rows, List<@Nullable Value> slots) {}
+    private void spell(int atom, Value[] spelt) {
+        int spellsKey =
+                atom == cell.carrier().atom() ? 0 : cell.reads().indexOf(new Rule.Read(atom, Relation.EXISTS, -1));
+        List<Value> key = Objects.requireNonNull(met.get(spellsKey))
+                .placement()
+                .statement()
+                .row()
+                .key();
+        for (int position = 0; position < key.size(); position++) {
+            spell(rule.body().atoms().get(atom).key().get(position), key.get(position), spelt);
+        }
+        for (int i = 0; i < met.size(); i++) {
+            Rule.Read read = cell.reads().get(i);
+            if (read.atom() == atom && read.column() != Relation.EXISTS) {
+                spell(read.slot(), Objects.requireNonNull(met.get(i)).fact().value(), spelt);
+            }
+        }
+    }
 
-    private static List<Choice> choices(Site site, Body body, Runnable onTry) {
-        List<Choice> choices = List.of(new Choice(List.of(), body.constants()));
-        for (Body.Atom atom : body.atoms()) {
-            List<Choice> longer = new ArrayList<>();
-            for (Row row : site.rows(RowId.Kind.TABLE, atom.relation())) {
-                for (Choice choice : choices) {
-                    onTry.run();
-                    List<@Nullable Value> slots = new ArrayList<>(choice.slots());
-                    List<Integer> columns = atom.relation().table().key();
-                    if (IntStream.range(0, columns.size())
-                            .allMatch(i -> bind(
-                                    body,
-                                    slots,
-                                    atom.key().get(i),
-                                    atom.relation().type(columns.get(i)),
-                                    row.id().key().get(i)))) {
-                        longer.add(new Choice(with(choice.rows(), row), slots));
-                    }
+    /** Any value but a placeholder is placed as it is spelt, and the slot has it in the slot's type. */
+    private void spell(int slot, Value value, Value[] spelt) {
+        if (spelt[slot] == null) {
+            spelt[slot] = value instanceof Value.Placeholder ? value : Objects.requireNonNull(slots.get(slot));
+        }
+    }
+
+    private void complete(List<Row> rows, Runnable onTry, List<Match> found) {
+        if (met.size() == cell.reads().size()) {
+            if (rule.body().conditions().stream().allMatch(this::isTrue)) {
+                found.add(this);
+            }
+            return;
+        }
+        Rule.Read read = cell.reads().get(met.size());
+        if (!met.isEmpty()
+                && carrier().is(Fact.PATCH)
+                && read.column() == Relation.EXISTS
+                && read.atom() == cell.carrier().atom()) {
+            with(null, slots).complete(rows, onTry, found);
+            return;
+        }
+        for (Reading reading : rows.get(read.atom()).readings()) {
+            if (reading.fact().column() == read.column() && mayMeet(read, reading)) {
+                onTry.run();
+                List<@Nullable Value> bound = new ArrayList<>(slots);
+                if (read.column() == Relation.EXISTS || bind(read, reading.placement(), bound)) {
+                    with(reading, bound).complete(rows, onTry, found);
                 }
             }
-            choices = longer;
         }
-        return choices;
     }
 
-    private Stream<Match> meet(Rule rule, Rule.Read next, Row row, Runnable onTry) {
-        boolean isExistence = next.column() == Relation.EXISTS;
-        if (!read.isEmpty()
-                && carrier().patch()
-                && isExistence
-                && next.atom() == cell.carrier().atom()) {
-            return Stream.of(this);
+    private boolean mayMeet(Rule.Read read, Reading reading) {
+        Fact fact = reading.fact();
+        boolean isCarrier = met.isEmpty();
+        boolean isOfExistence = read.column() == Relation.EXISTS;
+        if (fact.is(Fact.ERASURE)) {
+            return isCarrier
+                    ? !isOfExistence || (cell.column() == Relation.EXISTS && rule.erases())
+                    : isOfExistence && carrier().is(Fact.ERASURE);
+        } else if (isOfExistence) {
+            return isCarrier || !fact.is(Fact.FAILED);
         }
-        List<Entry> passing = new ArrayList<>(read.isEmpty() ? row.carriers() : row.joinable());
-        if (!read.isEmpty() && carrier().kind() == Entry.Kind.ERASE && isExistence) {
-            row.carriers().stream().filter(Entry::isMarker).forEach(passing::add);
+        return reading.passes() || !(tests(rule, cell, read) || fact.is(Fact.STOPGAP));
+    }
+
+    private boolean bind(Rule.Read read, Placement placement, List<@Nullable Value> bound) {
+        if (placement.is(Fact.FAILED)) {
+            bound.set(read.slot(), placement.value());
+            return !rule.structural().get(read.slot());
         }
-        List<Match> met = new ArrayList<>();
-        for (Entry entry : passing) {
-            if (entry.column() != next.column()) {
-                continue;
-            }
-            onTry.run();
-            boolean failed = entry.kind() == Entry.Kind.FAILED;
-            List<@Nullable Value> bound = new ArrayList<>(slots);
-            boolean meets;
-            if (isExistence) {
-                meets = !failed || read.isEmpty();
-            } else if (failed) {
-                bound.set(next.slot(), entry.value());
-                meets = !rule.structural().get(next.slot());
-            } else {
-                Type type = rule.body().atoms().get(next.atom()).relation().type(next.column());
-                meets = bind(rule.body(), bound, next.slot(), type, entry.value());
-            }
-            if (meets) {
-                met.add(new Match(cell, with(read, entry), bound));
-            }
-        }
-        return met.stream();
+        Type type = rule.body().atoms().get(read.atom()).relation().type(read.column());
+        return bind(rule.body(), bound, read.slot(), type, placement.value());
     }
 
     /** Puts the value of a column of this type in a slot, and says whether the two agree. */
@@ -132,15 +168,15 @@ record Match(Rule.Cell cell, List<Entry> read, List<@Nullable Value> slots) {
 
     private boolean isTrue(Expression condition) {
         try {
-            return condition.evaluate(values()).equals(Entry.TRUE);
+            return condition.evaluate(placed()).equals(Entry.TRUE);
         } catch (ValueException _) {
             return false;
         }
     }
 
-    private static <T> List<T> with(List<T> list, T last) {
-        List<T> longer = new ArrayList<>(list);
-        longer.add(last);
-        return longer;
+    private Match with(@Nullable Reading next, List<@Nullable Value> bound) {
+        List<@Nullable Reading> longer = new ArrayList<>(met);
+        longer.add(next);
+        return new Match(rule, cell, longer, bound);
     }
 }

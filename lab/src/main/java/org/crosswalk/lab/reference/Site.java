@@ -1,48 +1,49 @@
 package org.crosswalk.lab.reference;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.ListMultimap;
-import com.google.common.graph.Traverser;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Trust;
 import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
-import org.crosswalk.value.Value;
+import org.crosswalk.plan.Rule;
 
-/** One peer's rows, of all four kinds. */
+/** What never changes about one peer: its tables, its rules and its trust. */
 final class Site {
     private final Catalogue catalogue;
     private final String name;
+    private final int id;
     private final Plan plan;
-    private final Map<RowId, Row> rows = new LinkedHashMap<>();
-    private final ListMultimap<RowId, Row> byOwner = ArrayListMultimap.create();
-    /** For each table in which nothing has arrived since it was last asked. */
-    private final Map<Integer, Passing> passing = new HashMap<>();
+    private final Trust trust;
 
-    private int round;
+    /** For each table's id, the columns in which some rule tests facts that are no stopgaps. */
+    private final Map<Integer, Set<Integer>> tested = new HashMap<>();
 
-    Site(Catalogue catalogue, String name, Plan plan) {
+    Site(Catalogue catalogue, String name) {
         this.catalogue = catalogue;
         this.name = name;
-        this.plan = plan;
-    }
-
-    /** A copy, as it is between two transactions. */
-    Site(Site other) {
-        this(other.catalogue, other.name, other.plan);
-        other.rows.values().forEach(row -> add(new Row(this, row)));
+        id = Ids.of(name);
+        plan = Plan.of(catalogue, name);
+        trust = catalogue.network().peer(name).trust();
+        for (Rule rule : plan.rules()) {
+            for (Rule.Cell cell : rule.cells()) {
+                for (Rule.Read read : cell.reads()) {
+                    if (Match.tests(rule, cell, read)) {
+                        Relation relation = rule.body().atoms().get(read.atom()).relation();
+                        tested.computeIfAbsent(relation.id(), _ -> new HashSet<>())
+                                .add(read.column());
+                    }
+                }
+            }
+        }
     }
 
     Catalogue catalogue() {
@@ -58,109 +59,46 @@ final class Site {
     }
 
     Trust trust() {
-        return catalogue.network().peer(name).trust();
+        return trust;
     }
 
-    String originOf(Entry entry) {
-        return origin(entry.source());
+    Relation relation(RowId row) {
+        return catalogue.relation(row.owner());
     }
 
     String origin(Stamp stamp) {
-        return stamp.equals(Stamp.FIRST) ? "" : catalogue.peer(stamp.origin());
+        return catalogue.peer(stamp.origin());
     }
 
     boolean isOwn(Stamp stamp) {
-        return origin(stamp).equals(name);
+        return stamp.origin() == id;
+    }
+
+    int rank(Relation relation, Stamp stamp) {
+        return trust.rank(relation.table().name(), origin(stamp));
     }
 
     int generalRank(Stamp stamp) {
-        return trust().general().rank().getOrDefault(origin(stamp), 0);
+        return trust.general().rank().getOrDefault(origin(stamp), 0);
     }
 
-    Collection<Row> rows() {
-        return rows.values();
+    /** Whether a rule may ask for the verdict on a fact in a table. */
+    boolean mayTest(Statement statement) {
+        Fact fact = statement.fact();
+        return !fact.is(Fact.ERASURE)
+                && (fact.is(Fact.STOPGAP)
+                        || tested.getOrDefault(statement.row().owner(), Set.of())
+                                .contains(fact.column()));
     }
 
-    List<Row> rows(RowId.Kind kind, Relation relation) {
-        return List.copyOf(byOwner.get(new RowId(kind, relation.id(), List.of())));
-    }
-
-    Passing passing(Relation relation) {
-        return passing.computeIfAbsent(relation.id(), _ -> Passing.in(rows(RowId.Kind.TABLE, relation)));
-    }
-
-    void beginPhase(int inRound, boolean beginsRound) {
-        round = inRound;
-        passing.clear();
-        rows.values().forEach(row -> row.beginPhase(beginsRound));
-    }
-
-    int round() {
-        return round;
-    }
-
-    Row row(RowId id) {
-        Row row = rows.get(id);
-        return row != null ? row : add(new Row(this, id));
-    }
-
-    private Row add(Row row) {
-        rows.put(row.id(), row);
-        byOwner.put(new RowId(row.id().kind(), row.id().owner(), List.of()), row);
-        return row;
-    }
-
-    Row alias(Value placeholder) {
-        return row(RowId.alias(placeholder));
-    }
-
-    /** A value, and every value that has ever arrived in the alias of one of these. */
-    Set<Value> everBoundTo(Value value) {
-        return ImmutableSet.copyOf(Traverser.forGraph(this::offers).breadthFirst(value));
-    }
-
-    private Set<Value> offers(Value value) {
-        Row alias = Names.isBindable(value) ? rows.get(RowId.alias(value)) : null;
-        return alias == null ? Set.of() : alias.everArrived();
-    }
-
-    /** The row that takes an entry which is meant for the row {@code id}. */
-    Row rowFor(RowId id, Entry entry) {
-        boolean staged = id.kind() == RowId.Kind.TABLE
-                && !new Fact(id, entry).bindables().isEmpty();
-        return row(staged ? id.as(RowId.Kind.STAGED) : id);
-    }
-
-    void send(RowId id, Entry entry) {
-        arrive(new Fact(rowFor(id, entry).id(), entry));
-    }
-
-    void arrive(Fact fact) {
-        if (row(fact.row()).arrive(fact.entry()) && fact.row().kind() == RowId.Kind.TABLE) {
-            withNulls(fact).forEach(each -> row(each.row()).arrive(each.entry()));
-            passing.remove(fact.row().owner());
+    /** A fact, and the NULLs that it gives if it is an existence. */
+    List<Statement> withNulls(Statement statement) {
+        if (!statement.isExistence() || statement.fact().is(Fact.FAILED)) {
+            return List.of(statement);
         }
-    }
-
-    /** A fact, and the NULLs that arrive with it. */
-    List<Fact> withNulls(Fact fact) {
-        List<Fact> all = new ArrayList<>(List.of(fact));
-        Entry e = fact.entry();
-        if (fact.row().kind() == RowId.Kind.TABLE && e.column() == Relation.EXISTS && e.kind() == Entry.Kind.VALUE) {
-            for (int column :
-                    plan.nullable().getOrDefault(catalogue.relation(fact.row().owner()), Set.of())) {
-                Entry copy = new Entry(
-                        column,
-                        Entry.Kind.DEFAULT,
-                        Value.NULL,
-                        e.source(),
-                        e.target(),
-                        e.conversions() + 1,
-                        e.depth(),
-                        e.patch(),
-                        e.sharing());
-                all.add(new Fact(fact.row(), copy));
-            }
+        List<Statement> all = new ArrayList<>(List.of(statement));
+        for (int column : plan.nullable().getOrDefault(relation(statement.row()), Set.of())) {
+            all.add(statement.nullIn(column));
         }
         return all;
     }

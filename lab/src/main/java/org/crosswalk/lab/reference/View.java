@@ -1,60 +1,135 @@
 package org.crosswalk.lab.reference;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.RowId;
 import org.crosswalk.plan.Relation;
-import org.crosswalk.plan.Rule;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
-/**
- * One row of a table under a set of held units.
- *
- * @param lending whether the holds that a lent row may ignore are ignored
- */
-record View(Relation relation, Row row, Set<Unit> held, boolean lending) {
-    boolean shows() {
-        return on(Relation.EXISTS).findAny().isPresent();
+/** One row of a table, or one alias, under a set of held units. */
+final class View {
+    /** A spell that belongs to the row, with its resolved value. */
+    record Part(Spell spell, Placement placement) {
+        int column() {
+            return placement.column();
+        }
+
+        Value value() {
+            return placement.value();
+        }
+
+        Unit start() {
+            return spell.start();
+        }
+
+        List<Value> speltKey() {
+            return spell.statement().row().key();
+        }
     }
 
-    View asLent() {
-        return new View(relation, row, held, true);
+    private static final Comparator<Part> TIES =
+            Comparator.comparing(Part::start, Unit.BY_TIME.reversed()).thenComparing(Part::speltKey, Winners.BY_KEY);
+
+    private final Outlook outlook;
+    private final RowId id;
+    private final List<Part> parts;
+    private final boolean lending;
+    private final Winners winners;
+    private final List<Part> on = new ArrayList<>();
+    private final List<Placement> placements = new ArrayList<>();
+    private @Nullable List<Value> values;
+
+    /** {@code lending} is whether the holds that a lent row may ignore are ignored. */
+    View(Outlook outlook, RowId id, List<Part> parts, boolean lending) {
+        this.outlook = outlook;
+        this.id = id;
+        this.parts = parts;
+        this.lending = lending;
+        winners = new Winners(outlook.site());
+        for (Part part : parts) {
+            if (outlook.isOn(part.spell(), lending)) {
+                on.add(part);
+                placements.add(part.placement());
+            }
+        }
+    }
+
+    Relation relation() {
+        return outlook.site().relation(id);
     }
 
     List<Value> key() {
-        return row.id().key();
+        return id.key();
+    }
+
+    boolean shows() {
+        return Iterables.any(on, part -> part.column() == Relation.EXISTS);
+    }
+
+    View asLent() {
+        return new View(outlook, id, parts, true);
     }
 
     List<Value> values() {
-        return IntStream.range(0, relation.table().columns().size())
-                .mapToObj(column -> isKey(column)
-                        ? key().get(relation.keyPosition(column))
-                        : shown(column).map(spell -> spell.entry().value()).orElse(Value.NULL))
-                .toList();
+        if (values == null) {
+            Relation relation = relation();
+            values = IntStream.range(0, relation.table().columns().size())
+                    .mapToObj(column -> isKey(column)
+                            ? key().get(relation.keyPosition(column))
+                            : shown(column).map(Part::value).orElse(Value.NULL))
+                    .toList();
+        }
+        return values;
     }
 
     List<Value> values(List<Integer> columns) {
         return Relation.project(values(), columns);
     }
 
-    /** The latest spell that is on of the best entry that is on. */
-    Optional<History.Spell> shown(int column) {
-        return on(column)
-                .min(Comparator.comparing(History.Spell::entry, row.order())
-                        .thenComparing(History.Spell::start, Unit.BY_TIME.reversed()));
+    /** The winner among the spells that are on. */
+    Optional<Part> shown(int column) {
+        Placement winner = winners.of(placements, column);
+        Part best = null;
+        for (Part part : on) {
+            if (winner != null
+                    && part.column() == column
+                    && (part.placement().equals(winner) || ties(part.placement(), winner))
+                    && (best == null || TIES.compare(part, best) < 0)) {
+                best = part;
+            }
+        }
+        return Optional.ofNullable(best);
     }
 
     boolean hasFailed(int column) {
-        return shown(column)
-                .filter(spell -> spell.entry().kind() == Entry.Kind.FAILED)
-                .isPresent();
+        return shown(column).filter(part -> part.placement().is(Fact.FAILED)).isPresent();
+    }
+
+    Optional<Unit> writer(int column) {
+        Optional<Part> shown = shown(column);
+        List<Unit> units = new ArrayList<>();
+        shown.ifPresent(winner -> {
+            units.add(winner.start());
+            outlook.writersOfAliases(id.isOfTable() ? winner.speltKey() : List.of())
+                    .forEach(units::add);
+            outlook.writersOfAliases(List.of(winner.spell().fact().value())).forEach(units::add);
+        });
+        ends(
+                        column,
+                        part -> shown.isEmpty()
+                                || winners.compare(part.placement(), shown.get().placement()) < 0)
+                .forEach(units::add);
+        return units.stream().max(Unit.BY_TIME);
     }
 
     Unit culprit(List<Integer> columns) {
@@ -62,122 +137,88 @@ record View(Relation relation, Row row, Set<Unit> held, boolean lending) {
         columns.stream()
                 .filter(column -> !isKey(column))
                 .forEach(column -> writer(column).ifPresent(writers::add));
-        Unit ofRow =
-                on(Relation.EXISTS).map(History.Spell::start).min(Unit.BY_TIME).orElseThrow();
+        Unit ofRow = on.stream()
+                .filter(part -> part.column() == Relation.EXISTS)
+                .map(part -> outlook.writersOfAliases(part.speltKey())
+                        .reduce(part.start(), BinaryOperator.maxBy(Unit.BY_TIME)))
+                .min(Unit.BY_TIME)
+                .orElseThrow();
         if (writers.stream().allMatch(writer -> Unit.BY_TIME.compare(writer, ofRow) < 0)) {
             writers.add(ofRow);
         }
         return Collections.max(writers, Unit.BY_BLAME);
     }
 
-    /** The ends, not held, of this column's spells whose start and source are not held. */
-    Stream<Unit> ends(int column, Predicate<Entry> wanted) {
-        return spells(column)
-                .filter(spell -> hasBegun(spell) && wanted.test(spell.entry()))
-                .flatMap(spell -> Stream.ofNullable(spell.end()))
-                .filter(end -> !held.contains(end));
+    /** The ends, not held, of this column's spells that have started. */
+    Stream<Unit> ends(int column, Predicate<Part> wanted) {
+        return parts(column)
+                .filter(part -> hasStarted(part) && wanted.test(part))
+                .flatMap(part -> Stream.ofNullable(part.spell().end()))
+                .filter(end -> !outlook.isHeld(end));
     }
 
     /** The start of what shows in a cell, if that hides this value. */
     Optional<Unit> coverer(int column, Value covered) {
         return shown(column)
-                .filter(best -> !best.entry().value().equals(covered))
-                .filter(_ -> on(column).anyMatch(spell -> spell.entry().value().equals(covered)))
-                .map(History.Spell::start);
+                .filter(best -> !best.value().equals(covered))
+                .filter(_ -> on.stream()
+                        .anyMatch(
+                                part -> part.column() == column && part.value().equals(covered)))
+                .map(Part::start);
     }
 
     boolean hasHad(int column, Value value) {
         return isKey(column)
-                ? key().get(relation.keyPosition(column)).equals(value)
-                : spells(column).anyMatch(spell -> spell.entry().value().equals(value));
+                ? key().get(relation().keyPosition(column)).equals(value)
+                : parts(column).anyMatch(part -> part.value().equals(value));
     }
 
-    /** The edits of this row that wait for its held insert. The row must not show. */
+    /** What has moved a held update into this row, which shows, and left the old value behind. */
+    Stream<Unit> moversOfHeldUpdates() {
+        return parts.stream()
+                .filter(part -> part.placement().is(Fact.REPLACING)
+                        && part.spell().end() == null
+                        && outlook.hasHeldSource(part.spell()))
+                .filter(part -> shown(part.column())
+                        .filter(best -> best.placement().isReal())
+                        .isEmpty())
+                .map(Part::start)
+                .filter(start -> !outlook.isHeld(start) && start.part() != Unit.Part.DIRECT);
+    }
+
+    /** The edits of this row, which does not show, that wait for its held insert. */
     Stream<Unit> editsOfHeldRow() {
-        return spells(Relation.EXISTS)
-                .filter(spell -> (spell.end() == null || held.contains(spell.end())) && !hasBegun(spell))
-                .map(History.Spell::start)
-                .flatMap(insert -> row.history().spells().stream()
-                        .filter(spell -> isOn(spell)
-                                && spell.start().stamp().equals(spell.entry().source()))
-                        .map(History.Spell::start)
+        return parts(Relation.EXISTS)
+                .filter(part -> part.spell().end() == null
+                        || outlook.isHeld(part.spell().end()))
+                .filter(part -> !hasStarted(part))
+                .map(Part::start)
+                .flatMap(insert -> on.stream()
+                        .filter(part ->
+                                part.start().stamp().equals(part.spell().fact().source()))
+                        .map(Part::start)
                         .filter(start -> Unit.BY_TIME.compare(start, insert) > 0 && !existedAt(start))
                         .filter(start -> start.part() != Unit.Part.DIRECT || insert.part() == Unit.Part.DIRECT));
     }
 
     private boolean existedAt(Unit edit) {
-        return spells(Relation.EXISTS).filter(this::hasBegun).anyMatch(spell -> standsAfter(spell, edit));
+        return parts(Relation.EXISTS)
+                .anyMatch(part -> hasStarted(part) && part.spell().standsAfter(edit));
     }
 
-    private static boolean standsAfter(History.Spell spell, Unit unit) {
-        return !unit.stamp().isBefore(spell.start().stamp())
-                && (spell.end() == null || unit.stamp().isBefore(spell.end().stamp()));
+    private boolean ties(Placement placement, Placement winner) {
+        return winners.compare(placement, winner) == 0 && Winners.competes(placement.statement(), placements);
     }
 
-    private Optional<Unit> writer(int column) {
-        Optional<History.Spell> shown = shown(column);
-        Stream<Unit> ends = ends(
-                column,
-                entry -> shown.isEmpty()
-                        || row.order().compare(entry, shown.get().entry()) < 0);
-        return Stream.concat(shown.map(History.Spell::start).stream(), ends).max(Unit.BY_TIME);
+    private boolean hasStarted(Part part) {
+        return outlook.hasStarted(part.spell(), lending);
     }
 
-    private Stream<History.Spell> on(int column) {
-        return spells(column).filter(this::isOn);
-    }
-
-    private boolean isOn(History.Spell spell) {
-        Unit end = spell.end();
-        return hasBegun(spell) && (end == null || lingers(spell.entry(), end));
-    }
-
-    private boolean hasBegun(History.Spell spell) {
-        Rule.Sharing sharing = lending ? spell.entry().sharing() : Rule.Sharing.NONE;
-        return (sharing != Rule.Sharing.NONE || !held.contains(spell.start()))
-                && (sharing == Rule.Sharing.ANY_SOURCE || !held.contains(spell.source()));
-    }
-
-    private boolean lingers(Entry entry, Unit end) {
-        return held.contains(end)
-                && row.history().ownCutters(entry).allMatch(held::contains)
-                && successors(entry, entry.column())
-                        .noneMatch(later -> !later.start().stamp().isBefore(end.stamp())
-                                && later.end() != null
-                                && !held.contains(later.end())
-                                && (isStopgap(entry)
-                                        || !isStopgap(later.entry())
-                                        || fillsOrRemoves(later.end(), entry)));
-    }
-
-    private boolean fillsOrRemoves(Unit end, Entry entry) {
-        return successors(entry, entry.column())
-                        .anyMatch(spell -> !isStopgap(spell.entry())
-                                && spell.start().stamp().equals(end.stamp()))
-                || successors(entry, Relation.EXISTS).noneMatch(spell -> standsAfter(spell, end));
-    }
-
-    private static boolean isStopgap(Entry entry) {
-        return entry.kind() == Entry.Kind.DEFAULT || entry.value() instanceof Value.Placeholder;
-    }
-
-    /** The spells of a column that have an entry's origin in this row, or its source in a row that this has moved to. */
-    private Stream<History.Spell> successors(Entry entry, int column) {
-        Stream<History.Spell> here = spells(column)
-                .filter(spell ->
-                        spell.entry().source().origin() == entry.source().origin());
-        Stream<History.Spell> moved = row.history()
-                .sequel(relation)
-                .filter(spell -> spell.entry().column() == column
-                        && spell.entry().source().equals(entry.source()));
-        return Stream.concat(here, moved);
-    }
-
-    private Stream<History.Spell> spells(int column) {
-        return row.history().spells().stream().filter(spell -> spell.entry().column() == column);
+    private Stream<Part> parts(int column) {
+        return parts.stream().filter(part -> part.column() == column);
     }
 
     private boolean isKey(int column) {
-        return relation.keyPosition(column) >= 0;
+        return relation().keyPosition(column) >= 0;
     }
 }

@@ -9,10 +9,11 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.sim.Constraints;
-import org.crosswalk.log.Transaction;
 import org.crosswalk.network.Network;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
@@ -21,6 +22,8 @@ import org.crosswalk.value.Value;
 
 /** Logs that are written by hand, entry by entry, for a network of the peers a, b and c. Every value is an integer. */
 final class Logs {
+    private static final long MOST_TRIES = 200_000;
+
     private final Catalogue catalogue;
     private final Reference reference;
     private final List<Transaction> transactions = new ArrayList<>();
@@ -41,7 +44,7 @@ final class Logs {
         }
         Network network = NetworkReader.read(files);
         catalogue = new Catalogue(network);
-        reference = new Reference(network, new byte[32], Long.MAX_VALUE);
+        reference = new Reference(network, new byte[32], MOST_TRIES);
     }
 
     /** Begins the next transaction, whose clock is its number, counting from 1. */
@@ -52,9 +55,14 @@ final class Logs {
 
     /** The key is the first column, and {@code cells} are those after it. */
     Logs insert(String table, int key, int... cells) {
-        write(table, key, Entry.own(Relation.EXISTS, Entry.Kind.VALUE, Entry.TRUE, now(), false));
+        return insertSince(transactions.size(), table, key, cells);
+    }
+
+    /** An insert that goes on saying what its origin has said since that transaction. */
+    Logs insertSince(int since, String table, int key, int... cells) {
+        write(table, key, Entry.of(Relation.EXISTS, Entry.Kind.VALUE, Entry.TRUE, stamp(since)));
         for (int i = 0; i < cells.length; i++) {
-            write(table, key, Entry.own(i + 1, Entry.Kind.VALUE, new Value.Int(cells[i]), now(), false));
+            write(table, key, Entry.of(i + 1, Entry.Kind.VALUE, new Value.Int(cells[i]), stamp(since)));
         }
         return this;
     }
@@ -62,21 +70,32 @@ final class Logs {
     /** Replaces the value that transaction {@code seen} entered in the second column. */
     Logs update(String table, int key, int value, int seen) {
         boolean patch = stamp(seen).origin() != now().origin();
+        Stamp reference = patch ? stamp(seen) : now();
         return clear(table, key, seen)
-                .write(table, key, Entry.own(1, Entry.Kind.VALUE, new Value.Int(value), now(), patch));
+                .write(table, key, new Entry(1, Entry.Kind.VALUE, new Value.Int(value), reference, patch, true));
+    }
+
+    /** Writes in the second column of a derived row, and overrides nothing. */
+    Logs fill(String table, int key, int value, int seen) {
+        return write(table, key, new Entry(1, Entry.Kind.VALUE, new Value.Int(value), stamp(seen), true, false));
     }
 
     Logs clear(String table, int key, int seen) {
-        return write(
-                table,
-                key,
-                Entry.own(1, Entry.Kind.VALUE, Value.NULL, stamp(seen), false).endedBy(now(), false));
+        return write(table, key, Entry.of(1, Entry.Kind.REJECT, Value.NULL, stamp(seen)));
     }
 
     /** Ends the existence that transaction {@code seen} entered. The marker travels if that was another peer's. */
     Logs delete(String table, int key, int seen) {
-        Entry existence = Entry.own(Relation.EXISTS, Entry.Kind.VALUE, Entry.TRUE, stamp(seen), false);
-        return write(table, key, existence.endedBy(now(), stamp(seen).origin() != now().origin()));
+        Fact existence = new Fact(Relation.EXISTS, Entry.TRUE, stamp(seen), stamp(seen), 0, 0, 0);
+        return write(table, key, Entry.ending(existence, stamp(seen).origin() != now().origin()));
+    }
+
+    Logs undo(int undone) {
+        for (Transaction.Write write : transactions.get(undone - 1).writes()) {
+            Entry marker = Entry.of(write.entries().getFirst().column(), Entry.Kind.UNDO, Value.NULL, stamp(undone));
+            transactions.getLast().writes().add(new Transaction.Write(write.row(), List.of(marker)));
+        }
+        return this;
     }
 
     /** The rows in order, with {@code ?} for a placeholder. */

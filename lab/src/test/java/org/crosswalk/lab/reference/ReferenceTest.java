@@ -1,6 +1,7 @@
 package org.crosswalk.lab.reference;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.Arrays;
 import java.util.List;
@@ -142,6 +143,118 @@ class ReferenceTest {
         assertEquals(Set.of("a:1"), logs.held("b"));
         assertEquals("(2, NULL) (3, 2)", logs.rows("b", "t"));
         assertEquals(Set.of("a:2"), logs.held("c"));
+    }
+
+    @Test
+    void aCorrectionReplacesTheOldValueInAFilterUntilItIsUndone() {
+        Logs logs = new Logs(T, copies("ab", "ba") + "mapping f: a.t(k: k, v: v), v > 4 -> c.t(k: k, v: v).");
+        assertEquals("(1, 5)", logs.at("a").insert("t", 1, 5).rows("c", "t"));
+        assertEquals("", logs.at("b").update("t", 1, 3, 1).rows("c", "t"));
+        assertEquals("(1, 5)", logs.at("b").undo(2).rows("c", "t"));
+        assertEquals("(1, 5)", logs.rows("b", "t"));
+    }
+
+    @Test
+    void aPatchNeitherKeepsItsRowAliveNorShowsInALaterOne() {
+        Logs logs = new Logs(T, copies("ab", "bc"), "", "rank.b = 1", "rank.b = 1");
+        assertEquals(
+                "(1, 6)",
+                logs.at("a").insert("t", 1, 5).at("b").update("t", 1, 6, 1).rows("c", "t"));
+        assertEquals("", logs.at("a").delete("t", 1, 1).clear("t", 1, 1).rows("b", "t"));
+        assertEquals("(1, 7)", logs.at("a").insert("t", 1, 7).rows("b", "t"));
+        assertEquals("(1, 7)", logs.rows("c", "t"));
+    }
+
+    @Test
+    void aValueThatTakesAwayItsOwnSupportEndsUpShowing() {
+        Logs logs = new Logs(T + U, "mapping m: a.t(k: k, v: 1), a.u(k: k, v: v) -> a.t(k: k, v: v).");
+        logs.at("a").insert("t", 1, 1).at("a").insert("u", 1, 2);
+        assertEquals("(1, 2)", logs.rows("a", "t"));
+        assertEquals("(1, 1)", logs.at("a").delete("u", 1, 2).rows("a", "t"));
+    }
+
+    @Test
+    void anAcceptedDeleteTakesTheRowsEarlierValuesForGood() {
+        Logs logs = new Logs(T, copies("ab", "ba", "ac"), "accept_deletes = ['b']");
+        logs.at("a").insert("t", 1, 5).at("a").update("t", 1, 6, 1);
+        assertEquals("", logs.at("b").delete("t", 1, 1).rows("c", "t"));
+        assertEquals("", logs.at("b").undo(3).rows("a", "t"));
+        assertEquals("(1, NULL)", logs.at("a").insert("t", 1).rows("c", "t"));
+    }
+
+    @Test
+    void aRestatedValueKeepsTheSourceOfItsRun() {
+        Logs logs = new Logs(
+                List.of(T + "CREATE TABLE u (k INT PRIMARY KEY, t INT, v INT);", T, T),
+                "mapping m: a.u(t: t, v: v) -> b.t(k: t, v: v)." + copies("cb"));
+        logs.at("a").insert("u", 1, 7, 5).at("c").insert("t", 7, 6);
+        assertEquals("(7, 6)", logs.at("a").insertSince(1, "u", 2, 7, 5).rows("b", "t"));
+        assertEquals("(7, 5)", logs.at("a").insert("u", 3, 7, 5).rows("b", "t"));
+    }
+
+    @Test
+    void aValueInOneCellOfALinkedPlaceholderFillsTheOthers() {
+        Logs logs = new Logs(
+                T + U,
+                "mapping m: a.t(k: k) -> b.t(k: k, v: x), b.u(k: k, v: x). mapping n: b.u(k: k, v: v) -> c.u(k: k, v: v).");
+        assertEquals("(1, ?)", logs.at("a").insert("t", 1).rows("c", "u"));
+        assertEquals("(1, 4)", logs.at("b").fill("t", 1, 4, 1).rows("c", "u"));
+        assertEquals("(1, ?)", logs.at("b").undo(2).rows("c", "u"));
+    }
+
+    @Test
+    void anIdThatIsNamedByAnotherFollowsIt() {
+        String ids = """
+                CREATE TABLE t (k INT PRIMARY KEY, v INT NOT NULL UNIQUE);
+                CREATE TABLE u (k INT PRIMARY KEY, v INT NOT NULL UNIQUE REFERENCES t);
+                CREATE TABLE w (k INT PRIMARY KEY, v INT REFERENCES u);""";
+        Logs logs = new Logs(
+                List.of(T, ids, T), "mapping m: a.t(k: k, v: v) -> b.t(k: x, v: v), b.u(k: y, v: x), b.w(k: k, v: y).");
+        logs.at("a").insert("t", 1, 70).at("b").insert("t", 7, 70);
+        assertEquals("(?, 7)", logs.rows("b", "u"));
+        assertEquals("(1, 8)", logs.at("b").insert("u", 8, 7).rows("b", "w"));
+        assertEquals("(8, 7)", logs.rows("b", "u"));
+        assertEquals("(1, ?)", logs.at("b").delete("u", 8, 3).rows("b", "w"));
+        assertEquals(Set.of(), logs.held("b"));
+    }
+
+    @Test
+    void anOldValueThatLingersMovesWithItsRow() {
+        String ids = "CREATE TABLE t (k INT PRIMARY KEY, v INT NOT NULL UNIQUE);"
+                + "CREATE TABLE u (k INT PRIMARY KEY REFERENCES t, v INT CHECK (v < 10));";
+        Logs logs = new Logs(List.of(T, ids, T), "mapping m: a.t(k: k, v: v) -> b.t(k: x, v: k), b.u(k: x, v: v).");
+        logs.at("a").insert("t", 1, 5).at("a").update("t", 1, 50, 1);
+        assertEquals("(7, 5)", logs.at("b").insert("t", 7, 1).rows("b", "u"));
+        assertEquals(Set.of("a:2"), logs.held("b"));
+    }
+
+    @Test
+    void whatWouldMoveAHeldUpdateAndLoseTheOldValueIsHeldWithIt() {
+        Logs logs =
+                new Logs(List.of(T + U, SMALL, T), "mapping m: a.t(k: k, v: v), a.u(k: k, v: to) -> b.t(k: to, v: v).");
+        logs.at("a").insert("t", 1, 5).insert("u", 1, 7).at("a").update("t", 1, 50, 1);
+        assertEquals("(7, 5)", logs.at("a").update("u", 1, 8, 1).rows("b", "t"));
+        assertEquals(Set.of("a:2", "a:3"), logs.held("b"));
+    }
+
+    @Test
+    void aSharedParentIsLentWhileTheTransactionThatBroughtItIsHeld() {
+        String exams = "CREATE TABLE u (k INT PRIMARY KEY CHECK (k < 10), v INT REFERENCES t);";
+        Logs logs = new Logs(List.of(U, T + exams, T), "mapping m: a.u(k: k, v: v) -> b.t(k: v), b.u(k: k, v: v).");
+        logs.at("a").insert("u", 50, 7).at("a").insertSince(1, "u", 1, 7);
+        assertEquals(Set.of("a:1"), logs.held("b"));
+        assertEquals("(1, 7)", logs.rows("b", "u"));
+        assertEquals("(7, NULL)", logs.rows("b", "t"));
+    }
+
+    @Test
+    void aChaseThatIsTooLargeIsGivenUp() {
+        Logs logs = new Logs(T, "mapping m: a.t(k: k), a.t(k: j), a.t(k: i) -> b.t(k: k, v: i + j).");
+        logs.at("a");
+        for (int key = 0; key < 100; key++) {
+            logs.insert("t", key);
+        }
+        assertThrows(TooLargeException.class, () -> logs.rows("b", "t"));
     }
 
     /** A mapping that copies table t for each pair of letters. */

@@ -1,0 +1,244 @@
+package org.crosswalk.lab.reference;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Function;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Rule;
+import org.crosswalk.value.Value;
+
+/** One peer's part in the fixpoint of one phase. It takes facts in, and takes every step that they allow. */
+final class Derivation {
+    private final State state;
+    private final Site site;
+    private final Chase.Setting setting;
+    private final Function<String, Derivation> peers;
+    private final Facts facts = new Facts();
+
+    /** The least depth with which each fact has come. */
+    private final Map<Statement, Integer> depths = new HashMap<>();
+
+    /** The verdicts on which the facts depend. */
+    private final Map<Statement, Boolean> asked = new HashMap<>();
+
+    /** The placements that no step has read yet. */
+    private final Queue<Placement> unread = new ArrayDeque<>();
+
+    /** For each bindable placeholder, the placements in tables that hold it. */
+    private final Map<Value, List<Placement>> holders = new HashMap<>();
+
+    /** For each table's id, its rows as the rules last saw them. */
+    private final Map<Integer, Map<RowId, Row>> tables = new HashMap<>();
+
+    private final Set<RowId> changed = new LinkedHashSet<>();
+
+    Derivation(State state, Chase.Setting setting, Function<String, Derivation> peers) {
+        this.state = state;
+        this.setting = setting;
+        this.peers = peers;
+        site = state.site();
+        state.logged().forEach(statement -> arrive(statement, 0));
+    }
+
+    Facts facts() {
+        return facts;
+    }
+
+    /** Whether the peer's verdicts of now would give just the same. */
+    boolean stillHolds() {
+        return asked.entrySet().stream().allMatch(verdict -> state.passes(verdict.getKey()) == verdict.getValue());
+    }
+
+    /** Takes the steps that read something new. Returns false if nothing was new. */
+    boolean step() {
+        if (unread.isEmpty() && changed.isEmpty()) {
+            return false;
+        }
+        while (!unread.isEmpty()) {
+            Placement placement = unread.remove();
+            weighEvidence(placement);
+            if (placement.row().isOfTable()) {
+                placeFurther(placement);
+            } else {
+                useBinding(placement.statement());
+            }
+        }
+        fireRules();
+        return true;
+    }
+
+    private void arrive(Statement statement, int depth) {
+        setting.onTry().run();
+        Integer known = depths.get(statement);
+        if (known != null ? known <= depth : state.cuts().cuts(statement) || isUnobservable(statement, depth)) {
+            return;
+        }
+        depths.put(statement, depth);
+        place(statement.asSpelt());
+        facts.of(statement).forEach(placement -> changed.add(placement.row()));
+        if (statement.isExistence()) {
+            site.withNulls(statement).forEach(each -> arrive(each, depth));
+        }
+    }
+
+    /**
+     * Leaves out a worse copy, of which a cycle would make one for each lap. It would never stand or pass, and the better
+     * copy goes wherever it would. That is not so for one that was there before, which may go on passing; for one that a
+     * failed copy cannot replace; or for another linked placeholder, which could be bound.
+     */
+    private boolean isUnobservable(Statement statement, int depth) {
+        Fact fact = statement.fact();
+        for (Placement placement : facts.in(statement.row())) {
+            Statement other = placement.statement();
+            if (other.isBetterCopyOf(statement)
+                    && other.row().equals(statement.row())
+                    && depthOf(other) <= depth
+                    && (fact.is(Fact.FAILED) || !other.fact().is(Fact.FAILED))
+                    && (!Winners.isLinked(fact.value())
+                            || fact.value().equals(other.fact().value()))) {
+                return !state.before().has(statement);
+            }
+        }
+        return false;
+    }
+
+    private void place(Placement placement) {
+        if (facts.add(placement)) {
+            unread.add(placement);
+            changed.add(placement.row());
+        }
+    }
+
+    private void placeFurther(Placement placement) {
+        for (Value placeholder : placement.bindables()) {
+            holders.computeIfAbsent(placeholder, _ -> new ArrayList<>()).add(placement);
+            facts.in(RowId.alias(placeholder)).forEach(binding -> placeBy(binding.statement(), placement));
+        }
+    }
+
+    private void useBinding(Statement binding) {
+        Value placeholder = binding.row().key().getFirst();
+        holders.getOrDefault(placeholder, List.of()).forEach(placement -> placeBy(binding, placement));
+        state.introducedTo(placeholder).forEach(neighbour -> follow(binding, neighbour));
+    }
+
+    private void placeBy(Statement binding, Placement placement) {
+        setting.onTry().run();
+        if (passes(binding)) {
+            Value placeholder = binding.row().key().getFirst();
+            place(placement.with(
+                    site.relation(placement.row()),
+                    value -> value.equals(placeholder) ? binding.fact().value() : value));
+        }
+    }
+
+    private void weighEvidence(Placement placement) {
+        List<Placement> row = facts.in(placement.row());
+        // The bindings that this makes are in other rows.
+        for (Placement other : row) {
+            if (other.column() == placement.column()) {
+                bindByEvidence(placement, other);
+                bindByEvidence(other, placement);
+            }
+        }
+    }
+
+    private void bindByEvidence(Placement unknown, Placement lower) {
+        Value placeholder = unknown.value();
+        boolean isOpen = unknown.row().isOfTable()
+                ? Winners.isLinked(placeholder) && !unknown.row().key().contains(placeholder)
+                : Names.isBindable(placeholder);
+        if (isOpen
+                && Winners.lower(lower.value(), placeholder) < 0
+                && !unknown.is(Fact.FAILED | Fact.ERASURE)
+                && !lower.is(Fact.FAILED | Fact.ERASURE | Fact.DEFAULT | Fact.STOPGAP)
+                && unknown.hasValueAsSpelt()
+                && lower.hasValueAsSpelt()
+                && passes(lower.statement())) {
+            arrive(Statement.binding(placeholder, lower.value(), lower.fact().source()), 0);
+        }
+    }
+
+    private void fireRules() {
+        Set<Row> fresh = new HashSet<>();
+        Set<Integer> touched = new HashSet<>();
+        for (RowId id : changed) {
+            if (id.isOfTable()) {
+                Row row = read(id);
+                tables.computeIfAbsent(id.owner(), _ -> new LinkedHashMap<>()).put(id, row);
+                fresh.add(row);
+                touched.add(id.owner());
+            }
+        }
+        changed.clear();
+        for (Rule rule : site.plan().rules()) {
+            if (Iterables.any(
+                    rule.body().atoms(),
+                    atom -> touched.contains(atom.relation().id()))) {
+                Relation target = rule.target();
+                String receiver = target == null ? site.name() : target.peer();
+                setting.firings().fire(rule, this::rows, fresh::contains, made -> send(made, receiver));
+            }
+        }
+    }
+
+    private Row read(RowId id) {
+        List<Reading> readings = new ArrayList<>();
+        for (Placement placement : facts.in(id)) {
+            Statement statement = placement.statement();
+            readings.add(new Reading(placement, depthOf(statement), !site.mayTest(statement) || passes(statement)));
+        }
+        return setting.firings().row(readings);
+    }
+
+    private Collection<Row> rows(Relation relation) {
+        return tables.getOrDefault(relation.id(), Map.of()).values();
+    }
+
+    private void send(Firing.Made made, String receiver) {
+        peers.apply(receiver).arrive(made.statement(), made.depth());
+        made.introduced().forEach(placeholder -> introduce(placeholder, receiver));
+    }
+
+    private void introduce(Value placeholder, String neighbour) {
+        if (!neighbour.equals(site.name()) && state.introduce(placeholder, neighbour)) {
+            facts.in(RowId.alias(placeholder)).forEach(binding -> follow(binding.statement(), neighbour));
+        }
+    }
+
+    private void follow(Statement binding, String neighbour) {
+        Derivation there = peers.apply(neighbour);
+        if (!there.site
+                .trust()
+                .general()
+                .distrust()
+                .contains(site.origin(binding.fact().source()))) {
+            there.arrive(binding, 0);
+            if (Names.isBindable(binding.fact().value())) {
+                introduce(binding.fact().value(), neighbour);
+            }
+        }
+    }
+
+    private boolean passes(Statement statement) {
+        return asked.computeIfAbsent(statement, state::passes);
+    }
+
+    private int depthOf(Statement statement) {
+        return Objects.requireNonNull(depths.get(statement));
+    }
+}

@@ -1,0 +1,114 @@
+package org.crosswalk.lab.reference;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
+import org.crosswalk.value.Value;
+
+/** What one peer takes from each phase into the next. It changes only while its transaction runs. */
+final class State {
+    private final Site site;
+    private final Cuts cuts;
+    private final List<Statement> logged = new ArrayList<>();
+
+    /** For each placeholder, the neighbours to which this peer has introduced it. */
+    private final Map<Value, List<String>> introduced = new HashMap<>();
+
+    private final Map<Statement, Integer> stops = new HashMap<>();
+    private Facts before;
+    private Tests tests;
+    private History history;
+
+    State(Site site) {
+        this.site = site;
+        cuts = new Cuts(site);
+        before = new Facts();
+        tests = new Tests(site);
+        history = new History(site, cuts);
+    }
+
+    /** The state with which the next transaction begins. */
+    State(State earlier) {
+        site = earlier.site;
+        cuts = new Cuts(earlier.cuts);
+        logged.addAll(earlier.logged);
+        introduced.putAll(earlier.introduced);
+        before = earlier.before;
+        tests = earlier.tests;
+        history = earlier.history;
+    }
+
+    Site site() {
+        return site;
+    }
+
+    Cuts cuts() {
+        return cuts;
+    }
+
+    List<Statement> logged() {
+        return logged;
+    }
+
+    Facts before() {
+        return before;
+    }
+
+    History history() {
+        return history;
+    }
+
+    boolean passes(Statement statement) {
+        return tests.passes(statement);
+    }
+
+    List<String> introducedTo(Value placeholder) {
+        return introduced.getOrDefault(placeholder, List.of());
+    }
+
+    /** Returns whether that is new. */
+    boolean introduce(Value placeholder, String neighbour) {
+        List<String> known = introducedTo(placeholder);
+        if (known.contains(neighbour)) {
+            return false;
+        }
+        introduced.put(
+                placeholder, Stream.concat(known.stream(), Stream.of(neighbour)).toList());
+        return true;
+    }
+
+    void log(Transaction transaction) {
+        for (Transaction.Write write : transaction.writes()) {
+            for (Entry entry : write.entries()) {
+                if (entry.isMarker()) {
+                    cuts.log(transaction.stamp(), write.row(), entry);
+                }
+                if (entry.travels()) {
+                    logged.add(new Statement(write.row(), entry.fact(transaction.stamp())));
+                }
+            }
+        }
+    }
+
+    void beginPhase(int phase) {
+        tests = tests.next(before, phase, stops);
+    }
+
+    /** Returns whether the facts are others than before. */
+    boolean endPhase(Facts facts) {
+        boolean haveChanged = facts != before && !facts.areSameAs(before);
+        if (haveChanged) {
+            before = facts;
+        }
+        return haveChanged;
+    }
+
+    void endTransaction(Stamp stamp) {
+        history = history.after(stamp, before, cuts, logged);
+    }
+}

@@ -1,0 +1,140 @@
+package org.crosswalk.lab.reference;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Verdicts;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+
+/** One peer's verdicts in one phase: which facts pass a test. They depend only on the phase before. */
+final class Tests {
+    private static final int MOST_STOPS = 3;
+
+    private sealed interface Obstacle {}
+
+    private enum Plain implements Obstacle {
+        NONE,
+        TOO_NEW,
+        BETTER_COPY
+    }
+
+    private record Winner(Value value, Stamp source) implements Obstacle {}
+
+    private record Verdict(Obstacle obstacle, boolean passes) {}
+
+    private final Site site;
+    private final Facts before;
+    private final boolean isFrozen;
+    private final Map<Statement, Verdict> verdicts = new HashMap<>();
+
+    /** Before the first transaction. */
+    Tests(Site site) {
+        this(site, new Facts(), false);
+    }
+
+    private Tests(Site site, Facts before, boolean isFrozen) {
+        this.site = site;
+        this.before = before;
+        this.isFrozen = isFrozen;
+    }
+
+    /**
+     * The verdicts of the next phase.
+     *
+     * @param facts those of this phase
+     * @param stops how often each fact has been stopped in the next phase's transaction, which this brings up to date
+     */
+    Tests next(Facts facts, int phase, Map<Statement, Integer> stops) {
+        boolean isBeyondLimit = phase > Verdicts.MAX_PHASE;
+        if (facts == before && isBeyondLimit == isFrozen) {
+            // Every obstacle is as it was.
+            return this;
+        }
+        Tests next = new Tests(site, facts, isBeyondLimit);
+        for (Statement statement : facts.statements()) {
+            if (statement.fact().column() == Relation.EXISTS || statement.fact().is(Fact.ERASURE)) {
+                continue;
+            }
+            Verdict last = verdict(statement);
+            Obstacle obstacle = next.obstacle(statement);
+            boolean passes = (isBeyondLimit || obstacle.equals(last.obstacle()))
+                    ? last.passes()
+                    : obstacle == Plain.NONE || (last.passes() && stops.getOrDefault(statement, 0) >= MOST_STOPS);
+            if (last.passes() && !passes) {
+                stops.merge(statement, 1, Integer::sum);
+            }
+            next.verdicts.put(statement, new Verdict(obstacle, passes));
+        }
+        return next;
+    }
+
+    boolean passes(Statement statement) {
+        return verdict(statement).passes();
+    }
+
+    private Verdict verdict(Statement statement) {
+        Verdict verdict = verdicts.get(statement);
+        if (verdict == null) {
+            // It was not there before, so it has not passed.
+            Obstacle obstacle = obstacle(statement);
+            return new Verdict(obstacle, obstacle == Plain.NONE && !isFrozen);
+        }
+        return verdict;
+    }
+
+    private Obstacle obstacle(Statement statement) {
+        List<Placement> placements = before.of(statement);
+        if (placements.isEmpty()) {
+            if (statement.fact().conversions() > 0 || statement.fact().is(Fact.STOPGAP)) {
+                return Plain.TOO_NEW;
+            }
+            List<Placement> row = new ArrayList<>(before.in(statement.row()));
+            row.add(statement.asSpelt());
+            return obstacle(statement, List.of(statement.asSpelt()), row);
+        }
+        if (placements.size() > 1) {
+            placements = new ArrayList<>(placements);
+            placements.sort(Comparator.comparing(placement -> placement.row().key(), Winners.BY_KEY));
+        }
+        for (Placement placement : placements) {
+            Obstacle obstacle = obstacle(statement, placements, before.in(placement.row()));
+            if (obstacle != Plain.NONE) {
+                return obstacle;
+            }
+        }
+        return Plain.NONE;
+    }
+
+    private Obstacle obstacle(Statement statement, List<Placement> placements, List<Placement> row) {
+        if (!Winners.competes(statement, row)) {
+            return Plain.BETTER_COPY;
+        }
+        Placement winner = Objects.requireNonNull(
+                new Winners(site).of(row, statement.fact().column()));
+        for (Placement placement : placements) {
+            if (agree(placement, winner) || areAlike(placement, winner)) {
+                return Plain.NONE;
+            }
+        }
+        return new Winner(winner.value(), winner.fact().source());
+    }
+
+    private static boolean agree(Placement a, Placement b) {
+        return a.value().equals(b.value()) && a.is(Fact.FAILED) == b.is(Fact.FAILED);
+    }
+
+    private boolean areAlike(Placement a, Placement b) {
+        return a.row().isOfTable()
+                && a.value().isReal()
+                && b.value().isReal()
+                && !a.is(Fact.FAILED | Fact.DEFAULT)
+                && !b.is(Fact.FAILED | Fact.DEFAULT)
+                && !site.plan().distinctions().tellApart(site.relation(a.row()), a.column(), a.value(), b.value());
+    }
+}
