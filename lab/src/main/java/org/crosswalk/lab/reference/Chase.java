@@ -10,8 +10,8 @@ import org.crosswalk.plan.Catalogue;
 
 /** All peers after some transactions, which have run one at a time and each in phases. */
 final class Chase {
-    /** What all chases of one network share. {@code onTry} throws when the work has become too much. */
-    record Setting(Catalogue catalogue, Firings firings, Runnable onTry) {}
+    /** What all chases of one network share. */
+    record Setting(Catalogue catalogue, Firings firings, Budget budget) {}
 
     private static final int QUIET_PHASES = 2;
 

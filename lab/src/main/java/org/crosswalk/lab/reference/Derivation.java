@@ -82,7 +82,7 @@ final class Derivation {
     }
 
     private void arrive(Statement statement, int depth) {
-        setting.onTry().run();
+        setting.budget().spend(1);
         Integer known = depths.get(statement);
         if (known != null ? known <= depth : state.cuts().cuts(statement) || isUnobservable(statement, depth)) {
             return;
@@ -137,7 +137,7 @@ final class Derivation {
     }
 
     private void placeBy(Statement binding, Placement placement) {
-        setting.onTry().run();
+        setting.budget().spend(facts.of(placement.statement()).size());
         if (passes(binding)) {
             Value placeholder = binding.row().key().getFirst();
             place(placement.with(
@@ -147,10 +147,10 @@ final class Derivation {
     }
 
     private void weighEvidence(Placement placement) {
-        List<Placement> row = facts.in(placement.row());
         // The bindings that this makes are in other rows.
-        for (Placement other : row) {
+        for (Placement other : facts.in(placement.row())) {
             if (other.column() == placement.column()) {
+                setting.budget().spend(1);
                 bindByEvidence(placement, other);
                 bindByEvidence(other, placement);
             }
@@ -202,6 +202,7 @@ final class Derivation {
             Statement statement = placement.statement();
             readings.add(new Reading(placement, depthOf(statement), !site.mayTest(statement) || passes(statement)));
         }
+        setting.budget().spend(readings.size());
         return setting.firings().row(readings);
     }
 

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -15,6 +17,7 @@ import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
+import org.jspecify.annotations.Nullable;
 
 /** What a rule gives depends only on the rows that it is tried on. Most phases repeat those, so it is remembered. */
 final class Firings {
@@ -24,19 +27,27 @@ final class Firings {
     /** For one rule: the links of each atom, and what each choice of rows gives. */
     private record Memory(List<List<Link>> links, Map<List<Row>, List<Firing.Made>> made) {}
 
+    /** A firing takes about as long as this many tries. */
+    private static final int FIRING_TRIES = 20;
+
     private final Catalogue catalogue;
     private final Names names;
-    private final Runnable onTry;
+    private final Budget budget;
     private final IdentityHashMap<Rule, Memory> memories = new IdentityHashMap<>();
+
+    /** A row that gains one fact has most of its matches still. */
+    private final IdentityHashMap<Rule.Cell, Map<List<@Nullable Reading>, List<Firing.Made>>> byMatch =
+            new IdentityHashMap<>();
+
     private final Map<List<Reading>, Row> rows = new HashMap<>();
 
     /** Equal facts are made one object, which is quick to compare. */
     private final Map<Statement, Statement> statements = new HashMap<>();
 
-    Firings(Catalogue catalogue, Names names, Runnable onTry) {
+    Firings(Catalogue catalogue, Names names, Budget budget) {
         this.catalogue = catalogue;
         this.names = names;
-        this.onTry = onTry;
+        this.budget = budget;
     }
 
     Row row(List<Reading> readings) {
@@ -51,7 +62,7 @@ final class Firings {
             List<List<Row>> longer = new ArrayList<>();
             for (Row row : tables.apply(rule.body().atoms().get(atom).relation())) {
                 for (List<Row> choice : choices) {
-                    onTry.run();
+                    budget.spend(1);
                     if (mayJoin(rule.body(), memory.links().get(atom), choice, row)) {
                         longer.add(new ArrayList<>(choice));
                         longer.getLast().add(row);
@@ -68,12 +79,23 @@ final class Firings {
     }
 
     private List<Firing.Made> made(Rule rule, List<Row> choice) {
-        return Match.all(rule, choice, onTry).stream()
-                .flatMap(match -> new Firing(catalogue, names, match).made().stream())
-                .map(made -> new Firing.Made(
-                        statements.computeIfAbsent(made.statement(), same -> same), made.depth(), made.introduced()))
-                .distinct()
-                .toList();
+        Set<Firing.Made> made = new LinkedHashSet<>();
+        for (Match match : Match.all(rule, choice, budget)) {
+            made.addAll(byMatch.computeIfAbsent(match.cell(), _ -> new HashMap<>())
+                    .computeIfAbsent(match.met(), _ -> made(match)));
+        }
+        return List.copyOf(made);
+    }
+
+    private List<Firing.Made> made(Match match) {
+        budget.spend(FIRING_TRIES);
+        return new Firing(catalogue, names, match)
+                .made().stream()
+                        .map(made -> new Firing.Made(
+                                statements.computeIfAbsent(made.statement(), same -> same),
+                                made.depth(),
+                                made.introduced()))
+                        .toList();
     }
 
     /** Only spares the work on rows that {@link Match} would find to disagree. */

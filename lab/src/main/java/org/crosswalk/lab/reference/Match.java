@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nullable Value> slots) {
     /** Tries every choice of facts in the given row of each atom. */
-    static List<Match> all(Rule rule, List<Row> rows, Runnable onTry) {
+    static List<Match> all(Rule rule, List<Row> rows, Budget budget) {
         Body body = rule.body();
         List<@Nullable Value> slots = new ArrayList<>(body.constants());
         for (int i = 0; i < rows.size(); i++) {
@@ -43,7 +43,7 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
         }
         List<Match> found = new ArrayList<>();
         for (Rule.Cell cell : rule.cells()) {
-            new Match(rule, cell, List.of(), slots).complete(rows, onTry, found);
+            new Match(rule, cell, List.of(), slots).complete(rows, budget, found);
         }
         return found;
     }
@@ -102,7 +102,7 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
         }
     }
 
-    private void complete(List<Row> rows, Runnable onTry, List<Match> found) {
+    private void complete(List<Row> rows, Budget budget, List<Match> found) {
         if (met.size() == cell.reads().size()) {
             if (rule.body().conditions().stream().allMatch(this::isTrue)) {
                 found.add(this);
@@ -114,15 +114,15 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
                 && carrier().is(Fact.PATCH)
                 && read.column() == Relation.EXISTS
                 && read.atom() == cell.carrier().atom()) {
-            with(null, slots).complete(rows, onTry, found);
+            with(null, slots).complete(rows, budget, found);
             return;
         }
         for (Reading reading : rows.get(read.atom()).readings()) {
             if (reading.fact().column() == read.column() && mayMeet(read, reading)) {
-                onTry.run();
+                budget.spend(1);
                 List<@Nullable Value> bound = new ArrayList<>(slots);
                 if (read.column() == Relation.EXISTS || bind(read, reading.placement(), bound)) {
-                    with(reading, bound).complete(rows, onTry, found);
+                    with(reading, bound).complete(rows, budget, found);
                 }
             }
         }

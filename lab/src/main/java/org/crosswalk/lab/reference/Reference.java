@@ -16,14 +16,13 @@ import org.crosswalk.plan.Names;
 public final class Reference {
     private final Catalogue catalogue;
     private final Chase beginning;
-    private long triesLeft;
 
-    /** {@code mostTries} is how often all histories together may try a row, a fact or a binding. */
+    /** {@code mostTries} is how often all histories together may try a row, a fact or a binding. Five million take about a second. */
     public Reference(Network network, byte[] networkKey, long mostTries) {
-        triesLeft = mostTries;
+        Budget budget = new Budget(mostTries);
         catalogue = new Catalogue(network);
-        Firings firings = new Firings(catalogue, new Names(networkKey), this::countTry);
-        beginning = new Chase(new Chase.Setting(catalogue, firings, this::countTry));
+        Firings firings = new Firings(catalogue, new Names(networkKey), budget);
+        beginning = new Chase(new Chase.Setting(catalogue, firings, budget));
     }
 
     /**
@@ -56,12 +55,6 @@ public final class Reference {
             chase = chase.then(transaction);
         }
         return chase;
-    }
-
-    private void countTry() {
-        if (--triesLeft < 0) {
-            throw new TooLargeException();
-        }
     }
 
     static String id(Catalogue catalogue, Stamp stamp) {

@@ -30,7 +30,6 @@ public final class Host {
     private boolean offline;
     private long skewMs;
     private long lagMs;
-    private long jobDelayMs;
 
     Host(Network network, String name, byte[] networkKey, Schedule schedule, Timing timing, Observer observer) {
         this.network = network;
@@ -147,19 +146,6 @@ public final class Host {
     /** Makes each of its turns reach its neighbours and readers this much later, as an overloaded machine does. */
     public void lag(long lagMs) {
         this.lagMs = lagMs;
-    }
-
-    /** Makes each of its jobs take this much longer. */
-    void delayJobs(long delayMs) {
-        jobDelayMs = delayMs;
-    }
-
-    long jobDelayMs() {
-        return jobDelayMs;
-    }
-
-    boolean isAtAJob() {
-        return run != null && run.isAtAJob();
     }
 
     long lagMs() {

@@ -36,6 +36,7 @@ public final class MemoryStore implements Store {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+        stopIfInterrupted();
         reads++;
         byte[] value = contents.get(key);
         return value == null ? null : value.clone();
@@ -43,10 +44,7 @@ public final class MemoryStore implements Store {
 
     @Override
     public void scan(byte[] from, byte[] to, Visitor visitor) {
-        if (Thread.currentThread().isInterrupted()) {
-            // A turn that never ends can be stopped only where it calls out.
-            throw new CancellationException("interrupted");
-        }
+        stopIfInterrupted();
         Map.Entry<byte[], byte[]> entry = contents.ceilingEntry(from);
         while (entry != null
                 && Arrays.compareUnsigned(entry.getKey(), to) < 0
@@ -71,30 +69,11 @@ public final class MemoryStore implements Store {
     }
 
     @Override
-    public Snapshot snapshot() {
-        MemoryStore copy = copy();
-        return new Snapshot() {
-            @Override
-            public byte @Nullable [] get(byte[] key) {
-                return copy.get(key);
-            }
-
-            @Override
-            public void scan(byte[] from, byte[] to, Visitor visitor) {
-                copy.scan(from, to, visitor);
-            }
-
-            @Override
-            public void close() {}
-        };
-    }
-
-    @Override
     public void sync() {
         undo.clear();
     }
 
-    /** How many keys have been read, other than from a snapshot. */
+    /** How many keys have been read. */
     long reads() {
         return reads;
     }
@@ -133,6 +112,13 @@ public final class MemoryStore implements Store {
     /** Visits everything, for checks of size and secrecy. The visitor must leave the bytes as they are. */
     public void forEach(BiConsumer<byte[], byte[]> visitor) {
         contents.forEach(visitor);
+    }
+
+    /** A turn that never ends can be stopped only where it calls out. */
+    private static void stopIfInterrupted() {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new CancellationException("interrupted");
+        }
     }
 
     /** Returns the write that undoes this one. */

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.crosswalk.engine.Engine;
-import org.crosswalk.engine.Job;
 import org.crosswalk.engine.Ready;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
@@ -30,7 +29,6 @@ final class Run {
     private final Map<Long, Consumer<Outcome>> clients = new LinkedHashMap<>();
     private final Deque<Runnable> missedWhilePaused = new ArrayDeque<>();
     private long requests;
-    private int jobs;
     private long nextTurnMs = Long.MAX_VALUE;
     private long syncedAtMs;
     private boolean paused;
@@ -51,10 +49,6 @@ final class Run {
 
     boolean paused() {
         return paused;
-    }
-
-    boolean isAtAJob() {
-        return jobs > 0;
     }
 
     boolean owesNothing() {
@@ -127,17 +121,6 @@ final class Run {
         nextTurnMs = Long.MAX_VALUE;
         Ready ready = engine.turn(steadyOriginMs + schedule.nowMs(), host.wallMs());
         turns.add(new Turn(ready, host.disk().batches(), host.reader().turned(engine, ready.steps())));
-        Job job = ready.job();
-        if (job != null) {
-            jobs++;
-            schedule.at(
-                    schedule.within(8 * timing.syncMs()) + host.jobDelayMs(),
-                    () -> input(target -> {
-                        jobs--;
-                        job.run();
-                        target.finished(job);
-                    }));
-        }
         long doneAtMs = ready.mustSync() ? schedule.within(timing.syncMs()) : schedule.nowMs();
         syncedAtMs = Math.max(syncedAtMs, doneAtMs + host.lagMs());
         schedule.at(syncedAtMs, () -> act(() -> carryOut(turns.remove())));

@@ -7,7 +7,7 @@ import org.crosswalk.completion.Limits;
  * The longest that each kind of delay may last. Each actual delay is drawn anew.
  *
  * @param turnMs from an input to the turn that takes it, during which further inputs pile up
- * @param syncMs one sync; a job may take eight times as long
+ * @param syncMs one sync
  * @param frameMs the way of one frame; each direction of each connection draws a limit of its own below this
  * @param dialMs until two neighbours that could talk have a connection
  * @param giveUpMs until a connection that has gone silent is closed
@@ -35,12 +35,7 @@ public record Timing(int turnMs, int syncMs, int frameMs, int dialMs, int giveUp
     /** Fast enough to keep up with a steady load, and to converge in the promised time. The pieces are small all the same. */
     public static Timing brisk(RandomGenerator random) {
         Limits small = new Limits(
-                4 << random.nextInt(4),
-                16 << random.nextInt(4),
-                400 << random.nextInt(3),
-                8_192 << random.nextInt(4),
-                Limits.USUAL.fewClaims(),
-                100 << random.nextInt(4));
+                4 << random.nextInt(4), 400 << random.nextInt(3), 8_192 << random.nextInt(4), Limits.USUAL.fewClaims());
         return new Timing(
                 1 << random.nextInt(4),
                 1 << random.nextInt(5),
@@ -51,14 +46,7 @@ public record Timing(int turnMs, int syncMs, int frameMs, int dialMs, int giveUp
     }
 
     private static Limits tiny(RandomGenerator random, int fewClaims) {
-        int deliveriesPerMessage = 1 << random.nextInt(4);
-        int deliveriesPerTurn = 1 << random.nextInt(6);
         return new Limits(
-                deliveriesPerMessage,
-                deliveriesPerTurn,
-                1 << random.nextInt(8),
-                1 << random.nextInt(16),
-                fewClaims + random.nextInt(3),
-                4 * deliveriesPerMessage * deliveriesPerTurn);
+                1 << random.nextInt(4), 1 << random.nextInt(8), 1 << random.nextInt(16), fewClaims + random.nextInt(3));
     }
 }

@@ -12,8 +12,9 @@ final class Findings {
 
     private final int examplesOfEachKind;
     private final Map<String, Long> tally = new TreeMap<>();
-    private final Map<String, List<Long>> failedSeeds = new TreeMap<>();
+    private final Map<String, List<Long>> wrongSeeds = new TreeMap<>();
     private final Map<String, List<Long>> undecidedSeeds = new TreeMap<>();
+    private final List<Long> slowSeeds = new ArrayList<>();
     private final List<Verdict> examples = new ArrayList<>();
     private long passed;
 
@@ -41,7 +42,8 @@ final class Findings {
                             () -> passed++);
             return;
         }
-        List<Long> seeds = failedSeeds.computeIfAbsent(verdict.kind(), _ -> new ArrayList<>());
+        List<Long> seeds =
+                verdict.isSlow() ? slowSeeds : wrongSeeds.computeIfAbsent(verdict.kind(), _ -> new ArrayList<>());
         seeds.add(verdict.played().seed());
         if (seeds.size() <= examplesOfEachKind) {
             examples.add(verdict);
@@ -53,11 +55,16 @@ final class Findings {
     }
 
     boolean isClean() {
-        return failedSeeds.isEmpty();
+        return !hasWrongSeeds() && slowSeeds.isEmpty();
+    }
+
+    boolean hasWrongSeeds() {
+        return !wrongSeeds.isEmpty();
     }
 
     String score() {
-        return "%d passed, %d undecided, %d failed".formatted(passed, count(undecidedSeeds), count(failedSeeds));
+        return "%d passed, %d undecided, %d slow, %d wrong"
+                .formatted(passed, count(undecidedSeeds), slowSeeds.size(), count(wrongSeeds));
     }
 
     @Override
@@ -65,7 +72,10 @@ final class Findings {
         StringBuilder text = new StringBuilder();
         tally.forEach((what, count) -> text.append("%9d %s%n".formatted(count, what)));
         undecidedSeeds.forEach((why, seeds) -> text.append(line(why, seeds)));
-        failedSeeds.forEach((kind, seeds) -> text.append(line("fail " + kind, seeds)));
+        if (!slowSeeds.isEmpty()) {
+            text.append(line("are too slow", slowSeeds));
+        }
+        wrongSeeds.forEach((kind, seeds) -> text.append(line("fail " + kind, seeds)));
         return text.append(score()).toString();
     }
 

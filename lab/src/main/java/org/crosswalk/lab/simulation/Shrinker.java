@@ -3,7 +3,6 @@ package org.crosswalk.lab.simulation;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.crosswalk.definition.DefinitionException;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Case;
@@ -20,7 +19,7 @@ final class Shrinker {
     private Shrinker() {}
 
     static Verdict shrink(Verdict failed) {
-        long mostEngineMs = failed.failure() instanceof TimeoutException ? SLOW_MS : Trial.MOST_ENGINE_MS;
+        long mostEngineMs = failed.isSlow() ? SLOW_MS : Trial.MOST_ENGINE_MS;
         Verdict smallest = failed;
         List<Case> candidates = failed.played().smaller();
         // Going on from the same position, and round again, spares trying first what has just been of no use.

@@ -26,6 +26,9 @@ import picocli.CommandLine.Option;
 public final class SimulateCommand implements Callable<Integer> {
     private static final int SEEDS_AT_A_TIME = 2_000;
 
+    /** The exit code if some seeds were too slow, and none was wrong. */
+    private static final int ONLY_SLOW = 3;
+
     @Option(
             names = "--seeds",
             paramLabel = "N",
@@ -99,6 +102,6 @@ public final class SimulateCommand implements Callable<Integer> {
             }
         }
         System.out.println(findings);
-        return findings.isClean() ? 0 : 1;
+        return findings.isClean() ? 0 : findings.hasWrongSeeds() ? 1 : ONLY_SLOW;
     }
 }

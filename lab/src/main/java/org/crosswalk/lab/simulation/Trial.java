@@ -8,11 +8,15 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.lab.simulation.check.Checker;
 import org.crosswalk.lab.simulation.check.Scene;
 import org.crosswalk.lab.simulation.script.Action;
+import org.crosswalk.lab.simulation.script.Aim;
+import org.crosswalk.lab.simulation.script.AimedEdits;
 import org.crosswalk.lab.simulation.script.Case;
+import org.crosswalk.lab.simulation.script.Change;
 import org.crosswalk.lab.simulation.script.Dice;
 import org.crosswalk.lab.simulation.script.Mark;
 import org.crosswalk.lab.simulation.script.Menu;
@@ -77,6 +81,7 @@ final class Trial {
                 .filter(attempt -> attempt.transaction().isPresent())
                 .count();
         count("transactions committed", committed);
+        scene.tally().forEach(this::count);
         count("transactions refused", scene.attempts().size() - committed);
         return new Verdict(plan.with(played), scene.attempts(), failure, tally);
     }
@@ -86,14 +91,8 @@ final class Trial {
             played.add(action);
         }
         switch (action) {
-            case Action.Draw(String peer, long seed, Mark mark) ->
-                act(new Action.Commit(
-                        peer,
-                        RandomEdits.drawn(
-                                new Dice(seed, plan.features()),
-                                scene.network(),
-                                cluster.host(peer).tables()),
-                        mark));
+            case Action.Draw(String peer, Aim aim, long seed, Mark mark) ->
+                act(new Action.Commit(peer, draw(peer, aim, new Dice(seed, plan.features())), mark));
             case Action.Commit commit -> clients.send(commit, !saboteur.hasLostItsDisk(commit.peer()));
             case Action.Undo undo -> clients.undo(undo);
             case Action.Fault fault -> {
@@ -105,6 +104,19 @@ final class Trial {
             case Action.Wait(long durationMs) -> cluster.runFor(durationMs);
             case Action.Settle _ -> settle();
         }
+    }
+
+    private List<Change> draw(String peer, Aim aim, Dice dice) {
+        Tables shown = cluster.host(peer).tables();
+        List<Change> past = scene.attempts().stream()
+                .flatMap(attempt -> attempt.changes().stream())
+                .toList();
+        List<Change> aimed = AimedEdits.drawn(aim, dice, scene.network(), shown, past);
+        if (aimed.isEmpty()) {
+            return RandomEdits.drawn(dice, scene.network(), shown);
+        }
+        count("transactions drawn to " + aim, 1);
+        return aimed;
     }
 
     private void settle() {

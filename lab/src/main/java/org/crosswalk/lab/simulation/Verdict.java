@@ -1,5 +1,6 @@
 package org.crosswalk.lab.simulation;
 
+import com.google.common.base.Throwables;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,16 @@ record Verdict(
         Case played, List<Attempt> attempts, @Nullable Throwable failure, Map<String, Long> tally) {
     /** Why the case is neither a pass nor a failure; empty if it is one of them. */
     Optional<String> undecided() {
-        return Optional.of("are too large for the reference").filter(_ -> failure instanceof TooLargeException);
+        // Within a turn, the cluster wraps what a checker throws.
+        return Optional.ofNullable(failure)
+                .map(Throwables::getRootCause)
+                .filter(TooLargeException.class::isInstance)
+                .map(_ -> "are too large for the reference");
+    }
+
+    /** Whether the engines ran out of time, with nothing wrong until then. */
+    boolean isSlow() {
+        return failure instanceof TimeoutException;
     }
 
     /** The checker that objected, or where the engine threw. Shrinking keeps to one kind. Empty if nothing failed. */
@@ -33,7 +43,7 @@ record Verdict(
             return "";
         } else if (failure instanceof Violation violation) {
             return violation.checker();
-        } else if (failure instanceof TimeoutException) {
+        } else if (isSlow()) {
             return "TooSlow";
         }
         Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);

@@ -12,9 +12,7 @@ import org.crosswalk.engine.Engine;
 
 /** An engine may spend hours on one turn, so a case is played on a thread that can be given up. */
 final class Watchdog {
-    /** The whole package, since a job runs outside any call of the engine. */
-    private static final String ENGINE = Engine.class.getPackageName() + ".";
-
+    private static final String ENGINE = Engine.class.getName();
     private static final long LOOK_EVERY_MS = 50;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -34,7 +32,7 @@ final class Watchdog {
             } catch (TimeoutException e) {
                 StackTraceElement[] stack = thread.getStackTrace();
                 long usedMs = TimeUnit.NANOSECONDS.toMillis(THREADS.getThreadCpuTime(thread.threadId()));
-                if (Arrays.stream(stack).anyMatch(frame -> frame.getClassName().startsWith(ENGINE))) {
+                if (Arrays.stream(stack).anyMatch(frame -> frame.getClassName().equals(ENGINE))) {
                     engineMs += usedMs - seenMs;
                 }
                 seenMs = usedMs;

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.crosswalk.definition.DefinitionException;
+import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.reference.Meaning;
 import org.crosswalk.lab.reference.Reference;
 import org.crosswalk.lab.sim.Cluster;
@@ -30,7 +31,6 @@ import org.crosswalk.lab.simulation.script.Dice;
 import org.crosswalk.lab.simulation.script.Feature;
 import org.crosswalk.lab.simulation.script.Menu;
 import org.crosswalk.lab.simulation.script.RandomEdits;
-import org.crosswalk.log.Transaction;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
@@ -365,7 +365,7 @@ class RandomChangesTest {
             List<Transaction> logs = members.stream()
                     .flatMap(host -> host.engine().log(0, 1_000).stream())
                     .toList();
-            Map<String, Meaning> meanings = new Reference(network, cluster.networkKey(), 3_000_000).of(logs);
+            Map<String, Meaning> meanings = new Reference(network, cluster.networkKey(), 15_000_000).of(logs);
             for (Host host : members) {
                 Meaning meaning = Objects.requireNonNull(meanings.get(host.name()));
                 Status status = host.engine().status();

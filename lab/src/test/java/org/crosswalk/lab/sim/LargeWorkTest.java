@@ -22,25 +22,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Promise 5 on a chain of four peers, where a job takes many virtual seconds and so does a link with a large transaction. */
+/** Promise 5 on a chain of four peers, where a link takes many virtual seconds over a large transaction. */
 class LargeWorkTest {
     private static final List<String> CHAIN = List.of("side", "origin", "relay", "far");
     private static final int ROWS = 3_000;
-    private static final int ACCESSES_PER_TASK = 300;
-    private static final long JOB_MS = 6_000;
-    private static final Timing TIMING =
-            new Timing(2, 10, 40, 500, 8_000, new Limits(10, 30, 100, 1_024, 64, ACCESSES_PER_TASK));
+    private static final long ANSWER_MS = 12_000;
+    private static final Timing TIMING = new Timing(2, 10, 40, 500, 8_000, new Limits(10, 100, 1_024, 64));
 
     private final Network network = network();
     private final Map<String, Long> readsSoFar = new HashMap<>();
     private final Map<String, List<Step>> steps = new HashMap<>();
     private long mostReadsInATurn;
+    private boolean relayHasTakenAStep;
     private final Cluster cluster = new Cluster(network, 1, TIMING, new Observer() {
         @Override
         public void turned(String peer, Engine engine, List<Step> taken) {
             long reads = cluster.host(peer).disk().reads();
             mostReadsInATurn = Math.max(mostReadsInATurn, reads - readsSoFar.getOrDefault(peer, 0L));
             readsSoFar.put(peer, reads);
+            relayHasTakenAStep |= peer.equals("relay") && !taken.isEmpty();
         }
 
         @Override
@@ -54,7 +54,6 @@ class LargeWorkTest {
     @BeforeEach
     void start() {
         cluster.startAll();
-        cluster.hosts().forEach(host -> host.delayJobs(JOB_MS));
         cluster.runUntilQuiet();
     }
 
@@ -95,59 +94,63 @@ class LargeWorkTest {
         settle();
         cluster.submit("origin", null, List.of(insert("origin", "release", 1, 2)), answers::add);
         int added = 0;
-        for (; answers.isEmpty(); added++) {
+        for (; count("far", "result") < ROWS; added++) {
+            assertThat(added).isLessThan(ROWS);
             cluster.submit("side", null, exams("side", ROWS + added, 1), _ -> {});
-            cluster.runFor(500);
+            cluster.runFor(added < 10 ? 2 : 500);
         }
         assertThat(mostReadsInATurn).isLessThan(ROWS / 2);
         cluster.runUntilQuiet();
 
-        assertThat(added).isGreaterThan(5);
+        assertThat(added).isGreaterThan(10);
         assertThat(count("far", "result")).isEqualTo(ROWS + added);
     }
 
     @Test
     void aLargeTransactionComesAfterThoseThatWereAnsweredBeforeIt() {
         cluster.submit("origin", null, exams("origin", 0, ROWS), answers::add);
-        cluster.runFor(JOB_MS / 2);
-        var small = (Outcome.Committed) cluster.commit("origin", null, exams("origin", ROWS, 1));
-        cluster.runUntil(() -> !answers.isEmpty(), 2 * JOB_MS);
-        var large = (Outcome.Committed) answers.getFirst();
-        var last = (Outcome.Committed) cluster.commit("origin", null, exams("origin", ROWS + 1, 1));
+        cluster.submit("origin", null, exams("origin", ROWS, 1), answers::add);
+        cluster.runUntil(() -> answers.size() == 2, ANSWER_MS);
+        answers.add(cluster.commit("origin", null, exams("origin", ROWS + 1, 1)));
         cluster.runUntilQuiet();
 
-        assertThat(List.of(small.stamp(), large.stamp(), last.stamp())).isSorted();
+        List<Outcome.Committed> inOrder =
+                answers.stream().map(Outcome.Committed.class::cast).toList();
+        assertThat(inOrder).hasSize(3).extracting(Outcome.Committed::stamp).isSorted();
         assertThat(steps.get("far"))
                 .flatExtracting(Step::transactions)
-                .containsExactly(small.transaction(), large.transaction(), last.transaction());
+                .containsExactlyElementsOf(
+                        inOrder.stream().map(Outcome.Committed::transaction).toList());
     }
 
     @Test
-    void aLargeTransactionIsRefusedIfItsKeyIsTakenMeanwhile() {
+    void aLargeTransactionAndASmallOneBesideItCannotBothTakeAKey() {
         cluster.submit("origin", null, exams("origin", 0, ROWS), answers::add);
-        cluster.runFor(JOB_MS / 2);
-        assertThat(cluster.commit("origin", null, exams("origin", ROWS - 1, 1))).isInstanceOf(Outcome.Committed.class);
-        cluster.runUntil(() -> !answers.isEmpty(), 3 * JOB_MS);
+        Outcome small = cluster.commit("origin", null, exams("origin", ROWS - 1, 1));
+        cluster.runUntil(() -> !answers.isEmpty(), ANSWER_MS);
         cluster.runUntilQuiet();
 
-        assertThat(((Outcome.Refused) answers.getFirst()).code()).isEqualTo("duplicate_key");
-        assertThat(count("far", "exam")).isOne();
+        boolean smallWins = small instanceof Outcome.Committed;
+        assertThat(((Outcome.Refused) (smallWins ? answers.getFirst() : small)).code())
+                .isEqualTo("duplicate_key");
+        assertThat(count("far", "exam")).isEqualTo(smallWins ? 1 : ROWS);
     }
 
     @Test
     void aLargeTransactionThatIsSentTwiceIsCommittedOnce() {
         cluster.submit("origin", "import", exams("origin", 0, ROWS), answers::add);
         cluster.submit("origin", "import", exams("origin", 0, ROWS), answers::add);
-        cluster.runUntil(() -> answers.size() == 2, 3 * JOB_MS);
+        cluster.runUntil(() -> answers.size() == 2, ANSWER_MS);
 
         assertThat(answers).hasSize(2).containsOnly((Outcome.Committed) answers.getFirst());
     }
 
-    @Test
-    void aPowerCutWhileAReceiverAdmitsLosesNothing() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPowerCutWhileAReceiverTakesInOrAdmitsLosesNothing(boolean isAdmitting) {
         cluster.commit("origin", null, exams("origin", 0, ROWS));
-        cluster.runUntil(() -> cluster.host("relay").isAtAJob(), 60_000);
-        cluster.runFor(JOB_MS / 2);
+        assertThat(cluster.runUntil(() -> relayHasTakenAStep, isAdmitting ? 120_000 : 500))
+                .isEqualTo(isAdmitting);
         assertThat(count("relay", "exam")).isZero();
         cluster.host("relay").cutPower();
         cluster.host("relay").start();
@@ -182,7 +185,8 @@ class LargeWorkTest {
     /** Each edit is answered within 100 ms, and one from the head of the chain shows at its end within 2 s. */
     private void keepEditingUntil(BooleanSupplier isDone) {
         long startMs = cluster.nowMs();
-        while (!isDone.getAsBoolean()) {
+        int rounds = 0;
+        for (; !isDone.getAsBoolean(); rounds++) {
             assertThat(cluster.nowMs() - startMs).isLessThan(120_000);
             for (String peer : CHAIN) {
                 long sentMs = cluster.nowMs();
@@ -195,7 +199,7 @@ class LargeWorkTest {
                     .as("the note of %d ms shows", cluster.nowMs() - startMs)
                     .isTrue();
         }
-        assertThat(cluster.nowMs() - startMs).isGreaterThan(2 * JOB_MS);
+        assertThat(rounds).as("rounds of edits beside the large work").isGreaterThan(5);
         assertThat(answers).singleElement().isInstanceOf(Outcome.Committed.class);
         assertThat(mostReadsInATurn).isLessThan(ROWS / 2);
     }

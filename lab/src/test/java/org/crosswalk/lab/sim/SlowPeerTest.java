@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each grade of home gives far one row directly, and four more by way of the relay. Links carry one row at a time. */
 class SlowPeerTest implements Observer {
-    private static final Limits ONE_AT_A_TIME = new Limits(1, 1, 2_000, 1, 64, 30_000);
+    private static final Limits ONE_AT_A_TIME = new Limits(1, 2_000, 1, 64);
 
     private final Network network = network();
     private final Cluster cluster = new Cluster(network, 1, new Timing(2, 10, 100, 10, 8_000, ONE_AT_A_TIME), this);
@@ -54,21 +54,14 @@ class SlowPeerTest implements Observer {
     }
 
     @Test
-    void aPeerThatIsSlowItselfWaitsLongerButNotForEver() {
+    void aRelayThatIsAlwaysSecondsLateIsNotWaitedFor() {
         cluster.startAll();
         cluster.runUntilQuiet();
         cluster.host("relay").lag(7_000);
-        cluster.host("home").engine().took(1_000);
         cluster.commit("home", null, List.of(grade(0)));
         cluster.runFor(6_000);
-        assertThat(shownAtFar).isEmpty();
-        cluster.runUntilQuiet();
 
-        cluster.runFor(40_000);
-        int steps = shownAtFar.size();
-        cluster.commit("home", null, List.of(grade(1)));
-        cluster.runFor(6_000);
-        assertThat(shownAtFar).hasSize(steps + 1);
+        assertThat(shownAtFar).hasSize(1);
     }
 
     @Test

@@ -15,8 +15,9 @@ import org.junit.jupiter.api.Test;
 class StandingHoldsTest implements Observer {
     private static final int EXAMS = 300;
     private static final Value COURSE = new Value.Int(1);
-    /** Work that touches more keys than this becomes a job. */
-    private static final int ACCESSES_PER_TASK = 500;
+
+    /** For one exam. Trying all the holds again would take more. */
+    private static final int MOST_READS = 500;
 
     private final Network network = NetworkReader.read(Map.of(
             "peers/north/peer.toml", "api = \"north:7001\"\nlink = \"north:8001\"",
@@ -25,16 +26,18 @@ class StandingHoldsTest implements Observer {
             "peers/west/schema.sql",
                     "CREATE TABLE course (id INT PRIMARY KEY); CREATE TABLE exam (id INT PRIMARY KEY, course INT REFERENCES course);",
             "mappings/all.map", "mapping m: north.exam(id: i, course: c) -> west.exam(id: i, course: c)."));
-    private final Cluster cluster = new Cluster(
-            network, 1, new Timing(2, 10, 40, 500, 8_000, new Limits(10, 30, 100, 1_024, 64, ACCESSES_PER_TASK)), this);
+    private final Cluster cluster =
+            new Cluster(network, 1, new Timing(2, 10, 40, 500, 8_000, new Limits(10, 100, 1_024, 64)), this);
 
     @Test
     void aHoldIsNotTriedAgainForAnotherThatMissesTheSameParent() {
         cluster.startAll();
         Host west = cluster.host("west");
         for (int id = 0; id < EXAMS; id++) {
+            long reads = west.disk().reads();
             insert("north", "exam", Map.of(0, new Value.Int(id), 1, COURSE));
-            assertThat(cluster.runUntil(west::isAtAJob, 1_000)).isFalse();
+            cluster.runFor(1_000);
+            assertThat(west.disk().reads() - reads).isLessThanOrEqualTo(MOST_READS);
         }
         assertThat(west.engine().status().held()).isEqualTo(EXAMS);
 

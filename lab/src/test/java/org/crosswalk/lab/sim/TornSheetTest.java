@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class TornSheetTest implements Observer {
     private static final int EXAMS = 6;
     private static final Value STUDENT = new Value.Int(1);
-    private static final Limits ONE_BY_ONE = new Limits(1, 600, 2_000, 1, 64, 30_000);
+    private static final Limits ONE_BY_ONE = new Limits(1, 2_000, 1, 64);
 
     private final Network network = network();
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Home vanishes, and its heir seals for it. No will names what is queued for the leaf. */
 class WillTest implements Observer {
     private static final int GRADES = 12;
-    private static final Limits ONE_BY_ONE = new Limits(1, 600, 2_000, 1, 64, 30_000);
+    private static final Limits ONE_BY_ONE = new Limits(1, 2_000, 1, 64);
 
     @Test
     void anOriginThatReturnsPassesItsHeirsSealOnOnlyWhenTheLeafHasEverything() {

@@ -30,7 +30,7 @@ class LostDiskSeedsTest {
 
     private static void requirePasses(long... seeds) {
         for (long seed : seeds) {
-            Case drawn = Case.drawn(seed, Menu.without());
+            Case drawn = Case.drawn(seed, Menu.without().unstaged());
             Verdict verdict = Trial.play(drawn, drawn.blueprint().read(), MOST_ENGINE_MS);
             assertThat(verdict.kind()).as(verdict::describe).isEmpty();
         }

@@ -15,17 +15,25 @@ import org.crosswalk.lab.simulation.script.Feature;
 import org.crosswalk.lab.simulation.script.Menu;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
-    /** Lost disks have a test of their own, and rows with long histories do not yet keep every promise. */
-    private static final Menu MENU = Menu.without(Feature.WIPES, Feature.RESTORES, Feature.HOT_ROWS);
+    /** Lost disks and the staged features have tests of their own, and long histories take too long. */
+    private static final Menu MENU =
+            Menu.without(Feature.WIPES, Feature.RESTORES, Feature.HOT_ROWS).unstaged();
 
     private static final int SEEDS = 400;
 
     @Test
     void aFixedSetOfSeedsKeepsEveryPromise() {
         requirePasses(SEEDS, MENU);
+    }
+
+    @ParameterizedTest
+    @EnumSource(from = "NESTED_IDS", to = "LEG_OUTAGES")
+    void stagedFeaturesKeepEveryPromise(Feature staged) {
+        requirePasses(25, new Menu(MENU.allowed(), EnumSet.of(staged, Feature.LEG_OUTAGES)));
     }
 
     @Test
@@ -58,7 +66,7 @@ class SimulationTest {
                 3015962 // An echo that could not be computed passes in a table.
             })
     void rareCasesMeanWhatTheReferenceSays(long seed) {
-        Verdict verdict = Trial.play(seed, Menu.without());
+        Verdict verdict = Trial.play(seed, Menu.without().unstaged());
         assertNull(verdict.failure(), verdict::describe);
     }
 
@@ -78,7 +86,7 @@ class SimulationTest {
                 Feature.FAILING_CASTS,
                 Feature.OFFLINE,
                 Feature.UNDOS);
-        Verdict verdict = Trial.play(5802529, new Menu(calm.allowed(), required));
+        Verdict verdict = Trial.play(5802529, new Menu(calm.allowed(), required).unstaged());
         assertNull(verdict.failure(), verdict::describe);
     }
 
@@ -93,7 +101,7 @@ class SimulationTest {
                 () -> findings.examples().stream()
                         .map(Findings::report)
                         .collect(Collectors.joining("\n", "", findings.toString())));
-        assertEquals(seeds + " passed, 0 undecided, 0 failed", findings.score(), findings::toString);
+        assertEquals(seeds + " passed, 0 undecided, 0 slow, 0 wrong", findings.score(), findings::toString);
     }
 
     @Test

@@ -53,11 +53,11 @@ class StormTest {
         nothingFlickersOrShowsInParts(51_141, folder);
     }
 
-    /** A fault then falls between the messages of one transaction, and much is done in jobs. */
+    /** A fault then falls between the messages of one transaction. */
     @ParameterizedTest
     @MethodSource("seeds")
     void norDoesItInSmallPieces(long seed, @TempDir Path folder) throws IOException {
-        Timing small = new Timing(2, 10, 20, 500, 8_000, new Limits(4, 32, 400, 8_192, Limits.USUAL.fewClaims(), 200));
+        Timing small = new Timing(2, 10, 20, 500, 8_000, new Limits(4, 400, 8_192, Limits.USUAL.fewClaims()));
         play(new VirtualWeek(folder, 12, 1_000, 80, seed, small), seed, true);
     }
 

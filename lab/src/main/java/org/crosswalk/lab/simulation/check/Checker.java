@@ -7,6 +7,7 @@ import org.crosswalk.lab.sim.Observer;
 public interface Checker extends Observer {
     static List<Checker> all(Scene scene) {
         return List.of(
+                new Lookout(scene, ofSights(scene)),
                 new ReadsKeepTheSchema(),
                 new AcknowledgedEditsAreKept(scene),
                 new OwnEditsShowAtOnce(scene),
@@ -20,11 +21,19 @@ public interface Checker extends Observer {
                 new OriginsKeepTheirOrder(scene));
     }
 
+    /** Those that a {@link Lookout} tells what it sees. */
+    static List<Checker> ofSights(Scene scene) {
+        return List.of(new ShownTransactionsStay(scene), new ReadsAreExact(scene), new NothingIsOvertaken(scene));
+    }
+
     /** A transaction is about to be sent for the first time. */
     default void submitted(Attempt attempt) {}
 
     /** It has been committed. */
     default void acknowledged(Attempt attempt, String transaction) {}
+
+    /** A peer has taken a step, or has become exact. Only a {@link Lookout} calls this. */
+    default void sighted(Sight sight) {}
 
     /** A fault begins. */
     default void disturbed() {}

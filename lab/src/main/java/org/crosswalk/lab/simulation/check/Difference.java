@@ -2,11 +2,14 @@ package org.crosswalk.lab.simulation.check;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.crosswalk.lab.reference.Meaning;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.protocol.Hold;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,15 @@ final class Difference {
             }
         });
         return text.toString();
+    }
+
+    /** The same, and one more line if other transactions are held. */
+    static String between(Meaning expected, Tables actual, List<Hold> holds) {
+        Map<String, String> held = new TreeMap<>();
+        holds.forEach(hold -> held.put(hold.transaction(), hold.reason()));
+        return held.keySet().equals(expected.held())
+                ? between(expected, actual)
+                : between(expected, actual) + "\n  held: expected %s, actual %s".formatted(expected.held(), held);
     }
 
     static String text(@Nullable List<Value> row) {

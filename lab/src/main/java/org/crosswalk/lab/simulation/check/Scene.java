@@ -6,13 +6,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.crosswalk.engine.Engine;
+import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.reference.Meaning;
 import org.crosswalk.lab.reference.Reference;
 import org.crosswalk.lab.sim.Cluster;
-import org.crosswalk.log.Transaction;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Hold;
 
@@ -21,13 +20,13 @@ public final class Scene {
     /** More than any case has. */
     private static final int ALL = 10_000;
 
-    private static final long MOST_TRIES = 10_000_000;
+    private static final long MOST_TRIES = 50_000_000;
 
     private final Network network;
     private final Cluster cluster;
     private final Reference reference;
     private final List<Attempt> attempts = new ArrayList<>();
-    private final Map<Set<Transaction>, Map<String, Meaning>> meanings = new HashMap<>();
+    private final Map<String, Long> tally = new HashMap<>();
 
     public Scene(Network network, Cluster cluster) {
         this.network = network;
@@ -46,6 +45,15 @@ public final class Scene {
 
     public Network network() {
         return network;
+    }
+
+    /** What the checkers got to judge. */
+    public Map<String, Long> tally() {
+        return tally;
+    }
+
+    void count(String what) {
+        tally.merge(what, 1L, Long::sum);
     }
 
     Cluster cluster() {
@@ -67,8 +75,7 @@ public final class Scene {
     }
 
     Meaning meaning(Collection<Transaction> transactions, String peer) {
-        return Objects.requireNonNull(meanings.computeIfAbsent(Set.copyOf(transactions), reference::of)
-                .get(peer));
+        return reference.at(peer, transactions);
     }
 
     /** Whether the marks that an origin makes on one side are copied to a peer, by peers that all trust it. */

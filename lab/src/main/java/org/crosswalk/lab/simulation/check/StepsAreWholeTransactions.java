@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.log.Transaction;
 import org.crosswalk.protocol.Step;
 
 /**

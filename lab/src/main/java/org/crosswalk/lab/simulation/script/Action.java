@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One line of a script. */
 public sealed interface Action {
     /** A transaction whose edits will be drawn, from {@code seed}, when its turn comes. */
-    record Draw(String peer, long seed, @Nullable Mark mark) implements Action {}
+    record Draw(String peer, Aim aim, long seed, @Nullable Mark mark) implements Action {}
 
     /** A transaction is sent, and sent again until it is answered. The script goes on meanwhile. */
     record Commit(
@@ -53,6 +53,11 @@ public sealed interface Action {
     }
 
     record Wait(long durationMs) implements Action {
+        /** Mostly about as long as a message takes, and now and then longer than any time-out. */
+        static Wait drawn(Dice dice) {
+            return new Wait((1L << dice.between(0, dice.chance(70) ? 8 : 14)) - 1);
+        }
+
         @Override
         public String toString() {
             return "wait " + durationMs + " ms";

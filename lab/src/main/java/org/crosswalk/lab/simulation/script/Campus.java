@@ -42,7 +42,9 @@ record Campus(String name, Scale scale, Set<Trait> traits) {
         EXAMINER(Feature.NOT_NULLS, 25),
         UNIQUE_EMAIL(Feature.UNIQUES, 40),
         /** A CHECK refuses the highest score. */
-        NO_BONUS(Feature.CHECKS, 30);
+        NO_BONUS(Feature.CHECKS, 30),
+        /** An exam refers to its course's offering, whose surrogate id is named by the course's. */
+        OFFERINGS(Feature.NESTED_IDS, 45);
 
         private final Feature feature;
         private final int percent;
@@ -58,6 +60,9 @@ record Campus(String name, Scale scale, Set<Trait> traits) {
         Arrays.stream(Trait.values())
                 .filter(trait -> dice.uses(trait.feature, trait.percent))
                 .forEach(traits::add);
+        if (traits.contains(Trait.OFFERINGS)) {
+            traits.add(Trait.COURSE_IDS);
+        }
         Scale scale = dice.has(Feature.CONVERSIONS) ? dice.among(Scale.values()) : Scale.POINTS;
         return new Campus(name, traits.contains(Trait.SCALE_TABLE) ? Scale.LETTERS : scale, traits);
     }
@@ -83,11 +88,14 @@ record Campus(String name, Scale scale, Set<Trait> traits) {
                 key(Trait.COURSE_IDS, "code"),
                 "title INTEGER NOT NULL",
                 has(Trait.CREDITS_ON_EXAM) ? "" : credits));
+        if (has(Trait.OFFERINGS)) {
+            tables.add(table("offering", "id INTEGER PRIMARY KEY", "course INTEGER NOT NULL UNIQUE REFERENCES course"));
+        }
         tables.add(table("enrolment", student, "campus TEXT", "PRIMARY KEY (student, campus)"));
         tables.add(table(
                 "exam",
                 student,
-                "course INTEGER REFERENCES course",
+                "course INTEGER REFERENCES " + (has(Trait.OFFERINGS) ? "offering" : "course"),
                 switch (scale) {
                     case POINTS -> "grade INTEGER NOT NULL" + only(Trait.NO_BONUS, " CHECK (grade < 6)");
                     case TENTHS -> "grade DECIMAL(2,1) NOT NULL" + only(Trait.NO_BONUS, " CHECK (grade < 0.6)");
@@ -111,12 +119,16 @@ record Campus(String name, Scale scale, Set<Trait> traits) {
     List<Text> exam(String grade, boolean isWhole) {
         String credits = isWhole ? "credits: credits" : "";
         String course = has(Trait.COURSE_IDS) ? "course_at_" + name : "code";
+        String offering = "offering_at_" + name;
         List<Text> atoms = new ArrayList<>(List.of(atom(
                 "exam",
                 "student: " + studentKey(),
-                "course: " + course,
+                "course: " + (has(Trait.OFFERINGS) ? offering : course),
                 "grade: " + grade,
                 only(Trait.CREDITS_ON_EXAM, credits))));
+        if (has(Trait.OFFERINGS)) {
+            atoms.add(atom("offering", "id: " + offering, "course: " + course));
+        }
         if (isWhole || has(Trait.COURSE_IDS)) {
             atoms.add(atom(
                     "course",

@@ -61,7 +61,7 @@ final class CampusEdits {
         } else if (roll <= 90) {
             update("course", table("course").position("credits") < 0 ? "title" : "credits", number(3));
         } else if (roll <= 95) {
-            giveId(dice.among("student", "course"));
+            giveId(hasOfferings() ? dice.among("student", "course", "offering") : dice.among("student", "course"));
         }
     }
 
@@ -94,12 +94,13 @@ final class CampusEdits {
                 .filter(_ -> dice.chance(60))
                 .map(List::getFirst)
                 .orElseGet(() -> enter("course", number(3), Map.of("title", number(2), "credits", number(2))));
+        Value examined = hasOfferings() ? offeringOf(course) : course;
         Value credits = number(2);
         for (List<Value> student : List.copyOf(shown.rows("student").keySet())) {
             if (dice.chance(80)) {
                 upsert(
                         "exam",
-                        List.of(student.getFirst(), course),
+                        List.of(student.getFirst(), examined),
                         Map.of(
                                 "grade",
                                 grade(),
@@ -109,6 +110,25 @@ final class CampusEdits {
                                 number(2)));
             }
         }
+    }
+
+    private boolean hasOfferings() {
+        return shown.peer().tables().containsKey("offering");
+    }
+
+    /** Enters one under a free id if the course has none. */
+    private Value offeringOf(Value course) {
+        for (List<Value> offering : shown.rows("offering").values()) {
+            if (offering.getLast().equals(course)) {
+                return offering.getFirst();
+            }
+        }
+        int id = 1;
+        while (shown.rows("offering").containsKey(List.of(new Value.Int(id)))) {
+            id++;
+        }
+        upsert("offering", List.of(new Value.Int(id)), Map.of("course", course));
+        return new Value.Int(id);
     }
 
     /** Gives a visitor a real id: by entering the row again under its UNIQUE value, or by editing its key. */

@@ -1,7 +1,6 @@
 package org.crosswalk.lab.simulation.script;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -17,6 +16,7 @@ public record Case(long seed, Set<Feature> features, Blueprint blueprint, List<A
         Dice dice = Dice.swarm(seed, menu);
         Blueprint blueprint = Blueprint.drawn(dice);
         List<Action> script = new ArrayList<>();
+        Staging staging = new Staging(dice, blueprint);
         if (dice.has(Feature.CAMPUSES)) {
             drawOpening(dice, blueprint, script);
         }
@@ -29,7 +29,9 @@ public record Case(long seed, Set<Feature> features, Blueprint blueprint, List<A
             }
             drawEpisode(dice, blueprint.peers(), transactions, script);
             left -= transactions;
+            staging.drawSome(script);
         }
+        staging.drawEach(script);
         return new Case(seed, dice.features(), blueprint, script);
     }
 
@@ -70,22 +72,20 @@ public record Case(long seed, Set<Feature> features, Blueprint blueprint, List<A
                 .forEach(peer -> peers.add(peer.name()));
         peers.add(blueprint.peers().getFirst());
         for (String peer : peers) {
-            script.add(new Action.Draw(peer, dice.seed(), null));
+            script.add(new Action.Draw(peer, Aim.ANYTHING, dice.seed(), null));
             script.add(new Action.Settle());
         }
     }
 
     private static void drawEpisode(Dice dice, List<String> peers, int transactions, List<Action> script) {
-        List<Harm> harms = Arrays.stream(Harm.values())
-                .filter(harm -> dice.has(harm.feature()))
-                .toList();
+        List<Harm> harms = Harm.allowedBy(dice);
         int faultPercent = harms.isEmpty() ? 0 : dice.among(0, 30, 60);
         String busiest = dice.uses(Feature.CAMPUSES, 60) ? peers.getFirst() : dice.oneOf(peers);
         for (int i = 0; i <= transactions; i++) {
             while (dice.chance(faultPercent)) {
                 script.add(new Action.Fault(
                         dice.oneOf(harms), dice.oneOf(peers), dice.oneOf(peers), 1L << dice.between(3, 16)));
-                script.add(pause(dice));
+                script.add(Action.Wait.drawn(dice));
             }
             if (dice.uses(Feature.WRONG_CLOCKS, 15)) {
                 script.add(new Action.Skew(dice.oneOf(peers), dice.among(YEAR_MS, -YEAR_MS, 20_000L, -20_000L, 0L)));
@@ -93,21 +93,16 @@ public record Case(long seed, Set<Feature> features, Blueprint blueprint, List<A
             if (i < transactions) {
                 Mark mark = dice.uses(Feature.MARKS, 85) ? Mark.drawn(dice, script.size()) : null;
                 String peer = dice.chance(40) ? busiest : dice.oneOf(peers);
-                script.add(new Action.Draw(peer, dice.seed(), mark));
-                script.add(pause(dice));
+                script.add(new Action.Draw(peer, Aim.ANYTHING, dice.seed(), mark));
+                script.add(Action.Wait.drawn(dice));
                 while (dice.uses(Feature.UNDOS, 35)) {
                     script.add(new Action.Undo(
                             dice.chance(70) ? peer : dice.oneOf(peers), dice.among(0, 0, 1, 2, 9), dice.chance(60)));
-                    script.add(pause(dice));
+                    script.add(Action.Wait.drawn(dice));
                 }
             }
         }
         script.add(new Action.Settle());
-    }
-
-    /** Mostly about as long as a message takes, and now and then longer than any time-out. */
-    private static Action pause(Dice dice) {
-        return new Action.Wait((1L << dice.between(0, dice.chance(70) ? 8 : 14)) - 1);
     }
 
     private static Action unmarked(Action action) {

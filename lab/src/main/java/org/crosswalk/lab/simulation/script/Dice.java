@@ -25,17 +25,28 @@ public final class Dice {
         Dice dice = new Dice(seed, EnumSet.noneOf(Feature.class));
         int percent = dice.among(15, 30, 50, 80);
         Arrays.stream(Feature.values())
+                .filter(feature -> !Feature.STAGED.contains(feature))
                 .filter(feature -> switch (feature) {
                     case HOT_ROWS -> seed % LONG_CASE_EVERY == 13;
                     case CAMPUSES -> seed % CAMPUSES_EVERY == 7;
                     case FULL_DISKS -> seed % FULL_DISK_EVERY == 1;
-                    case UNDOS -> false;
-                    case REDEFINITIONS -> false;
+                    case UNDOS, REDEFINITIONS -> false;
                     default -> dice.chance(percent);
                 })
                 .filter(menu.allowed()::contains)
                 .forEach(dice.features::add);
+        // Chance of their own leaves a case without them as it is, whether or not they are allowed.
+        Dice apart = new Dice(new SplittableRandom(seed).split().nextLong(), Set.of());
+        int stagedPercent = apart.among(0, 0, 20, 50);
+        Feature.STAGED.stream()
+                .filter(_ -> apart.chance(stagedPercent))
+                .filter(menu.allowed()::contains)
+                .forEach(dice.features::add);
         dice.features.addAll(menu.required());
+        List.copyOf(dice.features).stream()
+                .flatMap(feature -> feature.helpers().stream())
+                .filter(menu.allowed()::contains)
+                .forEach(dice.features::add);
         return dice;
     }
 

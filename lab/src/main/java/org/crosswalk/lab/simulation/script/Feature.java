@@ -1,6 +1,11 @@
 package org.crosswalk.lab.simulation.script;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Sets;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /** One thing that a case may have. With none, it is a few tables, copying mappings, and one edit at a time. */
 public enum Feature {
@@ -48,7 +53,33 @@ public enum Feature {
     /** In place of random tables and mappings, a ring or a diamond of up to eight {@link Campus}es. */
     CAMPUSES,
     /** Peers take back earlier transactions. A case has it only on request. */
-    UNDOS;
+    UNDOS,
+    /** Some campuses have an invented id that is named by another. */
+    NESTED_IDS(CAMPUSES, INVENTED_IDS),
+    /** Placeholders get real values during faults, and lose them again. */
+    ID_CHURN(INVENTED_IDS, UNIQUES),
+    /** Several origins edit one row at once. */
+    CONTESTS(CYCLES),
+    /** Updates of the columns by which mappings join, filter or make keys. */
+    JOIN_UPDATES(JOINS, LOOK_UPS),
+    /** Keys are renamed, or deleted and entered again, while others edit their rows. */
+    KEY_REUSE,
+    /** One of two routes is out for longer than any time-out, while transactions go down both. */
+    LEG_OUTAGES;
+
+    /** Those that stage what random edits and faults would seldom bring about. */
+    public static final Set<Feature> STAGED = Sets.immutableEnumSet(EnumSet.range(NESTED_IDS, LEG_OUTAGES));
+
+    private final ImmutableList<Feature> helpers;
+
+    Feature(Feature... helpers) {
+        this.helpers = ImmutableList.copyOf(helpers);
+    }
+
+    /** The features that come with it where they are allowed, since it finds little to do without them. */
+    List<Feature> helpers() {
+        return helpers;
+    }
 
     @Override
     public String toString() {

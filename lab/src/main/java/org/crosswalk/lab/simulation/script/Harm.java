@@ -1,5 +1,8 @@
 package org.crosswalk.lab.simulation.script;
 
+import java.util.Arrays;
+import java.util.List;
+
 /** The kinds of fault. */
 public enum Harm {
     OFFLINE(Feature.OFFLINE),
@@ -24,6 +27,10 @@ public enum Harm {
 
     Harm(Feature feature) {
         this.feature = feature;
+    }
+
+    static List<Harm> allowedBy(Dice dice) {
+        return Arrays.stream(values()).filter(harm -> dice.has(harm.feature)).toList();
     }
 
     Feature feature() {

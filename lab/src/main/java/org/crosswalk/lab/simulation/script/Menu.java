@@ -1,5 +1,6 @@
 package org.crosswalk.lab.simulation.script;
 
+import com.google.common.collect.Sets;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
@@ -10,5 +11,10 @@ public record Menu(Set<Feature> allowed, Set<Feature> required) {
         Set<Feature> allowed = EnumSet.allOf(Feature.class);
         Arrays.stream(features).forEach(allowed::remove);
         return new Menu(allowed, Set.of());
+    }
+
+    /** The same without the {@linkplain Feature#STAGED staged} features. */
+    public Menu unstaged() {
+        return new Menu(Sets.difference(allowed, Feature.STAGED), required);
     }
 }

@@ -30,14 +30,19 @@ public final class RandomEdits {
 
     public static List<Change> drawn(Dice dice, Tables shown) {
         RandomEdits edits = new RandomEdits(dice, shown);
-        List<Table> tables = shown.peer().tables().values().stream()
-                .filter(table -> !Mark.SIDES.contains(table.name()))
-                .toList();
+        List<Table> tables = editableTables(shown);
         List<Change> changes = new ArrayList<>();
         for (int left = dice.among(1, 1, 1, 2, 2, 3, 4); left > 0; left--) {
             changes.add(edits.next(dice.oneOf(tables)));
         }
         return changes;
+    }
+
+    /** All but those of marks. */
+    static List<Table> editableTables(Tables shown) {
+        return shown.peer().tables().values().stream()
+                .filter(table -> !Mark.SIDES.contains(table.name()))
+                .toList();
     }
 
     /** A few tries for an edit that keeps the constraints, since a refused one tests little. */
@@ -90,6 +95,10 @@ public final class RandomEdits {
                 return dice.oneOf(placeholders);
             }
         }
+        return realValue(dice, type);
+    }
+
+    static Value realValue(Dice dice, Type type) {
         return switch (type.kind()) {
             case TEXT -> new Value.Text(dice.among("1", "2", "x"));
             case DECIMAL -> type.fit(Values.number(dice.among("1", "1.5", "2.4")));

@@ -1,0 +1,95 @@
+package org.crosswalk.lab.simulation.check;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
+import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.MemoryStore;
+
+/** The transactions in all logs, as of each peer's last turn. They are known while their origin is down, or has lost them. */
+final class Committed {
+    /** {@code disk} is the one on which it was committed. */
+    private record Known(String origin, Transaction transaction, MemoryStore disk) {}
+
+    /** What a peer was at when its log was last read. */
+    private record Bookmark(Engine engine, long activity, long lastClock) {}
+
+    private final Scene scene;
+    private final SortedMap<Stamp, Known> known = new TreeMap<>();
+    private final Map<String, Bookmark> bookmarks = new HashMap<>();
+
+    /** Those that their origin's log lacks at present. */
+    private final Set<Stamp> missing = new HashSet<>();
+
+    Committed(Scene scene) {
+        this.scene = scene;
+    }
+
+    /** In the order of their stamps. */
+    List<Transaction> all() {
+        return known.values().stream().map(Known::transaction).toList();
+    }
+
+    /** Whether it may be gone for good with a disk, and so have reached nobody. */
+    boolean isDoubtful(Transaction transaction) {
+        return missing.contains(transaction.stamp())
+                && attemptOf(transaction).map(Attempt::mayBeLost).orElse(true);
+    }
+
+    /** To be called after each turn of the peer. */
+    void read(Host host, long activity) {
+        Engine engine = host.engine();
+        Bookmark last = bookmarks.get(host.name());
+        if (last != null
+                && last.equals(new Bookmark(engine, activity, last.lastClock()))
+                && engine.log(last.lastClock(), 1).isEmpty()) {
+            return;
+        }
+        List<Transaction> log = scene.log(host.name());
+        bookmarks.put(
+                host.name(),
+                new Bookmark(
+                        engine,
+                        activity,
+                        log.isEmpty() ? 0 : log.getLast().stamp().clock()));
+        known.forEach((stamp, one) -> {
+            if (one.origin().equals(host.name())) {
+                missing.add(stamp);
+            }
+        });
+        for (Transaction transaction : log) {
+            missing.remove(transaction.stamp());
+            known.merge(
+                    transaction.stamp(),
+                    new Known(host.name(), transaction, host.disk()),
+                    (first, _) -> new Known(host.name(), transaction, first.disk()));
+        }
+        // A power cut has undone these before anybody could hear of them.
+        known.values()
+                .removeIf(one -> missing.contains(one.transaction().stamp())
+                        && one.disk().equals(host.disk())
+                        && attemptOf(one.transaction()).isEmpty());
+    }
+
+    /** In a quiet network, every log is whole again. */
+    void forgetLost() {
+        known.keySet().removeAll(missing);
+        missing.clear();
+    }
+
+    /** Empty unless it has been acknowledged. */
+    private Optional<Attempt> attemptOf(Transaction transaction) {
+        Optional<String> id = Optional.of(scene.id(transaction));
+        return scene.attempts().stream()
+                .filter(attempt -> attempt.transaction().equals(id))
+                .findFirst();
+    }
+}

@@ -1,0 +1,120 @@
+package org.crosswalk.lab.simulation.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
+import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.MemoryStore;
+import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.protocol.Status;
+import org.crosswalk.protocol.Step;
+import org.jspecify.annotations.Nullable;
+
+/** Gives some checkers a {@link Sight} of a peer after each turn in which it takes a step or becomes exact. */
+final class Lookout implements Checker {
+    /** One peer, for as long as it neither recovers nor starts over. */
+    private static final class Watch {
+        final MemoryStore disk;
+        final long series;
+
+        /** What it showed with each step that a power cut could still undo. */
+        final Map<Long, Set<Stamp>> unpublished = new HashMap<>();
+
+        Set<Stamp> published = Set.of();
+        Set<Stamp> latest = Set.of();
+
+        @Nullable
+        Engine engine;
+
+        boolean wasExact;
+
+        Watch(MemoryStore disk, long series) {
+            this.disk = disk;
+            this.series = series;
+        }
+
+        void follow(Engine running) {
+            if (!running.equals(engine)) {
+                engine = running;
+                wasExact = false;
+                // A step that was not published before the restart may have reached the disk, or not.
+                unpublished.clear();
+                latest = published;
+            }
+        }
+    }
+
+    private final Scene scene;
+    private final List<Checker> checkers;
+    private final Committed committed;
+    private final Map<String, Watch> watches = new HashMap<>();
+
+    Lookout(Scene scene, List<Checker> checkers) {
+        this.scene = scene;
+        this.checkers = checkers;
+        committed = new Committed(scene);
+    }
+
+    @Override
+    public void turned(String peer, Engine engine, List<Step> steps) {
+        Host host = scene.cluster().host(peer);
+        Status status = engine.status();
+        committed.read(host, status.activity());
+        if (status.state().equals("recovering")) {
+            watches.remove(peer);
+            return;
+        }
+        Watch watch = watches.get(peer);
+        if (watch == null || !watch.disk.equals(host.disk()) || watch.series != engine.stepSeries()) {
+            watch = new Watch(host.disk(), engine.stepSeries());
+            watches.put(peer, watch);
+        }
+        watch.follow(engine);
+        boolean isExact = engine.isExact();
+        if (!steps.isEmpty() || (isExact && !watch.wasExact)) {
+            Sight sight = look(host, watch.latest, isExact);
+            watch.latest = sight.shown().stream().map(Transaction::stamp).collect(Collectors.toSet());
+            if (!steps.isEmpty()) {
+                watch.unpublished.put(steps.getLast().number(), watch.latest);
+                scene.count(isExact ? "turns with steps that were exact" : "turns with steps that were not exact");
+            }
+            checkers.forEach(checker -> checker.sighted(sight));
+        }
+        watch.wasExact = isExact;
+    }
+
+    @Override
+    public void stepped(String peer, Step step, Tables tables) {
+        Watch watch = watches.get(peer);
+        if (watch != null) {
+            watch.published = Objects.requireNonNullElse(watch.unpublished.remove(step.number()), watch.published);
+        }
+    }
+
+    @Override
+    public void settled(long workMs) {
+        committed.forgetLost();
+    }
+
+    private Sight look(Host host, Set<Stamp> shownBefore, boolean isExact) {
+        List<Transaction> shown = new ArrayList<>();
+        List<Transaction> doubtful = new ArrayList<>();
+        List<Transaction> pending = new ArrayList<>();
+        for (Transaction transaction : committed.all()) {
+            boolean shows = host.engine().shows(transaction.stamp());
+            if (!committed.isDoubtful(transaction)) {
+                (shows ? shown : pending).add(transaction);
+            } else if (shows) {
+                doubtful.add(transaction);
+            }
+        }
+        return new Sight(host.read(), Scene.holds(host.engine()), shown, doubtful, pending, shownBefore, isExact);
+    }
+}
