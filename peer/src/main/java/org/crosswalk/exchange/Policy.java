@@ -1,48 +1,28 @@
 package org.crosswalk.exchange;
 
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.crosswalk.network.Trust;
-import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Ids;
-import org.crosswalk.plan.Kinship;
-import org.crosswalk.plan.Names;
-import org.crosswalk.plan.Relation;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
-
-/** One peer's trust policy, and the order that it puts on the entries of a cell. */
+/** One peer's trust policy, and the order that it puts on the facts of a cell. */
 public final class Policy {
     private final Catalogue catalogue;
-    private final Kinship kinship;
     private final int self;
     private final Trust trust;
     private final Set<Integer> distrustedSomewhere = new HashSet<>();
-    private final Set<Integer> rankedSomewhere = new HashSet<>();
+    private final boolean isRanked;
     private final boolean mayErase;
 
     public Policy(Catalogue catalogue, String peer) {
         this.catalogue = catalogue;
-        kinship = new Kinship(catalogue, peer);
         self = Ids.of(peer);
         trust = catalogue.network().peer(peer).trust();
-        allRules().forEach(rules -> rules.distrust().forEach(name -> distrustedSomewhere.add(Ids.of(name))));
-        allRules().forEach(rules -> rules.rank().keySet().forEach(name -> rankedSomewhere.add(Ids.of(name))));
-        mayErase = allRules().anyMatch(rules -> rules.acceptDeletes().contains(peer));
+        List<Trust.Rules> all = catalogue.network().peers().values().stream()
+                .flatMap(each -> rulesOf(each.trust()))
+                .toList();
+        all.forEach(rules -> rules.distrust().forEach(name -> distrustedSomewhere.add(Ids.of(name))));
+        isRanked = rulesOf(trust).anyMatch(rules -> !rules.rank().isEmpty());
+        mayErase = all.stream().anyMatch(rules -> rules.acceptDeletes().contains(peer));
     }
 
     public int self() {
         return self;
-    }
-
-    Kinship kinship() {
-        return kinship;
-    }
-
-    Relation relation(RowId row) {
-        return catalogue.relation(row.owner());
     }
 
     public boolean isOwn(Stamp stamp) {
@@ -55,11 +35,11 @@ public final class Policy {
     }
 
     public int rank(Stamp stamp) {
-        return trust.general().rank().getOrDefault(origin(stamp), 0);
+        return isRanked ? trust.general().rank().getOrDefault(origin(stamp), 0) : 0;
     }
 
     public int rank(int table, Stamp stamp) {
-        return trust.rank(catalogue.relation(table).table().name(), origin(stamp));
+        return isRanked ? trust.rank(catalogue.relation(table).table().name(), origin(stamp)) : 0;
     }
 
     public boolean isStrict(Stamp stamp) {
@@ -72,110 +52,100 @@ public final class Policy {
                 && catalogue.network().peer(peer).trust().general().distrust().contains(origin(stamp));
     }
 
-    boolean distrusts(Relation relation, Stamp stamp) {
+    public boolean distrusts(Relation table, Stamp stamp) {
         return isDistrustedSomewhere(stamp)
-                && catalogue
-                        .network()
-                        .peer(relation.peer())
-                        .trust()
-                        .distrusts(relation.table().name(), origin(stamp));
-    }
-
-    /** Whether no peer's trust can turn round the order of these two. Otherwise the loser travels on too. */
-    boolean winsEverywhere(RowId row, Entry winner, Entry loser) {
-        int winners = winner.source().origin();
-        int losers = loser.source().origin();
-        boolean goesByRank = row.kind() != RowId.Kind.ALIAS || loser.value().isReal();
-        return winners == losers
-                || !(isDistrustedSomewhere(winner.source())
-                        || (goesByRank && (rankedSomewhere.contains(winners) || rankedSomewhere.contains(losers))));
-    }
-
-    private boolean isDistrustedSomewhere(Stamp stamp) {
-        return distrustedSomewhere.contains(stamp.origin());
+                && catalogue.network().peer(table.peer()).trust().distrusts(table.table().name(), origin(stamp));
     }
 
     boolean acceptsDeletes(int table, Stamp stamp) {
-        return trust.acceptsDeletes(catalogue.relation(table).table().name(), origin(stamp));
+        return !isOwn(stamp) && trust.acceptsDeletes(catalogue.relation(table).table().name(), origin(stamp));
     }
 
-    /** By column, with competitors next to each other and the better first. It is 0 only for equal entries. */
-    public Comparator<Entry> order(RowId row) {
-        return (a, b) -> {
-            int order = contest(a, b);
-            order = order != 0 || a.isMarker() ? order : Integer.compare(grade(row, b), grade(row, a));
-            order = order != 0 || a.isMarker() ? order : trust(row, a, b);
-            return order != 0 ? order : directness(a, b);
-        };
-    }
-
-    /** 0 for entries that compete with each other. */
-    static int contest(Entry a, Entry b) {
-        if (a.column() != b.column() || a.isMarker() != b.isMarker()) {
-            return a.column() != b.column() ? Integer.compare(a.column(), b.column()) : a.isMarker() ? 1 : -1;
-        }
-        if (!a.isMarker()) {
-            return 0;
-        }
-        int order = a.source().compareTo(b.source());
-        order = order != 0 ? order : a.target().compareTo(b.target());
-        return order != 0 ? order : a.kind().compareTo(b.kind());
-    }
-
-    private int trust(RowId row, Entry a, Entry b) {
-        boolean isOneOrigin = a.source().origin() == b.source().origin();
-        if (row.kind() != RowId.Kind.ALIAS) {
-            if (a.value() instanceof Value.Placeholder linked
-                    && Names.Sort.of(linked) == Names.Sort.LINKED
-                    && !linked.equals(b.value())) {
-                // The loser is bound to the winner, and bindings must not run in circles.
-                return Values.compare(linked, b.value());
+    /** The winner of a cell among these, which may include the facts of the row's existence. */
+    public <T extends Contender> @Nullable T winner(RowId row, int column, List<T> contenders) {
+        T best = null;
+        for (int i = 0; i < contenders.size(); i++) {
+            T next = contenders.get(i);
+            if (next.fact().column() == column
+                    && (best == null || compare(row, next, best) < 0)
+                    && next.standsAmong(contenders)
+                    && !next.isStaleAmong(contenders)) {
+                best = next;
             }
-            boolean isRanked = !isOneOrigin && row.kind() != RowId.Kind.EXPORT;
-            int order = isRanked ? Integer.compare(rank(row.owner(), b.source()), rank(row.owner(), a.source())) : 0;
-            return order != 0 ? order : b.source().compareTo(a.source());
         }
-        // Of two ids that claim one placeholder, this prefers the one that admission will let in.
-        int order = a.value().isReal()
-                ? Integer.compare(rank(b.source()), rank(a.source()))
-                : Values.compare(a.value(), b.value());
-        order = order != 0 || !a.value().isReal() ? order : Boolean.compare(isOwn(b.source()), isOwn(a.source()));
-        return order != 0 ? order : a.source().compareTo(b.source());
+        return best;
     }
 
-    private static int grade(RowId row, Entry entry) {
-        boolean isDefault = entry.kind() == Entry.Kind.DEFAULT;
-        if (entry.kind() == Entry.Kind.FAILED || entry.value().isReal()) {
-            return isDefault ? 4 : 5;
+    /** The better comes first. */
+    public int compare(RowId row, Contender a, Contender b) {
+        int order = row.isOfTable() ? inTable(row.owner(), a, b) : inAlias(a, b);
+        order = order != 0 ? order : Integer.compare(a.fact().conversions(), b.fact().conversions());
+        order = order != 0 ? order : compare(a.value(), b.value());
+        order = order != 0 ? order : compare(a.fact().value(), b.fact().value());
+        order = order != 0 ? order : Integer.compare(a.fact().flags(), b.fact().flags());
+        return order != 0 ? order : a.fact().reference().compareTo(b.fact().reference());
+    }
+
+    /** The order in which a placeholder is only ever bound to something before it: real, named, linked. */
+    static int lower(Value a, Value b) {
+        int order = Integer.compare(height(a), height(b));
+        return order != 0 ? order : Values.compare(a, b);
+    }
+
+    static boolean isLinked(Value value) {
+        return value instanceof Value.Placeholder placeholder && Names.Sort.of(placeholder) == Names.Sort.LINKED;
+    }
+
+    private static int height(Value value) {
+        return isLinked(value) ? 2 : value instanceof Value.Placeholder ? 1 : 0;
+    }
+
+    private int inTable(int table, Contender a, Contender b) {
+        int order = Integer.compare(grade(b), grade(a));
+        order = order != 0 || !isLinked(a.value()) ? order : Values.compare(a.value(), b.value());
+        order = order != 0 ? order : Integer.compare(rank(table, b.fact().source()), rank(table, a.fact().source()));
+        return order != 0 ? order : b.fact().source().compareTo(a.fact().source());
+    }
+
+    /** Of two ids that claim one placeholder, this prefers the one that admission will let in. */
+    private int inAlias(Contender a, Contender b) {
+        Stamp one = a.fact().source();
+        Stamp other = b.fact().source();
+        if (!a.value().isReal() || !b.value().isReal()) {
+            int order = lower(a.value(), b.value());
+            return order != 0 ? order : one.compareTo(other);
         }
-        if (row.kind() == RowId.Kind.ALIAS) {
-            return isDefault ? 0 : 1;
+        int order = Integer.compare(rank(other), rank(one));
+        order = order != 0 ? order : Boolean.compare(isOwn(other), isOwn(one));
+        return order != 0 ? order : one.compareTo(other);
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private static int grade(Contender contender) {
+        Fact fact = contender.fact();
+        if (fact.is(Fact.FAILED) || contender.value().isReal()) {
+            return fact.is(Fact.DEFAULT) ? 4 : isLinked(fact.value()) ? 5 : 6;
         }
-        return entry.value() instanceof Value.Placeholder placeholder
+        return contender.value() instanceof Value.Placeholder placeholder
                 ? 1 + Names.Sort.of(placeholder).ordinal()
                 : 0;
     }
 
-    private static int directness(Entry a, Entry b) {
-        int order = Integer.compare(a.conversions(), b.conversions());
-        order = order != 0 ? order : Integer.compare(a.depth(), b.depth());
-        order = order != 0 ? order : Values.compare(a.value(), b.value());
-        order = order != 0 ? order : a.kind().compareTo(b.kind());
-        order = order != 0 ? order : a.sharing().compareTo(b.sharing());
-        order = order != 0 ? order : Boolean.compare(a.patch(), b.patch());
-        // Values that do not fit their column can be equal in size and still differ.
-        return order != 0 || a.value().equals(b.value())
-                ? order
-                : a.value().toString().compareTo(b.value().toString());
+    /** Values that do not fit their column can be equal in size and still differ. */
+    private static int compare(Value a, Value b) {
+        int order = Values.compare(a, b);
+        return order != 0 || a.equals(b) ? order : a.toString().compareTo(b.toString());
+    }
+
+    private boolean isDistrustedSomewhere(Stamp stamp) {
+        return !distrustedSomewhere.isEmpty() && distrustedSomewhere.contains(stamp.origin());
     }
 
     private String origin(Stamp stamp) {
         return catalogue.peer(stamp.origin());
     }
 
-    private Stream<Trust.Rules> allRules() {
-        return catalogue.network().peers().values().stream()
-                .flatMap(peer ->
-                        Stream.concat(Stream.of(peer.trust().general()), peer.trust().tables().values().stream()));
+    private static Stream<Trust.Rules> rulesOf(Trust trust) {
+        return Stream.concat(Stream.of(trust.general()), trust.tables().values().stream());
     }
 }

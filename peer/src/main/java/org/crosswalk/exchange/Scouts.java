@@ -27,7 +27,7 @@ final class Scouts {
     private final Catalogue catalogue;
     private final Rows rows;
     private final Sightings sightings;
-    private final List<String> neighbours;
+    private final List<Integer> neighbours;
     /** By the guard's table, and by its register's. */
     private final Map<Relation, Set<Watch>> watches = new HashMap<>();
     /** The column in which this peer's own routing rows, or their register, name a subject. */
@@ -42,13 +42,13 @@ final class Scouts {
                 .toList();
         rows = parts.rows();
         catalogue = parts.catalogue();
-        neighbours = List.copyOf(catalogue.network().neighbours(self));
+        neighbours = catalogue.network().neighbours(self).stream().map(Ids::of).toList();
         for (Mapping mapping : catalogue.network().mappings()) {
             Guard guard = mapping.source().equals(self) && !mapping.target().equals(self)
                     ? Guard.of(mapping, catalogue)
                     : null;
             if (guard != null) {
-                Watch watch = Watch.of(mapping.target(), guard);
+                Watch watch = Watch.of(Ids.of(mapping.target()), guard);
                 watches.computeIfAbsent(watch.table(), _ -> new LinkedHashSet<>())
                         .add(watch);
                 watches.computeIfAbsent(watch.naming(), _ -> new LinkedHashSet<>())
@@ -60,8 +60,9 @@ final class Scouts {
         }
     }
 
-    /** Sends the scouts that are due because a table's row has gained the adverts from position {@code known} on. */
-    void follow(Relation table, Row row, int known, Mail mail) {
+    /** Sends the scouts that are due because a table's row has gained the picks after this count. */
+    void follow(Row row, long known, Mail mail) {
+        Relation table = catalogue.relation(row.id.owner());
         for (Watch watch : watches.getOrDefault(table, Set.of())) {
             if (table == watch.table() && hasGained(table, row, known, watch.deciding())) {
                 send(watch, row, mail);
@@ -83,12 +84,10 @@ final class Scouts {
     }
 
     /** Sends some neighbours the scouts of a row again. */
-    void resend(RowId id, Set<String> to, Mail mail) {
-        if (id.kind() == RowId.Kind.TABLE) {
-            watches.getOrDefault(catalogue.relation(id.owner()), Set.of()).stream()
-                    .filter(watch -> watch.table().id() == id.owner() && to.contains(watch.neighbour()))
-                    .forEach(watch -> send(watch, rows.get(id), mail));
-        }
+    void resend(Row row, IntPredicate isChosen, Mail mail) {
+        watches.getOrDefault(catalogue.relation(row.id.owner()), Set.of()).stream()
+                .filter(watch -> watch.table().id() == row.id.owner() && isChosen.test(watch.neighbour()))
+                .forEach(watch -> send(watch, row, mail));
     }
 
     /** The scouts that have gone to every peer. */
@@ -119,7 +118,7 @@ final class Scouts {
     /** What comes here for a subject under one name may leave under the other, which no peer could work out. */
     private void followRenaming(Relation table, Row row, int column, Mail mail) {
         List<Value> spellings = values(table, row, column);
-        if (spellings.size() > 1 && row.adverts.stream().anyMatch(advert -> !advert.route.isEmpty())) {
+        if (spellings.size() > 1 && row.derivations.stream().anyMatch(any -> any.route.length > 0)) {
             spellings.forEach(value -> hear(scout(EVERYWHERE, sightings.tag(value)), mail));
         }
     }
@@ -129,10 +128,10 @@ final class Scouts {
     }
 
     /** A key column comes with the row's existence. */
-    private static boolean hasGained(Relation table, Row row, int known, int column) {
+    private static boolean hasGained(Relation table, Row row, long known, int column) {
         int cell = table.keyPosition(column) < 0 ? column : Relation.EXISTS;
-        for (int i = known; i < row.adverts.size(); i++) {
-            if (row.adverts.get(i).entry.column() == cell) {
+        for (int i = 0; i < row.derivations.size(); i++) {
+            if (row.derivations.get(i).pickedAt > known && row.derivations.get(i).isPickedFor(cell)) {
                 return true;
             }
         }
@@ -143,9 +142,9 @@ final class Scouts {
     private static List<Value> values(Relation table, Row row, int column) {
         Stream<Value> all = table.keyPosition(column) >= 0
                 ? Stream.of(row.id.key().get(table.keyPosition(column)))
-                : row.adverts.stream()
-                        .filter(advert -> advert.entry.column() == column)
-                        .map(advert -> advert.entry.value());
+                : row.derivations.stream()
+                        .filter(derivation -> derivation.isPickedFor(column))
+                        .map(derivation -> derivation.value);
         return all.filter(Value::isReal).distinct().toList();
     }
 }

@@ -69,6 +69,14 @@ public record Stamp(long clock, int origin) implements Comparable<Stamp> {
         return catalogue.peer(origin) + ":" + clock;
     }
 
+    public Stamp min(Stamp other) {
+        return other.isBefore(this) ? other : this;
+    }
+
+    public Stamp max(Stamp other) {
+        return isBefore(other) ? other : this;
+    }
+
     public boolean isBefore(Stamp other) {
         return compareTo(other) < 0;
     }

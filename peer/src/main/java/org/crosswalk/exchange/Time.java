@@ -2,32 +2,15 @@ package org.crosswalk.exchange;
 
 /** Virtual time: one phase of one transaction, in the run that takes transactions one at a time in stamp order. */
 public record Time(Stamp stamp, int phase) implements Comparable<Time> {
-    static final Time FIRST = new Time(Stamp.FIRST, 0);
+    static final Time ALWAYS = new Time(Stamp.FIRST, 0);
     static final Time NEVER = new Time(Stamp.LAST, 0);
 
-    /** The high bits of a phase number its round. Unused phases cost nothing, so a round has far more than any chase needs. */
-    private static final int ROUND_BITS = 20;
+    static Time of(Stamp transaction) {
+        return new Time(transaction, 0);
+    }
 
-    /** The phase after. What has always been so, or will never be, has no such thing. */
     Time next() {
-        return equals(NEVER) || equals(FIRST) ? this : new Time(stamp, phase + 1);
-    }
-
-    int round() {
-        return phase >> ROUND_BITS;
-    }
-
-    int phaseInRound() {
-        return phase & (1 << ROUND_BITS) - 1;
-    }
-
-    static Time of(Stamp stamp, int round, int phaseInRound) {
-        return new Time(stamp, round << ROUND_BITS | phaseInRound);
-    }
-
-    /** The first phase of the next round. */
-    Time nextRound() {
-        return equals(NEVER) || equals(FIRST) ? this : new Time(stamp, (round() + 1) << ROUND_BITS);
+        return new Time(stamp, phase + 1);
     }
 
     boolean isBefore(Time other) {

@@ -14,14 +14,14 @@ import org.crosswalk.value.Value;
  * @param naming the table whose {@code column} names the subject: the guard's own, or its register
  */
 record Watch(
-        String neighbour,
+        int neighbour,
         Relation table,
         Map<Integer, Value> constants,
         int position,
         int deciding,
         Relation naming,
         int column) {
-    static Watch of(String neighbour, Guard guard) {
+    static Watch of(int neighbour, Guard guard) {
         Relation table = guard.atom().relation();
         Map<Integer, Value> constants = guard.constants();
         int deciding = constants.keySet().stream()
@@ -56,8 +56,8 @@ record Watch(
                 return false;
             }
         }
-        return row.adverts.stream()
-                .anyMatch(advert -> advert.entry.column() == deciding
-                        && (deciding == Relation.EXISTS || advert.entry.value().equals(constants.get(deciding))));
+        return row.derivations.stream()
+                .anyMatch(derivation -> derivation.isPickedFor(deciding)
+                        && (deciding == Relation.EXISTS || derivation.value.equals(constants.get(deciding))));
     }
 }

@@ -123,7 +123,7 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
     }
 
     /** Whether a value of this slot has the same hash in all of its columns. */
-    boolean isSpeltAlike(int slot) {
+    public boolean isSpeltAlike(int slot) {
         List<Type> types = Flows.sources(this, slot).stream()
                 .map(source -> source.relation().type(source.column()))
                 .toList();
@@ -140,7 +140,7 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
     }
 
     /** The slots that the given ones determine, through constants, keys and UNIQUE rules. */
-    BitSet closure(Collection<Integer> slots) {
+    public BitSet closure(Collection<Integer> slots) {
         BitSet known = new BitSet();
         slots.forEach(known::set);
         for (int slot = 0; slot < constants.size(); slot++) {
@@ -157,7 +157,7 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
     }
 
     /** Whether at most one row of the atom fits the known slots. */
-    static boolean determines(BitSet known, Atom atom) {
+    public static boolean determines(BitSet known, Atom atom) {
         return atom.key().stream().allMatch(known::get)
                 || atom.relation().table().uniques().stream()
                         .anyMatch(unique -> unique.stream().map(atom::slotOf).allMatch(s -> s >= 0 && known.get(s)));

@@ -21,8 +21,16 @@ public final class Encoder {
     static final int TIMESTAMP = 8;
     public static final int PLACEHOLDER = 9;
 
-    private byte[] bytes = new byte[64];
+    private byte[] bytes;
     private int size;
+
+    public Encoder() {
+        this(64);
+    }
+
+    public Encoder(int expectedBytes) {
+        bytes = new byte[expectedBytes];
+    }
 
     public Encoder octet(int octet) {
         reserve(1);
@@ -43,7 +51,11 @@ public final class Encoder {
     }
 
     public Encoder fixed64(long number) {
-        return fixed32((int) (number >>> 32)).fixed32((int) number);
+        reserve(Long.BYTES);
+        for (int shift = 56; shift >= 0; shift -= 8) {
+            bytes[size++] = (byte) (number >>> shift);
+        }
+        return this;
     }
 
     /** Short for small numbers that are not negative. */

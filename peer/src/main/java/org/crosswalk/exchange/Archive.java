@@ -1,0 +1,122 @@
+package org.crosswalk.exchange;
+
+/**
+ * What has ended leaves a row's record for a stack of segments, so that no cost grows with the row's history. Only a late
+ * transaction, an undo or a hold takes segments back.
+ */
+final class Archive {
+    /**
+     * The top of a row's stack.
+     *
+     * @param horizon all that is archived had ended by the end of this transaction
+     * @param latestCut the latest source that an archived marker cuts
+     */
+    record Top(Stamp horizon, Stamp latestCut, int segments) {
+        static final Top EMPTY = new Top(Stamp.FIRST, Stamp.FIRST, 0);
+    }
+
+    /** Fewer are not worth a record of their own. */
+    private static final int FEWEST_ENDS = 6;
+
+    private final Batch batch;
+    private final Marks marks;
+
+    Archive(Batch batch, Marks marks) {
+        this.batch = batch;
+        this.marks = marks;
+    }
+
+    /** Takes back the top segment. */
+    void pop(Row row) {
+        Encoder key = key(row);
+        Row segment = new Reader(new Decoder(requireNonNull(batch.get(key)))).row(row.id);
+        batch.delete(key);
+        row.derivations.addAll(0, segment.derivations);
+        row.ends = joined(segment.ends, row.ends);
+        row.passes = joined(segment.passes, row.passes);
+        row.markers = joined(segment.markers, row.markers);
+        row.archived = segment.archived;
+    }
+
+    /** Moves out what has ended for every reader, if that is worth it. */
+    void push(Row row) {
+        if (row.ends.size() < FEWEST_ENDS) {
+            return;
+        }
+        Set<Long> unsettled = new HashSet<>();
+        Map<Long, List<End>> byToken = new HashMap<>();
+        for (End end : row.ends) {
+            if (end.state != End.VISIBLE || !marks.areStable(end.needs) || end.time.equals(Time.NEVER)) {
+                unsettled.add(end.token);
+            }
+            byToken.computeIfAbsent(end.token, _ -> new ArrayList<>(1)).add(end);
+        }
+        byToken.keySet().removeAll(unsettled);
+        if (byToken.size() < FEWEST_ENDS) {
+            return;
+        }
+        Row segment = new Row(row.id);
+        Set<Long> used = new HashSet<>();
+        for (Derivation derivation : row.derivations) {
+            long[] witness = derivation.witness();
+            if (derivation.isVisible()
+                    && marks.areStable(derivation.needs)
+                    && Arrays.stream(witness).anyMatch(byToken::containsKey)
+                    && Arrays.stream(witness).noneMatch(unsettled::contains)) {
+                segment.derivations.add(derivation);
+            } else {
+                Arrays.stream(witness).forEach(used::add);
+            }
+        }
+        row.derivations.removeAll(new HashSet<>(segment.derivations));
+        segment.passes = row.passes.stream()
+                .filter(pass -> byToken.containsKey(pass.token) || !hasDerivation(row, pass.fact))
+                .filter(pass -> !unsettled.contains(pass.token))
+                .toList();
+        row.passes = without(row.passes, segment.passes);
+        segment.ends = row.ends.stream()
+                .filter(end -> byToken.containsKey(end.token) && !used.contains(end.token))
+                .toList();
+        Stamp horizon = Stream.concat(
+                        row.ends.stream().filter(end -> byToken.containsKey(end.token)).map(end -> end.time.stamp()),
+                        segment.derivations.stream().map(Derivation::bornIn))
+                .reduce(row.archived.horizon(), Stamp::max);
+        row.ends = without(row.ends, segment.ends);
+        // A marker stays with what it cuts, and with an undo, which may have to be told from a later one.
+        segment.markers = row.markers.stream()
+                .filter(marker -> !horizon.isBefore(marker.at())
+                        && !marker.isUndo()
+                        && marker.liftedAt(row.markers).equals(Stamp.LAST)
+                        && row.derivations.stream().noneMatch(derivation -> marker.cuts(derivation.fact)))
+                .toList();
+        row.markers = without(row.markers, segment.markers);
+        if (!segment.derivations.isEmpty() || !segment.ends.isEmpty() || !segment.passes.isEmpty() || !segment.markers.isEmpty()) {
+            segment.archived = row.archived;
+            Stamp latestCut = segment.markers.stream().map(Marker::target).reduce(row.archived.latestCut(), Stamp::max);
+            row.archived = new Top(horizon, latestCut, row.archived.segments() + 1);
+            Encoder out = new Encoder();
+            new Writer(out, marks).row(segment);
+            batch.put(key(row), out);
+        }
+    }
+
+    private static boolean hasDerivation(Row row, Fact fact) {
+        return row.derivations.stream().anyMatch(derivation -> derivation.fact.saysSame(fact));
+    }
+
+    private static <T> List<T> without(List<T> items, List<T> gone) {
+        List<T> left = new ArrayList<>(items);
+        left.removeAll(new HashSet<>(gone));
+        return left;
+    }
+
+    private static <T> List<T> joined(List<T> first, List<T> second) {
+        List<T> all = new ArrayList<>(first);
+        all.addAll(second);
+        return all;
+    }
+
+    private static Encoder key(Row row) {
+        return row.id.write(Space.ARCHIVE.key()).number(row.archived.segments());
+    }
+}

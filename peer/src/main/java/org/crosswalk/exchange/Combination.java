@@ -1,0 +1,165 @@
+package org.crosswalk.exchange;
+
+/**
+ * Premises that a step reads together, and what is left to send of their conclusion. Nobody records what was sent. It follows from
+ * which premises and ends are fresh: a combination is sent once, when its last premise comes, and each end follows it.
+ */
+final class Combination {
+    enum Due {
+        NOTHING,
+        FRESH_ENDS,
+        ALL_ENDS,
+        EVERYTHING
+    }
+
+    private final Work work;
+    private final long since;
+    private final List<End> ends = new ArrayList<>();
+    private long[] tokens = new long[32];
+    private int size;
+    private Premise[] premises = {};
+    private int count;
+    private Time born = Time.ALWAYS;
+
+    Combination(Work work, long since) {
+        this.work = work;
+        this.since = since;
+    }
+
+    /**
+     * Takes the first so many premises.
+     *
+     * @param isFreed whether another premise has stood in for one of them until now
+     * @param about the row for which this relies on what it leaves out
+     */
+    Due weigh(Premise[] chosen, int length, boolean isFreed, RowId about) {
+        premises = chosen;
+        count = length;
+        born = Time.ALWAYS;
+        ends.clear();
+        boolean isFresh = isFreed;
+        boolean hasFreshEnd = false;
+        for (int i = 0; i < length; i++) {
+            Premise premise = chosen[i];
+            born = born.max(premise.born);
+            isFresh |= premise.isFresh;
+            hasFreshEnd |= premise.hasFreshEnd;
+            if (!premise.ends.isEmpty()) {
+                ends.addAll(premise.ends);
+            }
+        }
+        if (!isFresh && !hasFreshEnd) {
+            return Due.NOTHING;
+        }
+        End now = End.deciding(ends, Long.MAX_VALUE);
+        if (now == null) {
+            return Due.EVERYTHING;
+        }
+        End before = End.deciding(ends, since);
+        boolean isRevised = hasFreshEnd && isRevised();
+        if (!isFresh && (before == null || born.isBefore(before.time))) {
+            boolean isMasked = before != null && !now.time.isBefore(before.time) && work.marks.areStable(before.needs);
+            return isRevised ? Due.ALL_ENDS : isMasked ? Due.NOTHING : Due.FRESH_ENDS;
+        }
+        if (born.isBefore(now.time)) {
+            return Due.EVERYTHING;
+        }
+        // It is dead at birth, so not even its key may leave. It may have been sent before an earlier end came, though.
+        work.rely(now.needs, about);
+        if (before != null && !isFresh) {
+            work.rely(before.needs, about);
+        }
+        boolean mayHaveBeenSent = isFreed && hasFreshEnd && (before == null || born.isBefore(before.time));
+        return (isRevised || mayHaveBeenSent) && !hasFreshPremise() ? Due.ALL_ENDS : Due.NOTHING;
+    }
+
+    Time born() {
+        return born;
+    }
+
+    Stamp[] needs() {
+        Stamp[] needs = work.needs;
+        for (int i = 0; i < count; i++) {
+            needs = premises[i].addNeeds(needs, work.marks);
+        }
+        return needs;
+    }
+
+    /** The conclusion of a step that has no rule, whose first premise gives the route. */
+    Derivation conclude(Fact fact, long step) {
+        long hash = step;
+        size = 0;
+        add(premises[0].derivation.root());
+        for (int i = 0; i < count; i++) {
+            hash = Tokens.mix(Tokens.mix(hash, premises[i].hash()), premises[i].fact().column());
+            add(premises[i], Tokens.NONE);
+        }
+        Derivation next = new Derivation(fact, Tokens.of(hash, fact.column()), born, Tokens.NONE, take(), needs());
+        next.route = premises[0].derivation.route;
+        return next;
+    }
+
+    void sendEnds(Due due, Delivery delivery, @Nullable RowId parent) {
+        for (int i = 0; i < ends.size(); i++) {
+            End end = ends.get(i);
+            if (due != Due.FRESH_ENDS || end.addedAt > since) {
+                delivery.add(end.needing(work.with(end.needs)), parent);
+            }
+        }
+    }
+
+    /** Adds a token to the witness that is being put together. */
+    void add(long token) {
+        if (!Tokens.contains(tokens, size, token)) {
+            tokens = size < tokens.length ? tokens : Arrays.copyOf(tokens, 2 * size);
+            tokens[size++] = token;
+        }
+    }
+
+    /** Adds all that a premise rests on, but for the tokens that are known. */
+    void add(Premise premise, long[] known) {
+        Derivation derivation = premise.derivation;
+        add(derivation.own, known);
+        add(derivation.token);
+        add(derivation.shared, known);
+        Pass pass = premise.pass;
+        if (pass != null) {
+            add(pass.token);
+        }
+    }
+
+    /** The witness, after which another can be put together. */
+    long[] take() {
+        long[] witness = Arrays.copyOf(tokens, size);
+        size = 0;
+        return witness;
+    }
+
+    private void add(long[] more, long[] known) {
+        for (long token : more) {
+            if (!Tokens.contains(known, known.length, token)) {
+                add(token);
+            }
+        }
+    }
+
+    boolean hasFreshPremise() {
+        for (int i = 0; i < count; i++) {
+            if (premises[i].isFresh) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isRevised() {
+        for (End end : ends) {
+            for (int i = 0; end.addedAt > since && i < ends.size(); i++) {
+                if (end.revises(ends.get(i))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,388 @@
+package org.crosswalk.exchange;
+
+/** Makes the derivation of one cell of a head from a combination of premises, and sends what is due of it. */
+final class Conclusions {
+    /** What the programs of a peer share. */
+    record Context(Catalogue catalogue, Names names, Policy policy, Stops stops, Following following) {}
+
+    /** A head's row. {@code failure} is the value of its failed existence, if its key could not be filled. */
+    private record Key(RowId row, @Nullable Value failure) {}
+
+    private final Program program;
+    private final Context context;
+    private final Premise[] structural;
+    private Program.Head head;
+
+    // What follows from the structural premises, which the cells of a head mostly share.
+    private int structuralCount;
+    private boolean holds;
+    private @Nullable Key key;
+    private @Nullable RowId childRow;
+    private long fingerprint;
+    private long @Nullable [] shared;
+    private long hash;
+
+    private int[] routeBefore = {};
+    private int[] route;
+
+    Conclusions(Program program, Context context) {
+        this.program = program;
+        this.context = context;
+        head = program.heads[0];
+        structural = new Premise[program.listCount() + program.constants.length];
+        route = new int[] {program.mapping};
+    }
+
+    void begin(Program.Head next) {
+        head = next;
+        structuralCount = -1;
+    }
+
+    /**
+     * @param isShadowed whether other premises give the same, so that only ends can be due
+     * @param about the changed row
+     */
+    void draw(
+            Program.Cell cell,
+            Premise[] chosen,
+            Program.Read[] reads,
+            int count,
+            Value[] slots,
+            boolean isFreed,
+            boolean isShadowed,
+            RowId about,
+            Firing.Run run) {
+        Premise carrier = chosen[0];
+        boolean isPlaced = false;
+        boolean isDue = isFreed;
+        for (int i = 0; i < count; i++) {
+            carrier = reads[i] == cell.reads[cell.carrier] ? chosen[i] : carrier;
+            isPlaced |= chosen[i].derivation.spelt != null;
+            isDue |= chosen[i].isFresh || chosen[i].hasFreshEnd;
+        }
+        if (!isDue || !holds(chosen, reads, count, slots, isPlaced)) {
+            return;
+        }
+        Value[] spelt = isPlaced ? spell(cell, carrier, chosen, reads, count) : slots;
+        Relation table = head.rule.target();
+        Fact fact = table == null ? carrier.fact() : fact(table, cell, carrier.fact(), chosen, count, spelt);
+        if (fact == null) {
+            return;
+        }
+        Combination combination = run.combination();
+        if (table == null) {
+            Value id = evaluate(cell.rule.term(), spelt);
+            Value name = evaluate(head.rule.key().getFirst(), slots);
+            Bindings.Pair pair = fact.is(Fact.FAILED | Fact.ERASURE) ? null : Bindings.unify(id, name);
+            if (pair != null) {
+                bind(pair, fact.source(), null, due(combination, chosen, count, isFreed, isShadowed, about), 0, run);
+            }
+            return;
+        }
+        RowId row = key(spelt).row();
+        int introduces = introduces(cell, row, fact.value());
+        boolean isSaid = (introduces == 0 && isEcho(cell, carrier, fact))
+                || (isPlaced && isAlsoUnplaced(cell, chosen, reads, count, spelt));
+        if (isSaid && !isPlaced) {
+            return;
+        }
+        Combination.Due due = due(combination, chosen, count, isFreed, isShadowed, about);
+        if (due != Combination.Due.NOTHING && !isSaid) {
+            RowId parent = head.rule.group() == null ? null : row;
+            Delivery delivery = run.work().mail.to(program.target, parent == null ? row : holder(parent, chosen, reads, count, spelt));
+            if (due == Combination.Due.EVERYTHING) {
+                Derivation next = derive(fact, cell, carrier, chosen, reads, count, combination);
+                next.parent = parent;
+                next.introduces = introduces;
+                delivery.derivations.add(next);
+                context.following().sent(next, row, program.target);
+            }
+            combination.sendEnds(due, delivery, parent);
+        }
+        if (due != Combination.Due.NOTHING && isPlaced) {
+            pairNames(cell, fact.source(), carrier, spelt, slots, due, run);
+        }
+    }
+
+    private static Combination.Due due(
+            Combination combination, Premise[] chosen, int count, boolean isFreed, boolean isShadowed, RowId about) {
+        Combination.Due due = combination.weigh(chosen, count, isFreed, about);
+        if (!isShadowed || due == Combination.Due.NOTHING) {
+            return due;
+        }
+        return combination.hasFreshPremise() ? Combination.Due.NOTHING : due == Combination.Due.EVERYTHING ? Combination.Due.ALL_ENDS : due;
+    }
+
+    /** Whether the conditions hold. It forgets what it had worked out for other structural premises. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean holds(Premise[] chosen, Program.Read[] reads, int count, Value[] slots, boolean isPlaced) {
+        int found = 0;
+        boolean isSame = !isPlaced;
+        for (int i = 0; i < count; i++) {
+            if (reads[i].isStructural()) {
+                isSame &= structural[found] == chosen[i];
+                structural[found++] = chosen[i];
+            }
+        }
+        if (!isSame || found != structuralCount) {
+            holds = program.holds(slots);
+            key = null;
+            childRow = null;
+            shared = null;
+            fingerprint = 0;
+        }
+        structuralCount = isPlaced ? -1 : found;
+        return holds;
+    }
+
+    /** The slots as the premises spell them. */
+    private Value[] spell(Program.Cell cell, Premise carrier, Premise[] chosen, Program.Read[] reads, int count) {
+        Value[] spelt = program.constants.clone();
+        int first = cell.reads[cell.carrier].atom();
+        for (int turn = -1; turn < program.body.atoms().size(); turn++) {
+            int atom = turn < 0 ? first : turn;
+            List<Integer> slots = program.body.atoms().get(atom).key();
+            for (int i = 0; i < count; i++) {
+                boolean spellsKey = atom == first ? chosen[i] == carrier : reads[i].atom() == atom && reads[i].slot() < 0;
+                for (int position = 0; spellsKey && position < slots.size(); position++) {
+                    spellSlot(spelt, slots.get(position), chosen[i].spelt().key().get(position));
+                }
+            }
+            for (Rule.Read read : cell.rule.reads()) {
+                for (int i = 0; i < count && read.atom() == atom && read.slot() >= 0; i++) {
+                    if (reads[i].atom() == atom && reads[i].column() == read.column()) {
+                        spellSlot(spelt, read.slot(), chosen[i].fact().value());
+                    }
+                }
+            }
+        }
+        return spelt;
+    }
+
+    private void spellSlot(Value[] spelt, int slot, Value value) {
+        if (spelt[slot] == null && !program.bind(spelt, slot, value)) {
+            spelt[slot] = value;
+        }
+    }
+
+    /** Whether the same facts match where they are spelt, and so give this conclusion without any binding. */
+    private boolean isAlsoUnplaced(Program.Cell cell, Premise[] chosen, Program.Read[] reads, int count, Value[] spelt) {
+        for (int i = 0; i < count; i++) {
+            List<Integer> slots = program.body.atoms().get(reads[i].atom()).key();
+            for (int position = 0; position < slots.size(); position++) {
+                if (!program.bind(spelt, slots.get(position), chosen[i].spelt().key().get(position))) {
+                    return false;
+                }
+            }
+            if (reads[i].slot() >= 0 && !program.bind(spelt, reads[i].slot(), chosen[i].fact().value())) {
+                return false;
+            }
+        }
+        return program.holds(spelt);
+    }
+
+    private @Nullable Fact fact(Relation table, Program.Cell cell, Fact carrier, Premise[] chosen, int count, Value[] spelt) {
+        Rule rule = head.rule;
+        boolean restates = (cell.flags & Fact.RESTATED) != 0 && !carrier.is(Fact.PATCH);
+        Stamp source = restates ? carrier.reference() : carrier.source();
+        if (context.policy().distrusts(table, source) || !isWanted(spelt)) {
+            return null;
+        }
+        int depth = 0;
+        boolean hasFailed = false;
+        for (int i = 0; i < count; i++) {
+            depth = Math.max(depth, chosen[i].fact().depth());
+            hasFailed |= chosen[i].fact().is(Fact.FAILED);
+        }
+        depth += rule.toll().forMatch(spelt);
+        int column = cell.rule.column();
+        Value value = hasFailed ? null : evaluate(cell.rule.term(), spelt);
+        boolean isErasure = carrier.is(Fact.ERASURE);
+        if ((value instanceof Value.Null && (isErasure || carrier.is(Fact.STOPGAP))) || (value == null && isErasure)) {
+            return null;
+        }
+        Value failure = column == Relation.EXISTS && !isErasure ? key(spelt).failure() : null;
+        failure = failure == null && value == null ? rule.failure(context.catalogue()) : failure;
+        boolean converts = cell.rule.converts() || source.origin() == program.target;
+        int conversions = carrier.conversions() + (converts ? 1 : 0);
+        boolean isEcho = depth > 0 && (column == Relation.EXISTS || cell.rule.isStopgap()) && rule.echoes().contains(source.origin());
+        if (isEcho || depth > Rule.MAX_DEPTH || conversions > Fact.MAX_CONVERSIONS) {
+            context.stops().add(program.mapping);
+            return null;
+        }
+        int flags = (carrier.flags() & ~(Fact.STOPGAP | Fact.FAILED)) | cell.flags | (failure != null ? Fact.FAILED : 0);
+        return new Fact(column, failure != null ? failure : requireNonNull(value), source, carrier.reference(), flags, conversions, depth);
+    }
+
+    /** Whether a rule for a placeholder parent has a placeholder to make one for. */
+    private boolean isWanted(Value[] spelt) {
+        List<Term> terms = head.rule.ifPlaceholder();
+        for (int i = 0; i < terms.size(); i++) {
+            if (evaluate(terms.get(i), spelt) instanceof Value.Placeholder) {
+                return true;
+            }
+        }
+        return terms.isEmpty();
+    }
+
+    private Key key(Value[] spelt) {
+        key = key == null ? key(head.rule, spelt) : key;
+        return key;
+    }
+
+    private Key key(Rule rule, Value[] spelt) {
+        Value[] values = new Value[rule.key().size()];
+        Value failure = null;
+        for (int i = 0; i < values.length; i++) {
+            Value value = evaluate(rule.key().get(i), spelt);
+            if (value == null || value instanceof Value.Null) {
+                failure = value == null ? rule.failure(context.catalogue()) : failure == null ? Value.NULL : failure;
+                List<Value> arguments = Term.slotsOf(rule.key()).stream().map(slot -> spelt[slot]).toList();
+                value = context.names().name(Names.Sort.LOOSE, rule.id(), arguments);
+            }
+            values[i] = value;
+        }
+        return new Key(RowId.of(requireNonNull(rule.target()), List.of(values)), failure);
+    }
+
+    /** Matches that start from the same entries have the same holder, whichever neighbour sends them. */
+    private RowId holder(RowId parent, Premise[] chosen, Program.Read[] reads, int count, Value[] spelt) {
+        Program.Head child = head.child;
+        if (child != null) {
+            childRow = childRow == null ? key(child.rule, spelt).row() : childRow;
+            return childRow;
+        }
+        long sum = 0;
+        int lastAtom = -1;
+        for (int i = 0; i < count; i++) {
+            if (reads[i].atom() != lastAtom && head.varying.get(reads[i].atom())) {
+                sum += Tokens.writeOf(chosen[i].derivation.root());
+            }
+            lastAtom = reads[i].atom();
+        }
+        return holder(parent, sum);
+    }
+
+    private static RowId holder(RowId parent, long roots) {
+        return new RowId(RowId.Kind.HOLDER, 0, List.of(new Value.Int(Tokens.mix(parent.fingerprint(), roots))));
+    }
+
+    private int introduces(Program.Cell cell, RowId row, Value value) {
+        int bits = cell.copies && Names.isBindable(value) ? 1 : 0;
+        for (int i = 0; i < row.key().size() && i < Integer.SIZE - 2; i++) {
+            bits |= Names.isBindable(row.key().get(i)) && !head.rule.key().get(i).converts() ? 2 << i : 0;
+        }
+        return program.target == context.policy().self() ? 0 : bits;
+    }
+
+    /** Whether the carrier was made from the very cell that this would go to, where something better is as long as this lives. */
+    private boolean isEcho(Program.Cell cell, Premise carrier, Fact fact) {
+        Derivation from = carrier.derivation;
+        boolean isStopgap = cell.rule.isStopgap();
+        if (from.echo == 0 || from.sender != program.target || !keepsFamily(from.fact, fact, isStopgap)) {
+            return false;
+        }
+        fingerprint = fingerprint == 0 ? requireNonNull(key).row().fingerprint() : fingerprint;
+        return from.echo == Tokens.of(fingerprint, isStopgap ? Relation.EXISTS : fact.column());
+    }
+
+    private static boolean keepsFamily(Fact carrier, Fact fact, boolean ignoresKind) {
+        return carrier.source().equals(fact.source()) && (ignoresKind || ((carrier.flags() ^ fact.flags()) & Fact.KIND) == 0);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private Derivation derive(
+            Fact fact, Program.Cell cell, Premise carrier, Premise[] chosen, Program.Read[] reads, int count, Combination combination) {
+        long[] common = shared;
+        if (common == null) {
+            hash = head.hash;
+            for (int i = 0; i < count; i++) {
+                if (reads[i].isStructural()) {
+                    hash = Tokens.mix(hash, chosen[i].hash());
+                    combination.add(chosen[i], Tokens.NONE);
+                }
+            }
+            common = combination.take();
+            shared = common;
+        }
+        long own = hash;
+        long existence = 0;
+        combination.add(carrier.derivation.root());
+        for (int i = 0; i < count; i++) {
+            if (reads[i].slot() < 0) {
+                existence = Tokens.mix(chosen[i].hash(), reads[i].atom());
+            } else if (!reads[i].isStructural()) {
+                // A cell that came with its row adds nothing, so the cells of a firing have one hash all along their way.
+                long cellHash = Tokens.mix(chosen[i].hash(), reads[i].atom());
+                own = cellHash == existence ? own : Tokens.mix(Tokens.mix(own, cellHash), i);
+                combination.add(chosen[i], common);
+            }
+        }
+        Derivation next = new Derivation(
+                fact, Tokens.of(own, fact.column()), combination.born(), common, combination.take(), combination.needs());
+        next.route = route(carrier.derivation.route);
+        Program.Read read = cell.reads[cell.carrier];
+        if (program.mayEcho[read.atom()] && carrier.derivation.spelt == null && keepsFamily(carrier.fact(), fact, false) && isTold(read.atom(), carrier.row.id)) {
+            next.echo = Tokens.of(carrier.row.fingerprint(), read.column());
+        }
+        return next;
+    }
+
+    /** A hash of a row may leave only if its key does anyway. */
+    private boolean isTold(int atom, RowId row) {
+        List<Integer> slots = program.body.atoms().get(atom).key();
+        for (int i = 0; i < slots.size(); i++) {
+            if (!program.told.get(slots.get(i)) && row.key().get(i).isReal()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int[] route(int[] before) {
+        if (!Arrays.equals(before, routeBefore)) {
+            routeBefore = before;
+            route = Arrays.copyOf(before, before.length + 1);
+            route[before.length] = program.mapping;
+        }
+        return route;
+    }
+
+    /** What is made from a placeholder is the same as what is made from its binding. */
+    private void pairNames(Program.Cell cell, Stamp source, Premise carrier, Value[] spelt, Value[] slots, Combination.Due due, Firing.Run run) {
+        List<Term> terms = new ArrayList<>(head.rule.key());
+        terms.add(cell.rule.term());
+        for (int i = 0; i < terms.size(); i++) {
+            Term term = terms.get(i);
+            Bindings.Pair pair = term.converts() ? Bindings.unify(evaluate(term, spelt), evaluate(term, slots)) : null;
+            if (pair != null) {
+                bind(pair, source, carrier.derivation, due, (long) i << Integer.SIZE | (cell.rule.column() + 1), run);
+            }
+        }
+    }
+
+    /** With a carrier, it is one of many matches that may give the binding. */
+    private void bind(Bindings.Pair pair, Stamp source, @Nullable Derivation carrier, Combination.Due due, long step, Firing.Run run) {
+        if (due == Combination.Due.NOTHING) {
+            return;
+        }
+        RowId alias = RowId.alias(pair.high());
+        RowId parent = carrier == null ? null : alias;
+        Delivery delivery = run.work().mail.to(program.target, carrier == null ? alias : holder(alias, Tokens.writeOf(carrier.root())));
+        if (due == Combination.Due.EVERYTHING) {
+            Derivation next = run.combination().conclude(Fact.binding(pair.low(), source), Tokens.mix(head.hash, step));
+            next.parent = parent;
+            next.route = carrier == null ? next.route : route(carrier.route);
+            delivery.derivations.add(next);
+        }
+        run.combination().sendEnds(due, delivery, parent);
+    }
+
+    private @Nullable Value evaluate(Term term, Value[] slots) {
+        try {
+            return term.evaluate(slots, context.names());
+        } catch (ValueException e) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package org.crosswalk.exchange;
+
+/** A fact as it competes in a cell. */
+public interface Contender {
+    Fact fact();
+
+    /** The fact's value, or what a binding has put in its place. */
+    Value value();
+
+    /** The row in which the fact is spelt. */
+    RowId spelt();
+
+    /** Whether it stands among these, which may include the facts of its row's existence. */
+    default boolean standsAmong(List<? extends Contender> others) {
+        for (int i = 0; fact().conversions() > 0 && i < others.size(); i++) {
+            Contender other = others.get(i);
+            if (other.fact().conversions() < fact().conversions()
+                    && other.fact().outranks(fact(), other.spelt().equals(spelt()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Whether it is a patch of an earlier row with this key than the one whose existence is among these. */
+    default boolean isStaleAmong(List<? extends Contender> others) {
+        boolean isStale = false;
+        for (int i = 0; fact().is(Fact.PATCH) && i < others.size(); i++) {
+            Fact other = others.get(i).fact();
+            if (other.column() == Relation.EXISTS) {
+                if (!fact().reference().isBefore(other.source())) {
+                    return false;
+                }
+                isStale = true;
+            }
+        }
+        return isStale;
+    }
+}

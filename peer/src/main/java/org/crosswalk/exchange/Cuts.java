@@ -1,0 +1,98 @@
+package org.crosswalk.exchange;
+
+/** Ends the derivations that this peer's own markers cut, and makes them anew where an undo has lifted that. */
+final class Cuts {
+    private final Rows rows;
+    private final Index index;
+    private final Picker picker;
+
+    Cuts(Rows rows, Index index, Picker picker) {
+        this.rows = rows;
+        this.index = index;
+        this.picker = picker;
+    }
+
+    /** Adds a transaction's markers for one row, and applies them to all that has come for it. */
+    void add(Row row, List<Marker> markers, Work work) {
+        if (markers.stream().anyMatch(Marker::isUndo)) {
+            rows.thaw(row);
+        }
+        rows.thaw(row, work.carrier);
+        for (Marker marker : markers) {
+            row.markers = row.markers.contains(marker) ? row.markers : Row.plus(row.markers, marker);
+        }
+        work.arrived(row);
+        boolean isGathered = false;
+        for (Derivation next : List.copyOf(row.derivations)) {
+            if (next.isAtHome() && concerns(markers, next)) {
+                isGathered |= next.is(Derivation.COPY);
+                apply(row, row, next, work);
+            }
+        }
+        if (isGathered) {
+            index.findHolders(row.id, 0, id -> {
+                Row holder = rows.get(id);
+                rows.thaw(holder, markers.stream().anyMatch(Marker::isUndo) ? Stamp.FIRST : work.carrier);
+                for (Derivation next : List.copyOf(holder.derivations)) {
+                    if (row.id.equals(next.parent) && concerns(markers, next)) {
+                        apply(row, holder, next, work);
+                    }
+                }
+                return true;
+            });
+        }
+    }
+
+    /** Applies the markers of a row to a derivation for it. Doing so again changes nothing. */
+    void apply(Row row, Row keeper, Derivation derivation, Work work) {
+        if (derivation.is(Derivation.COPY | Derivation.REVIVED) || derivation.spelt != null) {
+            return;
+        }
+        rows.thawCuts(row, derivation.fact.source());
+        if (row.markers.isEmpty()) {
+            return;
+        }
+        List<Marker> cutting = row.markers.stream()
+                .filter(marker -> marker.cuts(derivation.fact))
+                .sorted(Comparator.comparing(Marker::at))
+                .toList();
+        long token = derivation.token;
+        for (int i = 0; i < cutting.size(); ) {
+            Marker first = cutting.get(i);
+            Stamp[] needs = work.with(new Stamp[] {first.at()});
+            work.add(keeper, new End(token, Time.of(first.at()), 0, first.at(), first.edit(), needs));
+            Stamp lifted = first.at();
+            for (; i < cutting.size() && !lifted.isBefore(cutting.get(i).at()); i++) {
+                lifted = lifted.max(cutting.get(i).liftedAt(row.markers));
+            }
+            if (lifted.equals(Stamp.LAST)) {
+                return;
+            }
+            token = Tokens.of(Tokens.mix(derivation.token, lifted), derivation.fact.column());
+            revive(keeper, derivation, token, lifted, work);
+        }
+    }
+
+    private void revive(Row keeper, Derivation cut, long token, Stamp undo, Work work) {
+        Derivation known = keeper.find(token, cut.parent);
+        if (known != null) {
+            known.inventory = cut.inventory;
+            return;
+        }
+        Stamp[] needs = work.marks.union(work.with(cut.needs), new Stamp[] {undo});
+        Derivation revived = cut.copy(token, cut.born.max(Time.of(undo)), needs);
+        revived.parent = cut.parent;
+        revived.state = Derivation.REVIVED | (cut.state & (Derivation.LOGGED | Derivation.LOCAL));
+        revived.isNew = true;
+        picker.add(keeper, revived, work);
+    }
+
+    private static boolean concerns(List<Marker> markers, Derivation derivation) {
+        for (Marker marker : markers) {
+            if (marker.column() == derivation.fact.column() && (marker.isUndo() || marker.cuts(derivation.fact))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

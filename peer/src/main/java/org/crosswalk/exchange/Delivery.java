@@ -1,0 +1,57 @@
+package org.crosswalk.exchange;
+
+/** The items for one row. A child comes with the derivations of its gathered parents, which it keeps for them. */
+public final class Delivery {
+    final RowId row;
+    final List<Derivation> derivations = new ArrayList<>();
+    List<End> ends = List.of();
+
+    /** The gathered rows that the ends are meant for too. */
+    List<RowId> parents = List.of();
+
+    Delivery(RowId row) {
+        this.row = row;
+    }
+
+    public RowId row() {
+        return row;
+    }
+
+    public List<Derivation> derivations() {
+        return derivations;
+    }
+
+    public List<End> ends() {
+        return ends;
+    }
+
+    public List<RowId> parents() {
+        return parents;
+    }
+
+    /** Visits the transactions that its items need, some perhaps twice. */
+    public void forEachNeed(Consumer<Stamp> action) {
+        Stamp[] last = Marks.NO_NEEDS;
+        for (int i = 0; i < derivations.size() + ends.size(); i++) {
+            Stamp[] needs = i < derivations.size() ? derivations.get(i).needs : ends.get(i - derivations.size()).needs;
+            if (!Arrays.equals(needs, last)) {
+                for (Stamp need : needs) {
+                    action.accept(need);
+                }
+            }
+            last = needs;
+        }
+    }
+
+    void add(End end, @Nullable RowId parent) {
+        if (parent != null && !parents.contains(parent)) {
+            parents = Row.plus(parents, parent);
+        }
+        for (int i = 0; i < ends.size(); i++) {
+            if (ends.get(i).saysSame(end) && Arrays.equals(ends.get(i).needs, end.needs)) {
+                return;
+            }
+        }
+        ends = Row.plus(ends, end);
+    }
+}

@@ -1,0 +1,89 @@
+package org.crosswalk.exchange;
+
+/**
+ * Says when a token stops. It ends all that rests on the token in the row that it is sent to, whoever sent that, so a cycle
+ * cannot support itself and an absent neighbour's copy dies too.
+ */
+public final class End {
+    static final int VISIBLE = 1;
+
+    /** It is of an own transaction that shows, and whose effects have yet to come back from the neighbours. */
+    static final int EARLY = 2;
+
+    /** As {@link Derivation#RETURNED}. */
+    static final int RETURNED = 4;
+
+    final long token;
+    final Time time;
+
+    /** 0 for a cut, which is final. Of a verdict's ends only the highest version counts. */
+    final long version;
+
+    /** The first transaction whose outcome it changes, which for a revision may be before its time. */
+    final Stamp from;
+
+    /** The token of the edit that made a cut; else that of the end itself. */
+    final long edit;
+
+    Stamp[] needs;
+    int state;
+
+    /** When it came, by this process's count. */
+    long addedAt;
+
+    End(long token, Time time, long version, Stamp from, long edit, Stamp[] needs) {
+        this.token = token;
+        this.time = time;
+        this.version = version;
+        this.from = from;
+        this.edit = edit;
+        this.needs = needs;
+    }
+
+    End needing(Stamp[] otherNeeds) {
+        return new End(token, time, version, from, edit, otherNeeds);
+    }
+
+    public long edit() {
+        return edit;
+    }
+
+    public List<Stamp> needs() {
+        return Arrays.asList(needs);
+    }
+
+    boolean saysSame(End other) {
+        return token == other.token && version == other.version && time.equals(other.time);
+    }
+
+    boolean revises(End other) {
+        return token == other.token && other.version != 0 && version > other.version;
+    }
+
+    /** The earliest of these ends that had come by then and was not revised, or null. */
+    static @Nullable End deciding(List<End> ends, long addedBy) {
+        End first = null;
+        for (int i = 0; i < ends.size(); i++) {
+            End end = ends.get(i);
+            if (end.addedAt <= addedBy && !end.isRevisedAmong(ends, addedBy)) {
+                int order = first == null ? -1 : end.time.compareTo(first.time);
+                first = first == null || order < 0 || (order == 0 && end.needs.length < first.needs.length) ? end : first;
+            }
+        }
+        return first;
+    }
+
+    static Time death(List<End> ends) {
+        End first = ends.isEmpty() ? null : deciding(ends, Long.MAX_VALUE);
+        return first == null ? Time.NEVER : first.time;
+    }
+
+    private boolean isRevisedAmong(List<End> ends, long addedBy) {
+        for (int i = 0; version != 0 && i < ends.size(); i++) {
+            if (ends.get(i).addedAt <= addedBy && ends.get(i).revises(this)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

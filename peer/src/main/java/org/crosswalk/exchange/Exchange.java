@@ -1,0 +1,270 @@
+package org.crosswalk.exchange;
+
+/**
+ * One peer's exchange. It runs ahead on all that has arrived, and says which transactions its results have relied on. Whether
+ * they show is decided elsewhere.
+ */
+public final class Exchange {
+    /** What a peer's core works with. */
+    public record Parts(Catalogue catalogue, Batch batch, Rows rows, Index index, Policy policy, Marks marks) {}
+
+    /** The carrier may show only with this other transaction, because of what was done for that row. */
+    public record Reliance(Stamp on, RowId row) {}
+
+    /**
+     * What has come of one piece of work.
+     *
+     * @param outgoing by the id of the neighbour
+     * @param arrivals the rows that have something new for the reader
+     */
+    public record Result(Map<Integer, List<Delivery>> outgoing, Set<Reliance> reliances, List<RowId> arrivals) {}
+
+    private final Parts parts;
+    private final Rows rows;
+    private final int self;
+    private final Picker picker;
+    private final Verdicts verdicts;
+    private final Cuts cuts;
+    private final Bindings bindings;
+    private final Following following;
+    private final Stops stops;
+    private final Sightings sightings;
+    private final Scouts scouts;
+    private final List<Firing> firings;
+    private final Triggers local;
+    private final Triggers remote;
+    private long count;
+    private boolean isMuted;
+
+    public Exchange(String name, Parts parts, Plan plan, Names names, byte[] peerKey) {
+        this.parts = parts;
+        rows = parts.rows();
+        self = parts.policy().self();
+        List<Program> programs = Program.of(plan, parts.catalogue(), name);
+        verdicts = new Verdicts(parts, programs, plan.distinctions(), peerKey);
+        picker = new Picker(rows, parts.index(), verdicts::changed);
+        cuts = new Cuts(rows, parts.index(), picker);
+        bindings = new Bindings(parts, plan);
+        following = new Following(parts, picker, bindings);
+        stops = new Stops(parts.batch());
+        sightings = new Sightings(parts.batch(), names);
+        scouts = new Scouts(name, parts, plan.identifiers(), sightings);
+        Conclusions.Context context = new Conclusions.Context(parts.catalogue(), names, parts.policy(), stops, following);
+        firings = programs.stream().map(program -> new Firing(program, rows, parts.index(), context)).toList();
+        local = triggers(target -> target == self);
+        remote = triggers(target -> target != self);
+    }
+
+    public Sightings sightings() {
+        return sightings;
+    }
+
+    /** The mappings at which the chase was stopped. */
+    public List<String> stopped() {
+        return stops.mappings().stream()
+                .filter(parts.catalogue()::hasMapping)
+                .map(id -> parts.catalogue().mapping(id).name())
+                .sorted()
+                .toList();
+    }
+
+    /** While a peer gathers its rows again it makes nothing for its neighbours, who get it all in an {@link Inventory}. */
+    public void setMuted(boolean muted) {
+        isMuted = muted;
+    }
+
+    /** Takes in an own transaction. The carrier is that transaction, unless its log is being read again. */
+    public Result commit(Transaction transaction, Stamp carrier) {
+        Work work = begin(carrier, true);
+        Stamp stamp = transaction.stamp();
+        Stamp[] needs = work.with(new Stamp[] {stamp});
+        int position = 0;
+        for (Transaction.Write write : transaction.writes()) {
+            Row row = rows.get(write.row());
+            List<Marker> markers = List.of();
+            if (carrier.equals(stamp) && !row.derivations.isEmpty()) {
+                relyOnEarlier(row, write, work);
+            }
+            for (Entry entry : write.entries()) {
+                long edit = Tokens.ofEdit(stamp, position, write.hint(), entry.column());
+                if (entry.isMarker()) {
+                    markers = Row.plus(markers, new Marker(entry.column(), entry.reference(), stamp, entry.kind() == Entry.Kind.UNDO, edit));
+                }
+                if (entry.travels()) {
+                    long token = entry.isMarker() ? Tokens.of(Tokens.mix(Tokens.mix(edit, entry.reference()), entry.value().hashCode()), entry.column()) : edit;
+                    Derivation logged = new Derivation(entry.fact(stamp), token, Time.of(stamp), Tokens.NONE, Tokens.NONE, needs);
+                    logged.state = Derivation.LOGGED | Derivation.LOCAL;
+                    accept(row, logged, work);
+                }
+            }
+            if (!markers.isEmpty()) {
+                cuts.add(row, markers, work);
+            }
+            position++;
+        }
+        return finish(work);
+    }
+
+    /** Takes in a neighbour's items. They may have come before, and in any order. */
+    public Result receive(Stamp carrier, int sender, int inventory, List<Delivery> deliveries) {
+        Work work = begin(carrier, carrier.isRepair() || isMuted);
+        work.isReturn = parts.policy().isOwn(carrier);
+        for (Delivery delivery : deliveries) {
+            for (Derivation next : delivery.derivations) {
+                next.sender = sender;
+                next.inventory = inventory;
+                next.state = 0;
+                next.needs = work.with(next.needs);
+            }
+            delivery.ends.forEach(end -> end.needs = work.with(end.needs));
+            deliver(delivery, work);
+        }
+        return finish(work);
+    }
+
+    public Inventory inventory() {
+        return new Inventory(this, parts, following, scouts);
+    }
+
+    public Tracer tracer() {
+        return new Tracer(this, parts, firings.stream().map(firing -> firing.program).toList());
+    }
+
+    Triggers triggers(IntPredicate isTarget) {
+        return new Triggers(firings.stream().filter(firing -> isTarget.test(firing.program.target)).toList(), rows);
+    }
+
+    Work begin(Stamp carrier, boolean avoidsReliance) {
+        return new Work(carrier, avoidsReliance, count, parts.marks(), rows);
+    }
+
+    /** Ends work whose results are only looked at. */
+    Map<Integer, List<Delivery>> abandon(Work work) {
+        following.forget();
+        work.close();
+        return work.mail.takeAll();
+    }
+
+    /** Takes all steps at this peer until nothing changes, and only then makes what goes to the neighbours. */
+    Result finish(Work work) {
+        long since = work.startedAt;
+        do {
+            for (settle(work); !work.stirred.isEmpty(); settle(work)) {
+                Firing.Run run = new Firing.Run(work, since, true);
+                since = work.count();
+                takeLocalSteps(run);
+            }
+        } while (verdicts.reviseEarliest(work));
+        Firing.Run run = new Firing.Run(work, work.startedAt, false);
+        List<RowId> arrivals = new ArrayList<>(work.changes.size());
+        for (Change change : work.changes) {
+            Row row = change.row;
+            if (change.forRemote != 0 && row.id.isOfTable()) {
+                scouts.follow(row, work.startedAt, work.mail);
+                if (!isMuted) {
+                    remote.fire(row, change.forRemote, change.since, run);
+                }
+            } else if (change.forRemote != 0 && !isMuted) {
+                following.send(row, run, _ -> true);
+            }
+            if (change.hasArrivals) {
+                arrivals.add(row.id);
+            }
+        }
+        following.introduce(work);
+        work.close();
+        count = work.count();
+        Map<Integer, List<Delivery>> outgoing = work.mail.takeAll();
+        return new Result(isMuted ? Map.of() : outgoing, work.reliances, arrivals);
+    }
+
+    private void settle(Work work) {
+        for (Change change = work.unsettled.poll(); change != null; change = work.unsettled.poll()) {
+            following.settle(change, work);
+            picker.settle(change, work);
+        }
+    }
+
+    private void takeLocalSteps(Firing.Run run) {
+        Work work = run.work();
+        List<Change> round = new ArrayList<>(work.stirred);
+        work.stirred.clear();
+        for (Change change : round) {
+            change.inRound = change.forLocal;
+            change.forLocal = 0;
+        }
+        for (Change change : round) {
+            bindings.follow(change, run);
+            if (change.row.id.kind() == RowId.Kind.ALIAS) {
+                following.accept(change.row, run);
+            } else if (change.row.id.isOfTable() && !local.isEmpty()) {
+                local.fire(change.row, change.inRound, change.since, run);
+            }
+        }
+        for (Change change : round) {
+            change.inRound = 0;
+        }
+        deliverLocal(work);
+    }
+
+    void deliverLocal(Work work) {
+        for (Delivery delivery : work.mail.take(self)) {
+            for (Derivation next : delivery.derivations) {
+                next.state = Derivation.LOCAL;
+            }
+            deliver(delivery, work);
+        }
+    }
+
+    private void deliver(Delivery delivery, Work work) {
+        if (delivery.row.kind() == RowId.Kind.SCOUT) {
+            scouts.hear(delivery.row, work.mail);
+            return;
+        }
+        Row row = rows.get(delivery.row);
+        for (End end : delivery.ends) {
+            work.add(row, end);
+            for (RowId id : delivery.parents) {
+                Row parent = rows.get(id);
+                rows.thaw(parent, end.from);
+                if (parent.derivations.stream().anyMatch(any -> any.restsOn(end.token))) {
+                    work.add(parent, end.needing(end.needs));
+                }
+            }
+        }
+        for (int i = 0; i < delivery.derivations.size(); i++) {
+            accept(row, delivery.derivations.get(i), work);
+        }
+    }
+
+    private void accept(Row row, Derivation next, Work work) {
+        rows.thaw(row, next.born.stamp());
+        Derivation known = row.find(next.token, next.parent);
+        if (known == null) {
+            next.isNew = true;
+            picker.add(row, next, work);
+        } else {
+            if (!work.carrier.isRepair()) {
+                work.rely(work.marks.without(known.needs, next.needs), row.id);
+            }
+            Inventory.tick(row, known, next.inventory, parts, work);
+        }
+        cuts.apply(next.parent == null ? row : rows.get(next.parent), row, known == null ? next : known, work);
+    }
+
+    /** An origin's transactions keep their order in each cell, and come after the insert of the row. */
+    private void relyOnEarlier(Row row, Transaction.Write write, Work work) {
+        Map<Integer, Stamp> latest = new HashMap<>();
+        for (Derivation earlier : row.derivations) {
+            if (earlier.isLogged()) {
+                latest.merge(earlier.fact.column(), earlier.born.stamp(), Stamp::max);
+            }
+        }
+        row.markers.forEach(marker -> latest.merge(marker.column(), marker.at(), Stamp::max));
+        latest.forEach((column, stamp) -> {
+            if (column == Relation.EXISTS || write.entries().stream().anyMatch(entry -> entry.column() == column)) {
+                work.rely(new Stamp[] {stamp}, row.id);
+            }
+        });
+    }
+}

@@ -1,0 +1,288 @@
+package org.crosswalk.exchange;
+
+/**
+ * Runs one program on the matches of a changed row. For each cell of each head it goes through the combinations of premises, and
+ * hands those on that have something due.
+ *
+ * <p>A premise is left out if an earlier candidate <em>shadows</em> it: gives the same conclusion for at least as long, and for
+ * every reader. The derivations of a parent that the child has brought come first, so a child rests on no other child.
+ */
+final class Firing implements Matcher.Sink {
+    private enum Mode {
+        PLAIN,
+        PATCH,
+        ERASURE
+    }
+
+    private enum Shadow {
+        NONE,
+        /** One has just ended. */
+        LIFTED,
+        /** Only given this candidate's own birth, needs and ends. */
+        WEAK,
+        /** And so is any other derivation of its fact. */
+        STRONG
+    }
+
+    final Program program;
+    private final Rows store;
+    private final Matcher matcher;
+    private final Conclusions conclusions;
+    private final List<List<Premise>> lists = new ArrayList<>();
+    private final boolean[] isListed;
+    private final Premise[] chosen;
+    private final Program.Read[] chosenFor;
+
+    private Row[] rows = {};
+    private Value[] slots = {};
+    private Run run;
+    private int trigger;
+    private boolean hasFreshEnd;
+
+    /**
+     * One pass over changed rows.
+     *
+     * @param since what has a later count is fresh
+     * @param isLocal whether it is a round of the steps at this peer
+     */
+    record Run(Work work, long since, boolean isLocal, Combination combination) {
+        Run(Work work, long since, boolean isLocal) {
+            this(work, since, isLocal, new Combination(work, since));
+        }
+
+        long changed(Row row) {
+            Change change = row.change;
+            return change == null ? 0 : isLocal ? change.inRound : change.forRemote;
+        }
+    }
+
+    @SuppressWarnings("NullAway") // Each call begins by setting the run.
+    Firing(Program program, Rows store, Index index, Conclusions.Context context) {
+        this.program = program;
+        this.store = store;
+        matcher = new Matcher(program, store, index, this);
+        conclusions = new Conclusions(program, context);
+        isListed = new boolean[program.listCount()];
+        for (int i = 0; i < isListed.length; i++) {
+            lists.add(new ArrayList<>(2));
+        }
+        int most = Arrays.stream(program.heads)
+                .flatMap(head -> Arrays.stream(head.cells))
+                .mapToInt(cell -> cell.reads.length)
+                .max()
+                .orElse(0);
+        chosen = new Premise[most];
+        chosenFor = new Program.Read[most];
+    }
+
+    void fire(Row row, int atom, Stamp since, Run current) {
+        run = current;
+        trigger = atom;
+        matcher.from(row, atom, since);
+    }
+
+    @Override
+    public void match(Row[] matched, Value[] bound) {
+        for (int atom = 0; atom < trigger; atom++) {
+            if ((run.changed(matched[atom]) & program.columns[atom]) != 0) {
+                // That row finds this match too.
+                return;
+            }
+        }
+        rows = matched;
+        slots = bound;
+        Arrays.fill(isListed, false);
+        for (Program.Head head : program.heads) {
+            conclusions.begin(head);
+            for (Program.Cell cell : head.cells) {
+                fire(head, cell);
+            }
+        }
+    }
+
+    private void fire(Program.Head head, Program.Cell cell) {
+        int kinds = 0;
+        boolean isPlain = false;
+        for (Premise carrier : candidates(cell.reads[cell.carrier])) {
+            isPlain |= !carrier.fact().is(Fact.PATCH);
+            kinds |= carrier.fact().is(Fact.ERASURE) ? Fact.ERASURE : carrier.fact().flags() & Fact.PATCH;
+        }
+        boolean isFresh = false;
+        hasFreshEnd = false;
+        for (int i = 0; i < cell.reads.length && (isPlain || kinds != 0); i++) {
+            List<Premise> candidates = candidates(cell.reads[i]);
+            for (int k = 0; k < candidates.size(); k++) {
+                isFresh |= candidates.get(k).isFresh;
+                hasFreshEnd |= candidates.get(k).hasFreshEnd;
+            }
+        }
+        if (!isFresh && !hasFreshEnd) {
+            return;
+        }
+        if (isPlain) {
+            choose(cell, Mode.PLAIN, 0, 0, Shadow.NONE);
+        }
+        if ((kinds & Fact.PATCH) != 0) {
+            choose(cell, Mode.PATCH, 0, 0, Shadow.NONE);
+        }
+        boolean isOfExistence = cell.reads[cell.carrier].column() == Relation.EXISTS;
+        if ((kinds & Fact.ERASURE) != 0 && (!isOfExistence || (cell.rule.column() == Relation.EXISTS && head.rule.erases()))) {
+            choose(cell, Mode.ERASURE, 0, 0, Shadow.NONE);
+        }
+    }
+
+    private List<Premise> candidates(Program.Read read) {
+        List<Premise> found = lists.get(read.list());
+        if (!isListed[read.list()]) {
+            isListed[read.list()] = true;
+            found.clear();
+            Row row = rows[read.atom()];
+            for (int atom = 0; atom < rows.length; atom++) {
+                if (isFirstOther(atom, row)) {
+                    Premise.collect(rows[atom], row, read.column(), read.tests(), run.since(), store, found);
+                }
+            }
+            Premise.collect(row, row, read.column(), read.tests(), run.since(), store, found);
+        }
+        return found;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each row is one object.
+    private boolean isFirstOther(int atom, Row row) {
+        for (int earlier = 0; earlier < atom; earlier++) {
+            if (rows[earlier] == rows[atom]) {
+                return false;
+            }
+        }
+        return rows[atom] != row;
+    }
+
+    /** Chooses a premise for each read from the given one on. {@code worst} is the deepest shadow on those chosen so far. */
+    private void choose(Program.Cell cell, Mode mode, int next, int count, Shadow worst) {
+        if (next == cell.reads.length) {
+            conclusions.draw(
+                    cell, chosen, chosenFor, count, slots, worst == Shadow.LIFTED, isShadowed(worst), rows[trigger].id, run);
+            return;
+        }
+        Program.Read read = cell.reads[next];
+        boolean isCarrier = next == cell.carrier;
+        if (mode != Mode.PLAIN && !isCarrier && read.slot() < 0 && read.atom() == cell.reads[cell.carrier].atom()) {
+            choose(cell, mode, next + 1, count, worst);
+            return;
+        }
+        List<Premise> candidates = candidates(read);
+        Value before = read.slot() < 0 ? null : slots[read.slot()];
+        for (int k = 0; k < candidates.size(); k++) {
+            Premise premise = candidates.get(k);
+            if (!meets(premise, read, isCarrier, mode)
+                    || (read.slot() >= 0 && !program.bind(slots, read.slot(), premise.derivation.value))) {
+                continue;
+            }
+            Shadow shadow = k == 0 ? Shadow.NONE : shadow(candidates, k, read, isCarrier, mode, count);
+            if (shadow != Shadow.STRONG && premise.derivation.is(Derivation.IDLE)) {
+                premise.derivation.state &= ~Derivation.IDLE;
+                store.touch(premise.row);
+            }
+            // What is shadowed now may have been sent before, so its ends still go.
+            if (!isShadowed(shadow) || (hasFreshEnd && !premise.derivation.is(Derivation.IDLE))) {
+                chosen[count] = premise;
+                chosenFor[count] = read;
+                choose(cell, mode, next + 1, count + 1, shadow.compareTo(worst) > 0 ? shadow : worst);
+            }
+            if (read.slot() >= 0) {
+                slots[read.slot()] = before;
+            }
+        }
+    }
+
+    private static boolean isShadowed(Shadow shadow) {
+        return shadow == Shadow.WEAK || shadow == Shadow.STRONG;
+    }
+
+    private static boolean meets(Premise premise, Program.Read read, boolean isCarrier, Mode mode) {
+        Fact fact = premise.fact();
+        if (fact.is(Fact.FAILED) && read.isStructural() && !(isCarrier && read.slot() < 0)) {
+            return false;
+        }
+        if (isCarrier) {
+            return mode == (fact.is(Fact.ERASURE) ? Mode.ERASURE : fact.is(Fact.PATCH) ? Mode.PATCH : Mode.PLAIN);
+        }
+        return !fact.is(Fact.ERASURE) || (mode == Mode.ERASURE && read.slot() < 0);
+    }
+
+    private Shadow shadow(List<Premise> candidates, int k, Program.Read read, boolean isCarrier, Mode mode, int count) {
+        Premise premise = candidates.get(k);
+        Marks marks = run.work().marks;
+        Fact fact = premise.fact();
+        // No derivation of a fact is older than its source, or counts without it.
+        boolean hasSource = isCarrier && !fact.is(Fact.RESTATED);
+        Time born = hasSource ? Time.of(fact.source()) : Time.ALWAYS;
+        Stamp[] needs = hasSource ? new Stamp[] {fact.source()} : Marks.NO_NEEDS;
+        for (int i = 0; i < count; i++) {
+            born = born.max(chosen[i].born);
+            needs = chosen[i].addNeeds(needs, marks);
+        }
+        Shadow deepest = Shadow.NONE;
+        for (int j = 0; j < k && deepest != Shadow.STRONG; j++) {
+            Premise other = candidates.get(j);
+            if (meets(other, read, isCarrier, mode) && givesSame(other, premise, read, isCarrier)) {
+                Shadow shadow = shadow(other, premise, born, needs, count);
+                deepest = shadow.compareTo(deepest) > 0 ? shadow : deepest;
+            }
+        }
+        return deepest;
+    }
+
+    /** How one premise covers another, beside chosen ones with this birth and these needs. */
+    private Shadow shadow(Premise cover, Premise premise, Time born, Stamp[] needs, int count) {
+        Marks marks = run.work().marks;
+        Stamp[] more = cover.addNeeds(needs, marks);
+        Shadow shadow = more.length == needs.length && !born.isBefore(cover.born) ? Shadow.STRONG : Shadow.WEAK;
+        if (shadow == Shadow.WEAK
+                && (born.max(premise.born).isBefore(cover.born) || !marks.areAmong(more, premise.addNeeds(needs, marks)))) {
+            return Shadow.NONE;
+        }
+        boolean endsApart = false;
+        for (End end : cover.ends) {
+            if (isShared(end, count)) {
+                continue;
+            }
+            if (premise.restsOn(end.token)) {
+                shadow = Shadow.WEAK;
+            } else if (end.addedAt <= run.since() && marks.areStable(end.needs)) {
+                return Shadow.NONE;
+            } else {
+                endsApart = true;
+            }
+        }
+        return !endsApart ? shadow : cover.hasFreshEnd && !cover.isFresh ? Shadow.LIFTED : Shadow.NONE;
+    }
+
+    private boolean isShared(End end, int count) {
+        for (int i = 0; i < count; i++) {
+            if (chosen[i].restsOn(end.token)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean givesSame(Premise cover, Premise premise, Program.Read read, boolean isCarrier) {
+        Fact one = cover.fact();
+        Fact other = premise.fact();
+        boolean hasSameValue = cover.derivation.value.equals(premise.derivation.value) && one.value().equals(other.value());
+        boolean isAsGood = isCarrier
+                ? one.dominates(other) && (hasSameValue || (!read.isStructural() && one.conversions() < other.conversions()))
+                : hasSameValue && one.depth() <= other.depth() && one.is(Fact.FAILED) == other.is(Fact.FAILED);
+        if (!isAsGood || (cover.derivation.spelt == null && premise.derivation.spelt == null)) {
+            return isAsGood;
+        }
+        List<Value> key = cover.spelt().key();
+        for (int position = 0; position < key.size(); position++) {
+            if ((read.spelling() & 1 << position) != 0 && !key.get(position).equals(premise.spelt().key().get(position))) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

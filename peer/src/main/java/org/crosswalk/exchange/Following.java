@@ -1,0 +1,211 @@
+package org.crosswalk.exchange;
+
+/**
+ * Once a placeholder has been sent to a neighbour, its bindings follow, for good and in one message a link.
+ *
+ * <p>A late transaction may show that it was sent in vain. The sender cannot tell without remembering every row, so the receiver
+ * decides: it keeps what has followed apart, and counts it from the first birth of a derivation that introduced the placeholder.
+ */
+final class Following {
+    /** The cell of an alias that has the bindings which have followed. Their reference names the sender. */
+    static final int FOLLOWED = 1;
+
+    /** The cell that says from when each neighbour has introduced the placeholder. */
+    private static final int INTRODUCED = 2;
+
+    private static final long STEP = 4;
+
+    private record Name(Value placeholder, int neighbour) {}
+
+    private final Exchange.Parts parts;
+    private final Rows rows;
+    private final Picker picker;
+    private final Bindings bindings;
+    private final Set<Name> sent = new LinkedHashSet<>();
+
+    Following(Exchange.Parts parts, Picker picker, Bindings bindings) {
+        this.parts = parts;
+        this.picker = picker;
+        this.bindings = bindings;
+        rows = parts.rows();
+    }
+
+    /** Takes note of a derivation for a row of a neighbour. */
+    void sent(Derivation derivation, RowId row, int neighbour) {
+        if (derivation.introduces != 0) {
+            names(derivation, row).forEach(name -> sent.add(new Name(name, neighbour)));
+        }
+    }
+
+    void forget() {
+        sent.clear();
+    }
+
+    /** Sends an alias's fresh bindings and ends to the neighbours that have its placeholder. */
+    void send(Row alias, Firing.Run run, IntPredicate isChosen) {
+        for (Row.Introduction introduction : alias.introductions) {
+            if (isChosen.test(introduction.neighbour())) {
+                send(alias, introduction.neighbour(), run);
+            }
+        }
+    }
+
+    /** Sends all bindings of the placeholders that this work is the first to send. */
+    void introduce(Work work) {
+        while (!sent.isEmpty()) {
+            Name name = sent.iterator().next();
+            sent.remove(name);
+            Row alias = rows.get(RowId.alias(name.placeholder()));
+            Row.Introduction earlier = alias.introductions.stream()
+                    .filter(each -> each.neighbour() == name.neighbour())
+                    .findAny()
+                    .orElse(null);
+            if (earlier == null) {
+                alias.introductions = Row.plus(alias.introductions, new Row.Introduction(name.neighbour(), work.carrier));
+                rows.touch(alias);
+                rows.thaw(alias);
+                send(alias, name.neighbour(), new Firing.Run(work, -1, false));
+            } else if (!alias.places.isEmpty()) {
+                work.rely(new Stamp[] {earlier.carrier()}, alias.id);
+            }
+        }
+    }
+
+    private void send(Row alias, int neighbour, Firing.Run run) {
+        Combination combination = run.combination();
+        String peer = parts.catalogue().peer(neighbour);
+        for (Derivation binding : alias.derivations) {
+            boolean isEcho = binding.echo != 0 && binding.sender == neighbour && binding.value.isReal();
+            if (!binding.isPickedFor(Fact.BINDING) || isEcho || !parts.catalogue().hasPeer(neighbour) || parts.policy().distrusts(peer, binding.fact.source())) {
+                continue;
+            }
+            Combination.Due due = combination.weigh(new Premise[] {Premise.carrying(alias, binding, run.since())}, 1, false, alias.id);
+            if (due == Combination.Due.EVERYTHING) {
+                Stamp sender = new Stamp(0, parts.policy().self());
+                Fact fact = new Fact(FOLLOWED, binding.value, binding.fact.source(), sender, 0, 0, 0);
+                run.work().mail.to(neighbour, alias.id).derivations.add(combination.conclude(fact, Tokens.mix(Tokens.mix(STEP, sender), neighbour)));
+                if (Names.isBindable(binding.value)) {
+                    sent.add(new Name(binding.value, neighbour));
+                }
+            }
+            if (due != Combination.Due.NOTHING) {
+                combination.sendEnds(due, run.work().mail.to(neighbour, alias.id), null);
+            }
+        }
+    }
+
+    /** Looks at what a row has got from neighbours, before the picker does. */
+    void settle(Change change, Work work) {
+        Row row = change.row;
+        for (int i = 0; i < row.derivations.size(); i++) {
+            Derivation next = row.derivations.get(i);
+            if (next.isNew && row.id.kind() == RowId.Kind.ALIAS && next.fact.column() == FOLLOWED && introduction(row, next.sender) == null) {
+                search(row, next.sender, work);
+            }
+            if (next.introduces == 0) {
+                continue;
+            }
+            if (next.isNew || row.endsOf(next).stream().anyMatch(end -> end.addedAt > change.settledAt)) {
+                for (Value name : names(next, next.parent == null ? row.id : next.parent)) {
+                    if (next.isNew && next.parent != null) {
+                        parts.index().addName(row.id, name);
+                    }
+                    Row alias = rows.get(RowId.alias(name));
+                    if (hasFollowed(alias, next.sender) && !weigh(alias, row, next, work)) {
+                        search(alias, next.sender, work);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Makes bindings of what has followed. */
+    void accept(Row alias, Firing.Run run) {
+        for (Derivation followed : alias.derivations) {
+            for (Derivation introduction : followed.isPickedFor(FOLLOWED) ? alias.derivations : List.<Derivation>of()) {
+                if (introduction.isPickedFor(INTRODUCED) && introduction.sender == followed.sender) {
+                    Derivation binding = bindings.step(
+                            alias.id,
+                            alias.id,
+                            Fact.binding(followed.value, followed.fact.source()),
+                            STEP,
+                            run,
+                            Premise.carrying(alias, followed, run.since()),
+                            Premise.carrying(alias, introduction, run.since()));
+                    if (binding != null) {
+                        binding.sender = followed.sender;
+                        binding.echo = alias.fingerprint();
+                        binding.introduces = Names.isBindable(binding.value) ? 1 : 0;
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean hasFollowed(Row alias, int sender) {
+        return alias.archived.segments() > 0
+                || alias.derivations.stream().anyMatch(any -> any.fact.column() == FOLLOWED && any.sender == sender);
+    }
+
+    private static @Nullable Derivation introduction(Row alias, int sender) {
+        return alias.derivations.stream()
+                .filter(any -> any.fact.column() == INTRODUCED && any.sender == sender && alias.isLiving(any))
+                .findAny()
+                .orElse(null);
+    }
+
+    private void search(Row alias, int sender, Work work) {
+        Value name = alias.id.key().getFirst();
+        for (RowId id : parts.index().naming(name)) {
+            Row row = rows.get(id);
+            rows.thaw(row);
+            for (Derivation next : List.copyOf(row.derivations)) {
+                if (next.introduces != 0 && next.sender == sender && names(next, next.parent == null ? id : next.parent).contains(name)) {
+                    weigh(alias, row, next, work);
+                }
+            }
+        }
+    }
+
+    /** Offers the alias an introduction, or revises the one that it has. Returns false if that takes one back. */
+    private boolean weigh(Row alias, Row row, Derivation naming, Work work) {
+        List<End> ends = row.endsOf(naming).stream()
+                .filter(end -> end.token != naming.token || end.version != 0)
+                .toList();
+        End killer = End.deciding(ends, Long.MAX_VALUE);
+        boolean isVoid = killer != null && !naming.born.isBefore(killer.time);
+        long token = Tokens.of(Tokens.mix(Tokens.mix(naming.token, STEP), alias.fingerprint()), INTRODUCED);
+        rows.thaw(alias, naming.born.stamp());
+        Derivation known = alias.find(token, null);
+        if (known != null && alias.isLiving(known) == isVoid) {
+            alias.endsOf(token).forEach(end -> work.rely(end.needs, alias.id));
+            ends.forEach(end -> work.rely(end.needs, alias.id));
+            long version = parts.batch().count(Verdicts.VERSION, 1);
+            work.add(alias, new End(token, isVoid ? naming.born : Time.NEVER, version, naming.born.stamp(), token, work.needs));
+            return !isVoid;
+        }
+        if (killer != null && isVoid) {
+            work.rely(killer.needs, alias.id);
+        } else if (known == null) {
+            Fact fact = new Fact(INTRODUCED, new Value.Int(naming.sender), Stamp.FIRST, Stamp.FIRST, 0, 0, 0);
+            Derivation introduction = new Derivation(fact, token, naming.born, Tokens.NONE, Tokens.NONE, work.with(naming.needs));
+            introduction.sender = naming.sender;
+            introduction.state = Derivation.LOCAL;
+            picker.offer(alias, introduction, List.of(), !naming.isNew, work);
+        }
+        return true;
+    }
+
+    private static List<Value> names(Derivation derivation, RowId row) {
+        List<Value> names = new ArrayList<>(2);
+        if ((derivation.introduces & 1) != 0) {
+            names.add(derivation.fact.value());
+        }
+        for (int i = 0; i < row.key().size(); i++) {
+            if ((derivation.introduces & 2 << i) != 0) {
+                names.add(row.key().get(i));
+            }
+        }
+        return names;
+    }
+}

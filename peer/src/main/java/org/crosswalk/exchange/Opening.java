@@ -1,0 +1,112 @@
+package org.crosswalk.exchange;
+
+/** Lets this peer's reader see the items whose needs it shows, and notes what that changes. */
+public final class Opening {
+    /** What the reader makes of a transaction. */
+    public interface Shown {
+        /** Whether all that it can bring here has come, and may show. */
+        boolean isComplete(Stamp transaction);
+
+        /** The row has an item that stays hidden until this transaction is complete. */
+        void await(Stamp transaction, RowId row);
+    }
+
+    /** One row that has changed for the reader. */
+    public static final class Opened {
+        /** The transactions for whose sake it was opened. */
+        public final List<Stamp> carriers = new ArrayList<>(1);
+
+        /** Those that its history names now. */
+        public final List<Stamp> named = new ArrayList<>(2);
+    }
+
+    private final Rows rows;
+    private final Policy policy;
+    private final Shown shown;
+    private final Map<RowId, Opened> opened = new LinkedHashMap<>();
+
+    public Opening(Rows rows, Policy policy, Shown shown) {
+        this.rows = rows;
+        this.policy = policy;
+        this.shown = shown;
+    }
+
+    public Map<RowId, Opened> opened() {
+        return opened;
+    }
+
+    /** An own transaction shows at once, but for what comes back from the neighbours. */
+    public void open(RowId id, Stamp carrier) {
+        if (id.kind() == RowId.Kind.HOLDER) {
+            return;
+        }
+        Row row = rows.get(id);
+        Opened result = opened.get(id);
+        Stamp[] lastNeeds = Marks.NO_NEEDS;
+        for (int i = 0; i < row.derivations.size(); i++) {
+            Derivation next = row.derivations.get(i);
+            boolean isReturned = next.is(Derivation.RETURNED);
+            if (!next.isVisible() && ((next.needs == lastNeeds && !isReturned) || mayShow(next.needs, isReturned, id))) {
+                lastNeeds = next.needs;
+                next.state = (next.state | Derivation.VISIBLE) & ~Derivation.RETURNED;
+                result = name(row, next, result == null ? new Opened() : result);
+            }
+        }
+        for (int i = 0; i < row.ends.size(); i++) {
+            End end = row.ends.get(i);
+            int before = end.state;
+            if (before != End.VISIBLE && mayShow(end.needs, before == End.RETURNED, id)) {
+                end.state = awaitsReturn(row, end) && !mayShow(end.needs, true, id) ? End.EARLY : End.VISIBLE;
+            }
+            if (end.state != before) {
+                result = result == null ? new Opened() : result;
+                for (Derivation ended : row.derivations) {
+                    if (ended.isVisible() && ended.isAtHome() && ended.restsOn(end.token)) {
+                        add(result.named, end.time.stamp());
+                    }
+                }
+            }
+        }
+        if (result != null) {
+            add(result.carriers, carrier);
+            opened.put(id, result);
+            rows.touch(row);
+        }
+    }
+
+    private static boolean awaitsReturn(Row row, End end) {
+        for (Derivation derivation : row.derivations) {
+            if (derivation.isAtHome() && Row.awaitsReturn(derivation, end) && derivation.restsOn(end.token)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean mayShow(Stamp[] needs, boolean awaitsOwn, RowId row) {
+        for (Stamp need : needs) {
+            if ((awaitsOwn || !policy.isOwn(need) || need.isRepair()) && !shown.isComplete(need)) {
+                shown.await(need, row);
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static Opened name(Row row, Derivation derivation, Opened result) {
+        add(result.named, derivation.born.stamp());
+        if (!derivation.fact.is(Fact.RESTATED)) {
+            add(result.named, derivation.fact.source());
+        }
+        for (End end : row.endsOf(derivation)) {
+            add(result.named, end.time.stamp());
+        }
+        return result;
+    }
+
+    private static void add(List<Stamp> stamps, Stamp stamp) {
+        if (!stamps.contains(stamp) && !stamp.equals(Stamp.LAST) && !stamp.equals(Stamp.FIRST)) {
+            stamps.add(stamp);
+        }
+    }
+}

@@ -1,0 +1,282 @@
+package org.crosswalk.exchange;
+
+/**
+ * Chooses the derivations that rules read: each that no picked one covers. So a row passes one derivation of a fact on, however
+ * many come, until that ends.
+ *
+ * <p>The many derivations of a gathered row stay in the children that brought them. The row itself has copies of the few that
+ * cover the rest.
+ */
+final class Picker {
+    /** Told of each picked derivation that is new or has a new end. */
+    interface Listener {
+        void changed(Row row, Derivation derivation, Stamp since);
+    }
+
+    /** So many derivations of a fact are picked before a transaction rather relies on another. */
+    private static final int SPARES = 3;
+
+    private static final Comparator<Derivation> BEST_FIRST = (a, b) -> {
+        int order = a.born.compareTo(b.born);
+        order = order != 0 ? order : Integer.compare(a.fact.conversions(), b.fact.conversions());
+        order = order != 0 ? order : Integer.compare(a.needs.length, b.needs.length);
+        return order != 0 ? order : Integer.compare(a.shared.length + a.own.length, b.shared.length + b.own.length);
+    };
+
+    private final Rows rows;
+    private final Index index;
+    private final Listener listener;
+
+    Picker(Rows rows, Index index, Listener listener) {
+        this.rows = rows;
+        this.index = index;
+        this.listener = listener;
+    }
+
+    /** Looks at what has come to a row since the last time. */
+    void settle(Change change, Work work) {
+        Row row = change.row;
+        List<End> ends = List.of();
+        for (int i = 0; i < row.ends.size(); i++) {
+            ends = row.ends.get(i).addedAt > change.settledAt ? Row.plus(ends, row.ends.get(i)) : ends;
+        }
+        change.settledAt = work.count();
+        change.isUnsettled = false;
+        List<Derivation> shortened = ends.isEmpty() ? List.of() : follow(row, ends, work);
+        List<Derivation> open = new ArrayList<>(row.derivations.size());
+        for (int i = 0; i < row.derivations.size(); i++) {
+            Derivation next = row.derivations.get(i);
+            if (next.is(Derivation.PICKED)) {
+                if (next.is(Derivation.LATE) && isDominated(next, shortened)) {
+                    // Whoever shows this end and not the earlier one needs what was sent for that.
+                    work.rely(next.needs, row.id);
+                }
+            } else if (next.isNew || since(next, ends) != null || isDominated(next, shortened)) {
+                open.add(next);
+            }
+        }
+        open.sort(BEST_FIRST);
+        for (Derivation next : open) {
+            boolean isLate = !next.isNew;
+            next.isNew = false;
+            if (isNeeded(row, next, row.endsOf(next), work)) {
+                pick(row, next, isLate, work);
+            }
+        }
+        for (Derivation copy : shortened) {
+            if (copy.is(Derivation.COPY)) {
+                replace(row, copy, work);
+            }
+        }
+    }
+
+    /** Adds a derivation that is kept elsewhere, or can be found again, if the row needs it. */
+    void offer(Row row, Derivation copy, List<End> itsEnds, boolean isLate, Work work) {
+        rows.thaw(row, copy.born.stamp());
+        boolean isThere = row.find(copy.token, null) != null;
+        List<End> ends = row.endsOf(copy);
+        for (End end : itsEnds) {
+            ends = Row.plus(ends, end);
+        }
+        if (isThere || isNeeded(row, copy, ends, work)) {
+            for (End end : itsEnds) {
+                work.add(row, end.needing(work.with(end.needs)));
+            }
+            if (!isThere) {
+                add(row, copy, work);
+                pick(row, copy, isLate, work);
+            }
+        }
+    }
+
+    /** Adds a derivation to a row, and lists the row under what is new in it. */
+    void add(Row row, Derivation next, Work work) {
+        if (!row.isKnown()) {
+            index.addKey(row.id);
+        }
+        boolean isListed = false;
+        for (int i = 0; i < row.derivations.size() && !isListed; i++) {
+            Derivation old = row.derivations.get(i);
+            isListed = next.parent != null
+                    ? next.parent.equals(old.parent)
+                    : old.parent == null && old.fact.column() == next.fact.column() && old.value.equals(next.value);
+        }
+        if (!isListed && next.parent != null) {
+            index.addHolder(row.id, next.parent);
+        } else if (!isListed && next.fact.column() != Relation.EXISTS) {
+            index.add(row.id, next.fact.column(), next.value);
+        }
+        // The reader goes by the derivations that are at home alone.
+        next.state |= !next.isAtHome() ? Derivation.VISIBLE : work.isReturn ? Derivation.RETURNED : 0;
+        row.derivations.add(next);
+        work.arrived(row);
+    }
+
+    /** Has all that rests on new ends read again, and returns the picks among it. */
+    private List<Derivation> follow(Row row, List<End> ends, Work work) {
+        List<Derivation> shortened = new ArrayList<>();
+        for (Derivation pick : List.copyOf(row.derivations)) {
+            Stamp since = pick.is(Derivation.PICKED) ? since(pick, ends) : null;
+            if (since != null) {
+                shortened.add(pick);
+                announce(row, pick, since, false, work);
+            }
+        }
+        return shortened;
+    }
+
+    private void pick(Row row, Derivation next, boolean isLate, Work work) {
+        next.state |= Derivation.PICKED | (isLate ? Derivation.LATE : 0);
+        next.pickedAt = work.next();
+        if (isLate) {
+            next.needs = work.with(next.needs);
+        }
+        announce(row, next, next.born.stamp(), isLate, work);
+    }
+
+    private void announce(Row row, Derivation pick, Stamp since, boolean isLate, Work work) {
+        RowId parent = pick.parent;
+        boolean isNew = pick.pickedAt == work.count();
+        if (parent != null) {
+            work.stir(row, Change.HELD, since);
+            Row gathered = rows.get(parent);
+            List<End> ends = row.endsOf(pick);
+            rows.thaw(gathered, since);
+            // What only dies sooner is covered as it was.
+            if (isNew
+                    || gathered.find(pick.token, null) != null
+                    || ends.stream().anyMatch(end -> end.version != 0)) {
+                offer(gathered, copyOf(pick, work), ends, isLate, work);
+            }
+            return;
+        }
+        boolean isIdle = pick.is(Derivation.IDLE) && (pick.pickedAt <= work.startedAt || hasIdleTwin(row, pick, work));
+        // An idle copy is in no match, so the joins with all the children are spared.
+        work.stir(row, isIdle ? Change.OWN_STEPS : Change.bit(pick.fact.column()), since);
+        listener.changed(row, pick, since);
+    }
+
+    private static Derivation copyOf(Derivation held, Work work) {
+        Derivation copy = held.copy(held.token, held.born, work.with(held.needs));
+        copy.state = Derivation.COPY | Derivation.IDLE;
+        return copy;
+    }
+
+    private static boolean hasIdleTwin(Row row, Derivation copy, Work work) {
+        for (Derivation other : row.derivations) {
+            if (other.is(Derivation.IDLE) && other.pickedAt <= work.startedAt && other.fact.equals(copy.fact)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether rules have to read it. If not, this relies on whatever that is owed to. */
+    private boolean isNeeded(Row row, Derivation next, List<End> itsEnds, Work work) {
+        RowId subject = next.parent == null ? row.id : next.parent;
+        End killer = End.deciding(itsEnds, Long.MAX_VALUE);
+        Time death = killer == null ? Time.NEVER : killer.time;
+        if (killer != null && !next.born.isBefore(death)) {
+            work.rely(killer.needs, subject);
+            return false;
+        }
+        Stamp[] fewestDoubts = null;
+        int picks = 0;
+        for (int i = 0; i < row.derivations.size(); i++) {
+            Derivation old = row.derivations.get(i);
+            if (!old.is(Derivation.PICKED) || !old.dominates(next)) {
+                continue;
+            }
+            if (next.restsOn(old.token)) {
+                return false;
+            }
+            List<End> ends = row.endsOf(old);
+            picks += ends.isEmpty() ? 1 : 0;
+            if (!next.born.isBefore(old.born) && !End.death(ends).isBefore(death) && !old.restsOn(next.token)) {
+                Stamp[] doubts = doubts(old, ends, next, itsEnds, work);
+                if (doubts.length == 0) {
+                    return false;
+                }
+                fewestDoubts = fewestDoubts == null || doubts.length < fewestDoubts.length ? doubts : fewestDoubts;
+            }
+        }
+        if (fewestDoubts == null || picks < SPARES || work.avoidsReliance) {
+            return true;
+        }
+        work.rely(fewestDoubts, subject);
+        return false;
+    }
+
+    /** The old one covers the next now. These transactions must show for that to hold for every reader. */
+    private static Stamp[] doubts(Derivation old, List<End> oldEnds, Derivation next, List<End> nextEnds, Work work) {
+        Stamp[] certain = work.with(next.needs);
+        Stamp[] all = work.marks.union(certain, old.needs);
+        boolean endsApart = false;
+        for (End end : oldEnds) {
+            if (!next.restsOn(end.token)) {
+                endsApart = true;
+                all = work.marks.union(all, end.needs);
+            }
+        }
+        for (int i = 0; endsApart && i < nextEnds.size(); i++) {
+            all = work.marks.union(all, nextEnds.get(i).needs);
+        }
+        return all.length == certain.length ? Marks.NO_NEEDS : Arrays.copyOfRange(all, certain.length, all.length);
+    }
+
+    /** Looks among the children for what a copy has covered until its end. */
+    private void replace(Row row, Derivation ended, Work work) {
+        End end = End.deciding(row.endsOf(ended), Long.MAX_VALUE);
+        if (end == null || isReplaced(row, ended, end.time, work)) {
+            return;
+        }
+        index.findHolders(row.id, Tokens.mix(end.token, 0), id -> {
+            Row holder = rows.get(id);
+            rows.thaw(holder, end.time.stamp());
+            for (Derivation held : List.copyOf(holder.derivations)) {
+                if (held.is(Derivation.PICKED) && row.id.equals(held.parent) && ended.fact.dominates(held.fact) && !held.restsOn(end.token)) {
+                    List<End> ends = holder.endsOf(held);
+                    End own = End.deciding(ends, Long.MAX_VALUE);
+                    if (own != null && !end.time.isBefore(own.time) && work.marks.areAmong(own.needs, work.needs)) {
+                        continue;
+                    }
+                    offer(row, copyOf(held, work), ends, true, work);
+                }
+            }
+            return !isReplaced(row, ended, end.time, work);
+        });
+    }
+
+    private static boolean isReplaced(Row row, Derivation ended, Time from, Work work) {
+        for (Derivation other : row.derivations) {
+            if (other.is(Derivation.PICKED)
+                    && other.dominates(ended)
+                    && !from.isBefore(other.born)
+                    && work.marks.areAmong(other.needs, work.needs)
+                    && row.endsOf(other).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** From which transaction on these ends change a derivation; null if they do not. */
+    private static @Nullable Stamp since(Derivation derivation, List<End> ends) {
+        Stamp since = null;
+        for (int i = 0; i < ends.size(); i++) {
+            if (derivation.restsOn(ends.get(i).token)) {
+                since = since == null ? ends.get(i).from : since.min(ends.get(i).from);
+            }
+        }
+        return since;
+    }
+
+    private static boolean isDominated(Derivation derivation, List<Derivation> others) {
+        for (int i = 0; i < others.size(); i++) {
+            if (others.get(i).token != derivation.token && others.get(i).dominates(derivation)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,98 @@
+package org.crosswalk.exchange;
+
+/** A derivation as a step reads it: if the step tests it, with one of the passes of its fact. */
+final class Premise {
+    private static final Comparator<Premise> OLDEST_FIRST = (a, b) -> {
+        int order = a.born.compareTo(b.born);
+        order = order != 0 ? order : Boolean.compare(a.derivation.spelt != null, b.derivation.spelt != null);
+        return order != 0 ? order : Long.compare(a.derivation.token, b.derivation.token);
+    };
+
+    /** The row that it is read for, though a child may keep it. */
+    final Row row;
+
+    final Derivation derivation;
+    final @Nullable Pass pass;
+    final List<End> ends;
+    final Time born;
+    final boolean isFresh;
+    final boolean hasFreshEnd;
+
+    private Premise(Row row, Derivation derivation, @Nullable Pass pass, List<End> ends, long since) {
+        this.row = row;
+        this.derivation = derivation;
+        this.pass = pass;
+        this.ends = ends;
+        born = pass == null ? derivation.born : derivation.born.max(pass.start);
+        isFresh = derivation.pickedAt > since || (pass != null && pass.addedAt > since);
+        boolean isAnyFresh = false;
+        for (int i = 0; i < ends.size(); i++) {
+            isAnyFresh |= ends.get(i).addedAt > since;
+        }
+        hasFreshEnd = isAnyFresh;
+    }
+
+    static Premise carrying(Row row, Derivation derivation, long since) {
+        return new Premise(row, derivation, null, row.endsOf(derivation), since);
+    }
+
+    /**
+     * Adds what a row keeps for a cell of a row, which is itself or a parent. They come in an order that does not depend on
+     * when they arrived.
+     *
+     * @param since what has a later count is fresh
+     */
+    static void collect(Row keeper, Row row, int column, boolean tests, long since, Rows rows, List<Premise> found) {
+        int first = found.size();
+        RowId parent = keeper.id.equals(row.id) ? null : row.id;
+        for (int i = 0; i < keeper.derivations.size(); i++) {
+            Derivation next = keeper.derivations.get(i);
+            if (next.fact.column() != column || !next.is(Derivation.PICKED) || !Objects.equals(next.parent, parent)) {
+                continue;
+            }
+            List<End> ends = keeper.endsOf(next);
+            if (column == Relation.EXISTS || next.fact.is(Fact.ERASURE) || !(tests || next.fact.is(Fact.STOPGAP))) {
+                found.add(new Premise(row, next, null, ends, since));
+                continue;
+            }
+            Row home = next.spelt == null ? row : rows.get(next.spelt);
+            for (int p = 0; p < home.passes.size(); p++) {
+                Pass pass = home.passes.get(p);
+                if (pass.fact.saysSame(next.fact)) {
+                    List<End> all = home.endsOf(pass.token);
+                    for (End end : ends) {
+                        all = Row.plus(all, end);
+                    }
+                    found.add(new Premise(row, next, pass, all, since));
+                }
+            }
+        }
+        if (found.size() - first > 1) {
+            found.subList(first, found.size()).sort(OLDEST_FIRST);
+        }
+    }
+
+    Fact fact() {
+        return derivation.fact;
+    }
+
+    /** The row in which its fact is spelt. */
+    RowId spelt() {
+        RowId spelt = derivation.spelt;
+        return spelt == null ? row.id : spelt;
+    }
+
+    boolean restsOn(long token) {
+        return derivation.restsOn(token) || (pass != null && pass.token == token);
+    }
+
+    Stamp[] addNeeds(Stamp[] needs, Marks marks) {
+        Stamp[] all = marks.union(needs, derivation.needs);
+        return pass == null ? all : marks.union(all, pass.needs);
+    }
+
+    long hash() {
+        long hash = Tokens.writeOf(derivation.token);
+        return pass == null ? hash : Tokens.mix(hash, pass.token);
+    }
+}

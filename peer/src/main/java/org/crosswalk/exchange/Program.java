@@ -1,0 +1,218 @@
+package org.crosswalk.exchange;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/** The rules of one mapping, or one offer, compiled into flat arrays. They share a body, and so one join. */
+final class Program {
+    /**
+     * One read of a cell.
+     *
+     * @param list where the candidates for it are kept during a match
+     * @param isStructural whether it decides the head's row, so that all cells of that rest on it
+     * @param spelling the positions of its atom's key whose spelling reaches the head, as bits
+     */
+    record Read(int atom, int column, int slot, boolean tests, boolean isStructural, int list, int spelling) {}
+
+    /** One cell of a head. Children are read before parents, so that the derivations which they bring can be preferred. */
+    static final class Cell {
+        final Rule.Cell rule;
+        final Read[] reads;
+        final int carrier;
+
+        /** The kind and sharing that it adds. */
+        final int flags;
+
+        final boolean copies;
+
+        Cell(Rule.Cell rule, Read[] reads, int carrier) {
+            this.rule = rule;
+            this.reads = reads;
+            this.carrier = carrier;
+            copies = !rule.term().converts();
+            flags = (rule.isDefault() ? Fact.DEFAULT : 0)
+                    | (rule.isStopgap() ? Fact.STOPGAP : 0)
+                    | (rule.term() instanceof Term.Computed ? 0 : Fact.INVENTED)
+                    | (rule.sharing() == Rule.Sharing.NONE ? 0 : Fact.SHARED)
+                    | (rule.sharing() == Rule.Sharing.ANY_SOURCE ? Fact.RESTATED : 0);
+        }
+    }
+
+    static final class Head {
+        final Rule rule;
+        final Cell[] cells;
+
+        /** Changes with anything in the rule, so a changed rule gives other tokens. */
+        final long hash;
+
+        /** If the head is gathered, the atoms in which its matches differ. */
+        final BitSet varying = new BitSet();
+
+        /** And the head that keeps its derivations, if the mapping has one for each match. */
+        @Nullable
+        Head child;
+
+        Head(Rule rule, Cell[] cells) {
+            this.rule = rule;
+            this.cells = cells;
+            hash = Hashing.komihash5_0().hashCharsToLong(rule.toString());
+        }
+    }
+
+    final int mapping;
+    final Body body;
+    final int target;
+    final Head[] heads;
+    final Expression[] conditions;
+    final Join[] joins;
+    final Value[] constants;
+    final @Nullable Type[] joinedTypes;
+
+    /** For each atom, the columns that are read, as a {@link Change} has them. */
+    final long[] columns;
+
+    /** For each atom, whether the target could send a row back to its table. */
+    final boolean[] mayEcho;
+
+    /** The slots that the target is told anyway. */
+    final BitSet told = new BitSet();
+
+    private final Map<List<Object>, Integer> lists = new HashMap<>();
+
+    private Program(List<Rule> rules, int self, Set<List<Integer>> written) {
+        Rule first = rules.getFirst();
+        Relation table = first.target();
+        mapping = first.mapping();
+        body = first.body();
+        target = table == null ? self : Ids.of(table.peer());
+        conditions = body.conditions().toArray(Expression[]::new);
+        constants = body.constants().toArray(new Value[0]);
+        joinedTypes = new Type[constants.length];
+        for (int slot = 0; slot < constants.length; slot++) {
+            joinedTypes[slot] = body.isJoined(slot) ? body.type(slot) : null;
+            told.set(slot, constants[slot] != null);
+        }
+        int atoms = body.atoms().size();
+        joins = new Join[atoms];
+        columns = new long[atoms];
+        mayEcho = new boolean[atoms];
+        for (int atom = 0; atom < atoms; atom++) {
+            joins[atom] = Join.from(first, atom);
+            columns[atom] = atoms > 1 ? Change.HELD : 0;
+            mayEcho[atom] = target != self && written.contains(List.of(target, body.atoms().get(atom).relation().id()));
+        }
+        heads = rules.stream().map(this::compile).toArray(Head[]::new);
+        for (Head head : heads) {
+            gather(head);
+        }
+    }
+
+    static List<Program> of(Plan plan, Catalogue catalogue, String self) {
+        Set<List<Integer>> written = new HashSet<>();
+        for (Mapping mapping : catalogue.network().mappings()) {
+            for (Mapping.Atom head : mapping.target().equals(self) ? mapping.head() : List.<Mapping.Atom>of()) {
+                written.add(List.of(Ids.of(mapping.source()), catalogue.relation(self, head.table().name()).id()));
+            }
+        }
+        List<List<Rule>> groups = new ArrayList<>();
+        for (Rule rule : plan.rules()) {
+            if (rule.target() == null || groups.isEmpty() || groups.getLast().getFirst().mapping() != rule.mapping()) {
+                groups.add(new ArrayList<>());
+            }
+            groups.getLast().add(rule);
+        }
+        return groups.stream().map(rules -> new Program(rules, Ids.of(self), written)).toList();
+    }
+
+    int listCount() {
+        return lists.size();
+    }
+
+    /** Binds a slot, or compares with what it is bound to. */
+    boolean bind(Value[] slots, int slot, Value value) {
+        Type type = joinedTypes[slot];
+        Value typed = type == null ? value : exactly(type, value);
+        if (typed == null || (type != null && typed instanceof Value.Null)) {
+            return false;
+        }
+        if (slots[slot] == null) {
+            slots[slot] = typed;
+            return true;
+        }
+        return slots[slot].equals(typed);
+    }
+
+    boolean holds(Value[] slots) {
+        try {
+            for (Expression condition : conditions) {
+                if (!condition.evaluate(slots).equals(Entry.TRUE)) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (ValueException e) {
+            return false;
+        }
+    }
+
+    /** The value as that type has it, or as it is if it fits no such column; null if fitting would change it. */
+    static @Nullable Value exactly(Type type, Value value) {
+        if (!type.kind().isNumeric()) {
+            return value;
+        }
+        try {
+            Value fitted = type.fit(value);
+            return fitted.equals(value) || Values.compare(fitted, value) == 0 ? fitted : null;
+        } catch (ValueException e) {
+            return value;
+        }
+    }
+
+    private Head compile(Rule rule) {
+        Set<Integer> sent = new HashSet<>(Term.slotsOf(rule.key()));
+        sent.addAll(Term.slotsOf(rule.ifPlaceholder()));
+        sent.addAll(rule.toll().reinvented());
+        rule.cells().forEach(cell -> sent.addAll(cell.term().slots()));
+        Stream.concat(rule.key().stream(), rule.cells().stream().map(Rule.Cell::term))
+                .filter(term -> !term.converts())
+                .forEach(term -> told.set(term.slots().getFirst()));
+        return new Head(rule, rule.cells().stream().map(cell -> compile(rule, cell, sent)).toArray(Cell[]::new));
+    }
+
+    private Cell compile(Rule rule, Rule.Cell cell, Set<Integer> sent) {
+        List<Rule.Read> ordered = cell.reads().stream()
+                .sorted(Comparator.comparing((Rule.Read read) -> Guard.isParent(body, body.atoms().get(read.atom())))
+                        .thenComparingInt(Rule.Read::atom)
+                        .thenComparingInt(Rule.Read::column))
+                .toList();
+        Read[] reads = new Read[ordered.size()];
+        for (int i = 0; i < reads.length; i++) {
+            Rule.Read read = ordered.get(i);
+            boolean isStructural = read.slot() < 0 || rule.structural().get(read.slot());
+            boolean tests = read.slot() >= 0 && (isStructural || !read.equals(cell.carrier()));
+            List<Integer> key = body.atoms().get(read.atom()).key();
+            int spelling = IntStream.range(0, key.size())
+                    .filter(position -> sent.contains(key.get(position)))
+                    .reduce(0, (bits, position) -> bits | 1 << position);
+            int list = lists.computeIfAbsent(List.of(read.atom(), read.column(), tests), _ -> lists.size());
+            reads[i] = new Read(read.atom(), read.column(), read.slot(), tests, isStructural, list, spelling);
+            columns[read.atom()] |= Change.bit(read.column());
+        }
+        return new Cell(cell, reads, ordered.indexOf(cell.carrier()));
+    }
+
+    private void gather(Head head) {
+        List<Integer> group = head.rule.group();
+        if (group == null) {
+            return;
+        }
+        BitSet determined = body.closure(group);
+        for (int atom = 0; atom < body.atoms().size(); atom++) {
+            head.varying.set(atom, !Body.determines(determined, body.atoms().get(atom)));
+        }
+        head.child = Arrays.stream(heads)
+                .filter(other -> other.rule.group() == null && other.rule.ifPlaceholder().isEmpty())
+                .filter(other -> Term.slotsOf(other.rule.key()).stream().allMatch(head.rule.structural()::get))
+                .findFirst()
+                .orElse(null);
+    }
+}

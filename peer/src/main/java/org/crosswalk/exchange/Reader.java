@@ -1,0 +1,148 @@
+package org.crosswalk.exchange;
+
+/** Decodes what a {@link Writer} wrote. */
+public final class Reader {
+    private final Decoder in;
+    private final Stamp[] recent = new Stamp[Writer.RECENT_STAMPS];
+    private int stamps;
+    private Derivation last = Writer.BLANK;
+
+    public Reader(Decoder in) {
+        this.in = in;
+    }
+
+    public Delivery delivery() {
+        Delivery delivery = new Delivery(RowId.read(in));
+        delivery.ends = items(delivery.derivations);
+        delivery.parents = rowIds();
+        return delivery;
+    }
+
+    Row row(RowId id) {
+        Row row = new Row(id);
+        int parts = in.octet();
+        row.shown = (parts & 1) != 0 ? in.values() : null;
+        row.ends = items(row.derivations);
+        if ((parts & 2) != 0) {
+            row.passes = in.list(this::pass);
+            row.markers = in.list(() -> new Marker(in.integer() - 1, stamp(), stamp(), in.flag(), in.fixed64()));
+            row.introductions = in.list(() -> {
+                Stamp carrier = stamp();
+                return new Row.Introduction(in.fixed32(), carrier);
+            });
+            row.places = rowIds();
+            row.members = rowIds();
+            row.archived = new Archive.Top(stamp(), stamp(), in.integer());
+        }
+        return row;
+    }
+
+    private List<End> items(List<Derivation> derivations) {
+        for (int left = in.count(); left > 0; left--) {
+            derivations.add(derivation());
+        }
+        List<End> ends = List.of();
+        for (int left = in.count(); left > 0; left--) {
+            long token = in.fixed64();
+            long edit = in.fixed64();
+            long version = in.number();
+            int state = in.octet();
+            End end = new End(token, time(), version, stamp(), edit, needs());
+            end.state = state;
+            ends = Row.plus(ends, end);
+        }
+        return ends;
+    }
+
+    private Derivation derivation() {
+        int differs = in.integer();
+        Fact before = last.fact;
+        int column = in.integer() - 1;
+        Value value = in.value();
+        boolean hasStamps = (differs & Writer.STAMPS) != 0;
+        Stamp source = hasStamps ? stamp() : before.source();
+        Stamp reference = hasStamps ? stamp() : before.reference();
+        Time born = hasStamps ? time() : last.born;
+        Fact fact = (differs & Writer.KIND) != 0
+                ? new Fact(column, value, source, reference, in.integer(), in.integer(), in.integer())
+                : new Fact(column, value, source, reference, before.flags(), before.conversions(), before.depth());
+        long[] shared = (differs & Writer.SHARED) != 0 ? in.longs() : last.shared;
+        Stamp[] needs = (differs & Writer.NEEDS) != 0 ? needs() : last.needs;
+        long token = token(last.token);
+        long[] own = new long[in.count()];
+        for (int i = 0; i < own.length; i++) {
+            own[i] = token(i < last.own.length ? last.own[i] : 0);
+        }
+        Derivation next = new Derivation(fact, token, born, shared, own, needs);
+        next.echo = (differs & Writer.ECHO) != 0 ? token(last.echo) : last.echo;
+        next.route = (differs & Writer.ROUTE) != 0 ? route() : last.route;
+        next.parent = (differs & Writer.PARENT) != 0 ? rowId() : last.parent;
+        boolean hasState = (differs & Writer.STATE) != 0;
+        next.state = hasState ? in.integer() : last.state;
+        next.sender = hasState ? in.fixed32() : last.sender;
+        next.inventory = hasState ? in.integer() : last.inventory;
+        if ((differs & Writer.PLACED) != 0) {
+            next.spelt = rowId();
+            next.value = in.value();
+        }
+        next.introduces = (differs & Writer.INTRODUCES) != 0 ? in.integer() : 0;
+        last = next;
+        return next;
+    }
+
+    private Pass pass() {
+        Fact fact = new Fact(in.integer() - 1, in.value(), stamp(), stamp(), in.integer(), in.integer(), 0);
+        return new Pass(fact, in.fixed64(), time(), needs());
+    }
+
+    private int[] route() {
+        int[] route = new int[in.count()];
+        for (int i = 0; i < route.length; i++) {
+            route[i] = in.fixed32();
+        }
+        return route;
+    }
+
+    private long token(long before) {
+        long column = in.number();
+        return column == 0 ? in.fixed64() : Tokens.writeOf(before) | (column - 1);
+    }
+
+    private Stamp[] needs() {
+        Stamp[] needs = Marks.NO_NEEDS;
+        for (int place = in.octet(); place <= Writer.RECENT_STAMPS; place = in.octet()) {
+            needs = Arrays.copyOf(needs, needs.length + 1);
+            needs[needs.length - 1] = stamp(place);
+        }
+        return needs;
+    }
+
+    private Time time() {
+        return new Time(stamp(), in.integer());
+    }
+
+    private Stamp stamp() {
+        return stamp(in.octet());
+    }
+
+    private Stamp stamp(int place) {
+        if (place < Writer.RECENT_STAMPS) {
+            return requireNonNull(recent[place]);
+        }
+        Stamp stamp = Stamp.read(in);
+        recent[stamps++ % Writer.RECENT_STAMPS] = stamp;
+        return stamp;
+    }
+
+    private @Nullable RowId rowId() {
+        return in.flag() ? RowId.read(in) : null;
+    }
+
+    private List<RowId> rowIds() {
+        List<RowId> rows = List.of();
+        for (int left = in.count(); left > 0; left--) {
+            rows = Row.plus(rows, RowId.read(in));
+        }
+        return rows;
+    }
+}

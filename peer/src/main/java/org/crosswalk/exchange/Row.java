@@ -1,0 +1,156 @@
+package org.crosswalk.exchange;
+
+/** All that a peer knows of one row, and what it shows of it. It is one record in the store, but for what is archived. */
+public final class Row {
+    /** A neighbour has been sent this alias's placeholder, by work for that transaction. */
+    record Introduction(int neighbour, Stamp carrier) {}
+
+    final RowId id;
+    final List<Derivation> derivations = new ArrayList<>(8);
+
+    // Most rows have none of these, so each list is made when it is first needed.
+    List<End> ends = List.of();
+    List<Pass> passes = List.of();
+    List<Marker> markers = List.of();
+    List<Introduction> introductions = List.of();
+
+    /** The rows that bindings have ever led this one to. For an alias, the aliases of all values that it has had. */
+    List<RowId> places = List.of();
+
+    /** The rows that bindings have ever led here. */
+    List<RowId> members = List.of();
+
+    @Nullable
+    List<Value> shown;
+
+    Archive.Top archived = Archive.Top.EMPTY;
+
+    private long fingerprint;
+    boolean isStored;
+    boolean isDirty;
+
+    /** What the current work has done to it. */
+    @Nullable
+    Change change;
+
+    Row(RowId id) {
+        this.id = id;
+    }
+
+    static <T> List<T> plus(List<T> items, T item) {
+        List<T> all = items instanceof ArrayList ? items : new ArrayList<>(items);
+        all.add(item);
+        return all;
+    }
+
+    public RowId id() {
+        return id;
+    }
+
+    public @Nullable List<Value> shown() {
+        return shown;
+    }
+
+    public List<Derivation> derivations() {
+        return derivations;
+    }
+
+    public List<End> ends() {
+        return ends;
+    }
+
+    public List<Marker> markers() {
+        return markers;
+    }
+
+    public List<RowId> places() {
+        return places;
+    }
+
+    public List<RowId> members() {
+        return members;
+    }
+
+    /** The own transactions whose markers cut a fact, or have done so. */
+    public List<Stamp> cutters(Fact fact, boolean withLifted) {
+        List<Stamp> found = List.of();
+        for (int i = 0; i < markers.size(); i++) {
+            Marker marker = markers.get(i);
+            if (marker.cuts(fact) && (withLifted || marker.liftedAt(markers).equals(Stamp.LAST))) {
+                found = plus(found, marker.at());
+            }
+        }
+        return found;
+    }
+
+    /** Whether nothing that has come here ends it. */
+    public boolean isLiving(Derivation derivation) {
+        return death(derivation).equals(Time.NEVER);
+    }
+
+    public boolean isEndedBy(Derivation derivation, End end) {
+        return derivation.restsOn(end.token);
+    }
+
+    /** The transaction in which a derivation ends for this peer's reader, or the last stamp. */
+    public Stamp visibleEnd(Derivation derivation) {
+        List<End> seen = List.of();
+        for (int i = 0; i < ends.size(); i++) {
+            End end = ends.get(i);
+            boolean isSeen = end.state == End.VISIBLE || (end.state == End.EARLY && !awaitsReturn(derivation, end));
+            if (isSeen && derivation.restsOn(end.token)) {
+                seen = plus(seen, end);
+            }
+        }
+        return End.death(seen).stamp();
+    }
+
+    /** What a neighbour has made of an own value lasts until what it makes of the new one has come. */
+    static boolean awaitsReturn(Derivation derivation, End end) {
+        return derivation.sender != 0 && derivation.token != end.token;
+    }
+
+    Time death(Derivation derivation) {
+        return End.death(endsOf(derivation));
+    }
+
+    List<End> endsOf(Derivation derivation) {
+        List<End> found = List.of();
+        for (int i = 0; i < ends.size(); i++) {
+            if (derivation.restsOn(ends.get(i).token)) {
+                found = plus(found, ends.get(i));
+            }
+        }
+        return found;
+    }
+
+    List<End> endsOf(long token) {
+        List<End> found = List.of();
+        for (int i = 0; i < ends.size(); i++) {
+            if (ends.get(i).token == token) {
+                found = plus(found, ends.get(i));
+            }
+        }
+        return found;
+    }
+
+    @Nullable
+    Derivation find(long token, @Nullable RowId parent) {
+        for (int i = 0; i < derivations.size(); i++) {
+            Derivation derivation = derivations.get(i);
+            if (derivation.token == token && Objects.equals(derivation.parent, parent)) {
+                return derivation;
+            }
+        }
+        return null;
+    }
+
+    public long fingerprint() {
+        fingerprint = fingerprint == 0 ? id.fingerprint() : fingerprint;
+        return fingerprint;
+    }
+
+    boolean isKnown() {
+        return !derivations.isEmpty() || archived.segments() > 0;
+    }
+}

@@ -1,0 +1,143 @@
+package org.crosswalk.exchange;
+
+/** A peer's rows, with a cache of those that were used lately. Within a turn each row is one object. */
+public final class Rows {
+    private static final int GENERATION = 2048;
+
+    private final Batch batch;
+    private final Marks marks;
+    private final Archive archive;
+    private final List<Row> dirty = new ArrayList<>();
+    private Map<RowId, Row> young = new HashMap<>();
+    private Map<RowId, Row> old = new HashMap<>();
+
+    public Rows(Batch batch, Marks marks) {
+        this.batch = batch;
+        this.marks = marks;
+        archive = new Archive(batch, marks);
+    }
+
+    /** One of which nothing is known is empty. */
+    public Row get(RowId id) {
+        Row row = young.get(id);
+        if (row == null) {
+            row = old.remove(id);
+            row = row == null ? decode(id, batch.get(key(id))) : row;
+            young.put(id, row);
+        }
+        return row;
+    }
+
+    /** Visits the rows whose keys start with a prefix, from the given key on, while the visitor returns true. */
+    public void scan(Relation table, List<Value> prefix, List<Value> first, Predicate<Row> visitor) {
+        int length = table.table().key().size();
+        scan(
+                RowId.of(table, prefix).writePrefix(Space.ROW.key(), length),
+                RowId.of(table, first).writePrefix(Space.ROW.key(), length),
+                visitor);
+    }
+
+    /** Visits the keys alone. */
+    void scanKeys(Relation table, List<Value> prefix, Predicate<RowId> visitor) {
+        Encoder start = RowId.of(table, prefix).writePrefix(Space.ROW.key(), table.table().key().size());
+        batch.scan(start, start, (key, _) -> visitor.test(RowId.read(Decoder.ofKey(key))));
+    }
+
+    /** The next rows of one kind and owner, in the store's order. */
+    public List<Row> page(RowId.Kind kind, int owner, @Nullable RowId after, int limit) {
+        List<Row> page = new ArrayList<>();
+        Encoder prefix = RowId.prefix(Space.ROW, kind, owner);
+        scan(prefix, after == null ? prefix : key(after).octet(0), row -> page.add(row) && page.size() < limit);
+        return page;
+    }
+
+    public void show(Row row, @Nullable List<Value> values) {
+        row.shown = values;
+        touch(row);
+    }
+
+    /** Brings back a row's whole history, and returns whether any was archived. */
+    public boolean thaw(Row row) {
+        boolean hasArchive = row.archived.segments() > 0;
+        thaw(row, Stamp.FIRST);
+        return hasArchive;
+    }
+
+    /** Brings back what had not ended before this transaction. */
+    public void thaw(Row row, Stamp since) {
+        while (row.archived.segments() > 0 && !row.archived.horizon().isBefore(since)) {
+            archive.pop(row);
+            touch(row);
+        }
+    }
+
+    /** Brings back the markers that may cut this source. */
+    void thawCuts(Row row, Stamp source) {
+        while (row.archived.segments() > 0 && !row.archived.latestCut().isBefore(source)) {
+            archive.pop(row);
+            touch(row);
+        }
+    }
+
+    /** To be called for each row that changes. */
+    void touch(Row row) {
+        if (!row.isDirty) {
+            row.isDirty = true;
+            dirty.add(row);
+            if (!row.isStored) {
+                // Scans go by the store's keys.
+                row.isStored = true;
+                batch.put(key(row.id), Batch.NOTHING);
+            }
+        }
+    }
+
+    /** Writes the rows that have changed to the batch. */
+    public void save() {
+        for (int i = 0; i < dirty.size(); i++) {
+            Row row = dirty.get(i);
+            archive.push(row);
+            Encoder out = new Encoder(512);
+            new Writer(out, marks).row(row);
+            batch.put(key(row.id), out);
+            row.isDirty = false;
+        }
+        dirty.clear();
+    }
+
+    /** Saves, and lets go of rows that have not been used lately. Nobody may keep a row across this. */
+    public void trim() {
+        save();
+        if (young.size() > GENERATION) {
+            old = young.size() > 4 * GENERATION ? new HashMap<>() : young;
+            young = new HashMap<>();
+        }
+    }
+
+    /** Drops all that it has in memory, after the batch has been taken back. */
+    public void forget() {
+        dirty.clear();
+        young.clear();
+        old.clear();
+    }
+
+    private void scan(Encoder prefix, Encoder first, Predicate<Row> visitor) {
+        batch.scan(prefix, first, (key, value) -> {
+            RowId id = RowId.read(Decoder.ofKey(key));
+            if (!young.containsKey(id) && !old.containsKey(id)) {
+                young.put(id, decode(id, value));
+            }
+            return visitor.test(get(id));
+        });
+    }
+
+    private static Row decode(RowId id, byte @Nullable [] bytes) {
+        Row row = bytes == null ? new Row(id) : new Reader(new Decoder(bytes)).row(id);
+        row.isStored = bytes != null;
+        return row;
+    }
+
+    private static Encoder key(RowId id) {
+        return id.write(Space.ROW.key());
+    }
+}

@@ -1,0 +1,145 @@
+package org.crosswalk.exchange;
+
+/** When one fact passes tests: its verdict in each phase in which anything near it comes or goes. */
+final class Timeline {
+    /** A derivation's stay in one of the rows in which the fact is placed. */
+    record Life(Derivation derivation, RowId row, RowId spelt, Time born, Time died, List<End> ends) implements Contender {
+        @Override
+        public Fact fact() {
+            return derivation.fact;
+        }
+
+        @Override
+        public Value value() {
+            return derivation.value;
+        }
+
+        boolean isAt(Time time) {
+            return !time.isBefore(born) && time.isBefore(died);
+        }
+    }
+
+    /** A phase in which the fact is there. */
+    record Moment(Time time, boolean passes) {}
+
+    private record Winner(Value value, Stamp source) {}
+
+    private enum Obstacle {
+        NONE,
+        TOO_NEW,
+        BETTER_COPY
+    }
+
+    /** A fact is stopped no more often than this in a transaction, so disputes end. */
+    private static final int MAX_STOPS = 3;
+
+    private final Life own;
+    private final Policy policy;
+    private final BiPredicate<Value, Value> areAlike;
+
+    /** {@code own} is a life of the fact in the row in which it is spelt. */
+    Timeline(Life own, Policy policy, BiPredicate<Value, Value> areAlike) {
+        this.own = own;
+        this.policy = policy;
+        this.areAlike = areAlike;
+    }
+
+    boolean isOwn(Life life) {
+        return life.fact().saysSame(own.fact()) && life.spelt().equals(own.spelt());
+    }
+
+    /** A converted value waits a phase, which makes a worse copy of a value unobservable. */
+    boolean waits() {
+        return own.fact().conversions() > 0 || own.fact().is(Fact.STOPGAP);
+    }
+
+    /** Whether another life could be an obstacle for some reader. */
+    boolean isRival(Life life) {
+        Fact fact = own.fact();
+        if (life.fact().outranks(fact, life.spelt().equals(own.spelt()))) {
+            return true;
+        }
+        return life.fact().column() == Relation.EXISTS
+                ? fact.is(Fact.PATCH) && fact.reference().isBefore(life.fact().source())
+                : !isOwn(life) && !agree(own, life);
+    }
+
+    /**
+     * @param floor the verdicts up to the end of this transaction stay as they are
+     * @param passedThen whether it passed at that end
+     * @param starts further times to look at
+     */
+    List<Moment> play(List<Life> lives, Stamp floor, boolean passedThen, List<Time> starts) {
+        Time first = new Time(floor, Integer.MAX_VALUE);
+        NavigableSet<Time> times = new TreeSet<>(starts);
+        for (Life life : lives) {
+            for (Time time : life.died().equals(Time.NEVER) ? List.of(life.born()) : List.of(life.born(), life.died())) {
+                times.addAll(List.of(time, time.next(), time.next().next()));
+            }
+        }
+        List<Moment> moments = new ArrayList<>();
+        List<Life> before = at(lives, first);
+        boolean passes = passedThen;
+        Object obstacle = obstacle(before);
+        Stamp transaction = floor;
+        int stops = 0;
+        if (before.stream().anyMatch(this::isOwn)) {
+            moments.add(new Moment(first, passes));
+        }
+        for (Time time : times.tailSet(first, false)) {
+            boolean wasThere = before.stream().anyMatch(this::isOwn);
+            boolean passed = passes && wasThere;
+            Object found = obstacle(before);
+            stops = time.stamp().equals(transaction) ? stops : 0;
+            passes = (wasThere && found.equals(obstacle)) || time.phase() > Verdicts.MAX_PHASE
+                    ? passed
+                    : found == Obstacle.NONE || (passed && stops >= MAX_STOPS);
+            stops += passed && !passes ? 1 : 0;
+            obstacle = found;
+            transaction = time.stamp();
+            before = at(lives, time);
+            if (before.stream().anyMatch(this::isOwn)) {
+                moments.add(new Moment(time, passes));
+            }
+        }
+        return moments;
+    }
+
+    private static List<Life> at(List<Life> lives, Time time) {
+        return lives.stream().filter(life -> life.isAt(time)).toList();
+    }
+
+    private Object obstacle(List<Life> before) {
+        List<Life> placements = before.stream()
+                .filter(this::isOwn)
+                .sorted(Comparator.comparing(life -> life.row().key(), Comparators.lexicographical(Values::compare)))
+                .toList();
+        if (placements.isEmpty() && waits()) {
+            return Obstacle.TOO_NEW;
+        }
+        List<Life> mine = placements.isEmpty() ? List.of(own) : placements;
+        for (Life placement : mine) {
+            List<Life> row = new ArrayList<>(placements.isEmpty() ? mine : List.of());
+            before.stream().filter(life -> life.row().equals(placement.row())).forEach(row::add);
+            if (!placement.standsAmong(row) || placement.isStaleAmong(row)) {
+                return Obstacle.BETTER_COPY;
+            }
+            Life winner = requireNonNull(policy.winner(placement.row(), own.fact().column(), row));
+            if (mine.stream().noneMatch(life -> agree(life, winner))) {
+                return new Winner(winner.value(), winner.fact().source());
+            }
+        }
+        return Obstacle.NONE;
+    }
+
+    private boolean agree(Life a, Life b) {
+        if (a.value().equals(b.value())) {
+            return a.fact().is(Fact.FAILED) == b.fact().is(Fact.FAILED);
+        }
+        return isEntered(a) && isEntered(b) && areAlike.test(a.value(), b.value());
+    }
+
+    private static boolean isEntered(Life life) {
+        return life.value().isReal() && !life.fact().is(Fact.FAILED | Fact.DEFAULT);
+    }
+}

@@ -1,0 +1,116 @@
+package org.crosswalk.exchange;
+
+/**
+ * One piece of work for one transaction, its <em>carrier</em>: what it has changed, what it sends, and what it has relied on.
+ *
+ * <p>Reads are right because of one rule. Whatever leaves something out, or decides something, because of an unstable
+ * transaction says so with {@link #rely}. The carrier then shows only with that transaction.
+ */
+final class Work {
+    final Stamp carrier;
+    final Marks marks;
+
+    /** The carrier, unless it is stable. */
+    final Stamp[] needs;
+
+    /** What was picked or added after this count is new to the neighbours. */
+    final long startedAt;
+
+    /** An own edit shows at once and a repair is waited for by all, so they send what they could leave out. */
+    final boolean avoidsReliance;
+
+    /** Whether it is for an own transaction that a neighbour has sent back. */
+    boolean isReturn;
+
+    final Mail mail = new Mail();
+    final List<Change> changes = new ArrayList<>();
+    final Queue<Change> unsettled = new ArrayDeque<>();
+    final List<Change> stirred = new ArrayList<>();
+    final Set<Exchange.Reliance> reliances = new LinkedHashSet<>(2);
+
+    private final Rows rows;
+    private long count;
+
+    Work(Stamp carrier, boolean avoidsReliance, long startedAt, Marks marks, Rows rows) {
+        this.carrier = carrier;
+        this.avoidsReliance = avoidsReliance;
+        this.startedAt = startedAt;
+        this.marks = marks;
+        this.rows = rows;
+        needs = marks.isStable(carrier) ? Marks.NO_NEEDS : new Stamp[] {carrier};
+        count = startedAt;
+    }
+
+    long count() {
+        return count;
+    }
+
+    long next() {
+        return ++count;
+    }
+
+    /** These needs and the carrier. */
+    Stamp[] with(Stamp[] others) {
+        return marks.union(needs, others);
+    }
+
+    void rely(Stamp[] others, RowId row) {
+        for (Stamp other : others) {
+            if (!other.equals(carrier) && !marks.isStable(other)) {
+                reliances.add(new Exchange.Reliance(other, row));
+            }
+        }
+    }
+
+    Change change(Row row) {
+        Change change = row.change;
+        if (change == null) {
+            change = new Change(row, startedAt);
+            row.change = change;
+            changes.add(change);
+        }
+        return change;
+    }
+
+    /** Notes that a row has a new item, for the picker and for the reader. */
+    void arrived(Row row) {
+        Change change = change(row);
+        rows.touch(row);
+        change.hasArrivals = true;
+        if (!change.isUnsettled) {
+            change.isUnsettled = true;
+            unsettled.add(change);
+        }
+    }
+
+    /** Has these columns read again, with effect from a transaction on. */
+    void stir(Row row, long columns, Stamp since) {
+        Change change = change(row);
+        if (change.forLocal == 0) {
+            stirred.add(change);
+        }
+        change.forLocal |= columns;
+        change.forRemote |= columns;
+        change.since = change.since.min(since);
+    }
+
+    /** Adds an end to a row, unless that has it. */
+    void add(Row row, End end) {
+        rows.thaw(row, end.from);
+        for (int i = 0; i < row.ends.size(); i++) {
+            if (row.ends.get(i).saysSame(end) && marks.areAmong(row.ends.get(i).needs, end.needs)) {
+                return;
+            }
+        }
+        end.state = row.id.kind() == RowId.Kind.HOLDER ? End.VISIBLE : isReturn ? End.RETURNED : 0;
+        end.addedAt = next();
+        row.ends = Row.plus(row.ends, end);
+        arrived(row);
+    }
+
+    void close() {
+        for (Change change : changes) {
+            change.row.change = null;
+        }
+    }
+}
