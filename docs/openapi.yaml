@@ -430,17 +430,29 @@ components:
           used: {const: true}
     Network:
       type: object
-      required: [peer, tables, peers, apis, mappings]
+      required: [peer, may_write, tables, peers, apis, mappings]
       properties:
         peer: {type: string}
+        may_write: {type: boolean, description: Whether the token of this request may commit edits.}
         tables:
           type: array
           items:
             type: object
-            required: [name, key, columns]
+            required: [name, key, uniques, foreign_keys, columns]
             properties:
               name: {type: string}
               key: {$ref: "#/components/schemas/Names"}
+              uniques: {type: array, items: {$ref: "#/components/schemas/Names"}}
+              foreign_keys:
+                type: array
+                items:
+                  type: object
+                  required: [columns, parent, parent_columns, on_delete]
+                  properties:
+                    columns: {$ref: "#/components/schemas/Names"}
+                    parent: {type: string}
+                    parent_columns: {$ref: "#/components/schemas/Names"}
+                    on_delete: {enum: [no_action, restrict, cascade, set_null, set_default]}
               columns:
                 type: array
                 items:

@@ -1,11 +1,14 @@
 // Calls this peer, or another.
+import {columnNames} from './schema.js';
+import {quoted} from './sql.js';
 import {tokenOf} from './tokens.js';
 
 export class ApiError extends Error {
   /** The status is 0 if no answer came. */
-  constructor(status, message) {
+  constructor(status, message, code) {
     super(message);
     this.status = status;
+    this.code = code;
   }
 }
 
@@ -18,7 +21,7 @@ async function send(url, token, options, silence) {
     throw new ApiError(0, silence);
   }
   const answer = parseJson(text);
-  if (!response.ok) throw new ApiError(response.status, answer.error.message);
+  if (!response.ok) throw new ApiError(response.status, answer.error.message, answer.error.code);
   return answer;
 }
 
@@ -40,7 +43,13 @@ export async function getAt(network, peer, path, parameters = {}) {
   }
 }
 
-export const query = async sql => (await call('POST', '/v1/query', {sql: [sql]})).results[0].rows;
+/** The table's rows that meet a condition, each as an object by column name. */
+export async function select(table, condition, rest = '') {
+  const names = columnNames(table);
+  const sql = `SELECT ${names.map(quoted)} FROM ${quoted(table.name)} WHERE ${condition} ${rest}`;
+  const {results: [{rows}]} = await call('POST', '/v1/query', {sql: [sql]});
+  return rows.map(cells => Object.fromEntries(names.map((name, i) => [name, cells[i]])));
+}
 
 export const why = (table, key) => get('/v1/why', {table, key: JSON.stringify(key)});
 

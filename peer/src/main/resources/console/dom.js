@@ -13,12 +13,19 @@ function fill(element, attributes = {}, ...children) {
   return element;
 }
 
-/** Each row is a list of cells; one that is not a `td` is put into one. */
-export function grid(headings, rows) {
+/** Each row is a list of cells. A heading that is not a `th`, or a cell that is not a `td`, is put into one. */
+export function grid(headings, rows, kind = '') {
+  const heading = content => content?.tagName === 'TH' ? content : html('th', {scope: 'col'}, content);
   const cell = content => content?.tagName === 'TD' ? content : html('td', {}, content);
-  return html('div', {class: 'grid'}, html('table', {},
-    html('thead', {}, html('tr', {}, headings.map(heading => html('th', {scope: 'col'}, heading)))),
+  return html('div', {class: `grid ${kind}`}, html('table', {},
+    html('thead', {}, html('tr', {}, headings.map(heading))),
     html('tbody', {}, rows.map(row => html('tr', {}, row.map(cell))))));
+}
+
+/** A grid with sentences in it. On a narrow screen each row becomes a block, with the headings beside its cells. */
+export function records(headings, rows) {
+  const cell = (content, i) => html('td', {'data-heading': headings[i]}, html('div', {}, content || null));
+  return grid(headings, rows.map(row => row.map(cell)), 'records');
 }
 
 export const button = (label, onclick, attributes = {}) =>
@@ -33,6 +40,12 @@ export const tag = (text, kind = text) => html('span', {class: `tag ${kind}`}, t
 export const digits = number => number.toLocaleString('en');
 
 export const count = (number, thing) => `${digits(number)} ${thing}${number === 1 ? '' : 's'}`;
+
+/** A hub may have a hundred neighbours, and a sentence has room for a few. */
+const MOST_LISTED = 5;
+
+export const list = names => new Intl.ListFormat('en-GB').format(
+  names.length > MOST_LISTED ? [...names.slice(0, MOST_LISTED - 1), `${names.length - MOST_LISTED + 1} others`] : names);
 
 export const shorten = (text, length) => text.length > length ? text.slice(0, length - 1) + '…' : text;
 

@@ -1,9 +1,15 @@
 // The transactions that this peer does not show yet, and what would lift each.
 import {get} from './api.js';
-import {button, grid, html, note, tag} from './dom.js';
-import {keyText, whyLink} from './values.js';
+import {button, html, note, records, tag} from './dom.js';
+import {rowLink, tableLink} from './values.js';
+import {holdReason, inPlainWords} from './wording.js';
 
 const PAGE_HOLDS = 50;
+
+/** A transaction that waits for a peer names no row if none of its rows has come yet. */
+const place = hold => Object.keys(hold.key).length
+  ? rowLink(hold)
+  : [html('a', {href: tableLink(hold.table)}, hold.table), html('small', {}, 'Its rows have not come yet.')];
 
 export function holdsView(_, refresh) {
   const cursors = [];
@@ -17,11 +23,11 @@ export function holdsView(_, refresh) {
     const {held, next} = await get('/v1/held', {limit: PAGE_HOLDS, ...cursors.length && {after: cursors.at(-1)}});
     if (!held.length && !cursors.length) return note('Nothing is held.');
     return [
-      grid(['Transaction', 'Reason', 'Row', 'What is wrong', 'It lifts by itself when'], held.map(hold => [
+      records(['Transaction', 'Reason', 'Row', 'What is wrong', 'It lifts by itself when'], held.map(hold => [
         hold.transaction,
-        tag(hold.reason.replaceAll('_', ' '), 'held'),
-        html('a', {href: whyLink(hold.table, hold.key)}, `${hold.table}: ${keyText(hold.key)}`),
-        hold.message,
+        tag(holdReason(hold.reason), 'held'),
+        place(hold),
+        inPlainWords(hold.message),
         hold.lifts_when,
       ])),
       html('div', {class: 'bar', 'data-next': next},

@@ -3,9 +3,9 @@
 import {getAt} from './api.js';
 import {button, html, note, problem, tag} from './dom.js';
 import {guestForm} from './tokens.js';
-import {isBeaten, keyText, show, sourcesOf, whyLink} from './values.js';
+import {isBeaten, rowLink, show, showCells, sourcesOf, whyLink} from './values.js';
 
-/** From the strongest. A route is drawn in the strongest state of what it brought. */
+/** From the strongest. */
 const STATES = ['shown', 'agrees', 'arriving', 'held', 'hidden', 'overridden', 'lost', 'filled', 'removed'];
 
 /** Returns the function that draws an explained row. It calls `refresh` when another peer has answered. */
@@ -43,9 +43,7 @@ export function provenance(network, refresh) {
     const rows = Map.groupBy(found.flatMap(answer => answer.rows), row => whyLink(row.table, row.key));
     if (!rows.size) return [tables, note('It cannot name them, as when it still waits for a part.'), button('Ask again', askAgain)];
     const site = mapping.source === network.peer ? '' : `${network.apis[mapping.source]}/`;
-    return [...rows].map(([link, [row, ...again]]) => html('div', {class: 'premise'},
-      html('a', {href: site + link, target: site && '_blank'}, `${row.table}: ${keyText(row.key)}`),
-      valuesUsed([row, ...again].flatMap(sourcesOf))));
+    return [...rows.values()].map(same => html('div', {class: 'premise'}, rowLink(same[0], site), valuesUsed(same.flatMap(sourcesOf))));
   }
 
   /** What lies behind the point that these sources reached `hops` mappings before this peer. */
@@ -53,9 +51,9 @@ export function provenance(network, refresh) {
     const before = source => source.route.at(-1 - hops);
     const groups = [...Map.groupBy(sources, source => before(source) ?? source.transaction).values()];
     return html('ul', {}, groups.map(group => {
-      const state = STATES.find(candidate => group.some(source => source.state === candidate));
+      const state = stateOfRoute(group);
       const name = before(group[0]);
-      if (!name) return html('li', {class: state}, html('div', {class: 'way'}), entry(group, state));
+      if (!name) return html('li', {class: state}, html('div', {class: 'way'}), entry(group));
       const mapping = network.mappings.find(candidate => candidate.name === name);
       return html('li', {class: state},
         html('div', {class: 'way'}, html('span', {}, name)),
@@ -65,17 +63,31 @@ export function provenance(network, refresh) {
   }
 
   return explanation => html('div', {class: 'tree', role: 'figure', 'aria-label': 'Where the row came from'},
-    card(network.peer, html('div', {}, `${explanation.table}: ${keyText(explanation.key)}`), 'self'),
+    card(network.peer, html('div', {}, `${explanation.table}: `, showCells(explanation.key)), 'self'),
     branches(sourcesOf(explanation), 0));
 }
 
 const card = (title, content, kind = '') => html('div', {class: `card ${kind}`}, html('strong', {}, title), content);
 
-function entry(sources, state) {
+const strongest = sources => STATES.find(state => sources.some(source => source.state === state));
+
+const isInView = source => source.state === 'shown' || source.state === 'agrees';
+
+/** Nearly every route also brings the row itself, which shows whatever became of the values. So the values decide. */
+function stateOfRoute(sources) {
+  const values = sources.filter(source => source.column && source.state !== 'filled');
+  if (values.some(isInView) && !values.every(isInView)) return 'partly';
+  return strongest(values.length ? values : sources);
+}
+
+/** One transaction's values, each with its own state. */
+function entry(sources) {
   const [{origin, transaction, time}] = sources;
-  const columns = new Set(sources.map(source => source.column ?? 'the row'));
+  const values = Map.groupBy(sources, ({column, value}) => JSON.stringify([column, value]));
+  const line = same => html('div', {class: 'fate'},
+    same[0].column ? [`${same[0].column} `, show(same[0].value)] : 'the row itself', ' ', tag(strongest(same)));
   return card(`Entered at ${origin}`, [
-    html('div', {}, [...columns].join(', '), ' ', tag(state)),
+    [...values.values()].map(line),
     html('small', {}, transaction),
     html('small', {}, new Date(time).toLocaleString()),
   ], 'entry');

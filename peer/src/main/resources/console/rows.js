@@ -1,90 +1,102 @@
 // One table, a page at a time, with each value marked by where it came from.
-import {query, why} from './api.js';
-import {button, form, grid, html, note} from './dom.js';
+import {select, why} from './api.js';
+import {button, digits, form, grid, html, note, problem} from './dom.js';
 import {editRow} from './editor.js';
+import {readFilter} from './filter.js';
+import {ownKeyColumns, pick, tableNamed} from './schema.js';
+import {quoted} from './sql.js';
 import {undoButton} from './undo.js';
-import {isBeaten, isNumeric, show, whyLink} from './values.js';
+import {address, isBeaten, isNumeric, show, whyLink} from './values.js';
 
 const PAGE_ROWS = 25;
 
-const quoted = name => `"${name.replaceAll('"', '""')}"`;
-
-export function rowsView(network, refresh, name) {
-  const table = network.tables.find(candidate => candidate.name === name);
-  const filter = html('input', {type: 'search', 'aria-label': 'Condition in SQL', placeholder: example(table)});
-  let condition = '';
-  let offset = 0;
+/** The filter and the page are parts of the address, so that Back, a reload and a bookmark keep them. */
+export function rowsView(network, refresh, name, typed = '', page = '1') {
+  const table = tableNamed(network, name);
+  if (!table || !/^[1-9]\d{0,8}$/.test(page)) throw new RangeError(name);
+  const filter = html('input', {type: 'search', 'aria-label': 'Filter', value: typed, placeholder: example(table)});
   const notice = html('div', {class: 'bar', role: 'status'});
+  let offset = (page - 1) * PAGE_ROWS;
 
   function saved(transaction) {
     const undone = undo => {
       notice.replaceChildren(note(`Undone in ${undo}.`));
       refresh();
     };
-    if (transaction) notice.replaceChildren(note(`Committed as ${transaction}.`), undoButton({transaction}, undone));
+    if (transaction) notice.replaceChildren(note(`Saved as ${transaction}.`), undoButton({transaction}, undone));
     refresh();
   }
 
+  const edit = row => editRow(network, table, row, saved);
+
   function turnTo(row) {
-    offset = row;
+    offset = Math.max(0, row);
+    const here = address('table', name, typed, offset ? offset / PAGE_ROWS + 1 : '');
+    if (here !== location.hash) history.pushState(null, '', here);
+    notice.querySelector('.problem')?.remove();
     refresh();
   }
 
   function search() {
-    condition = filter.value.trim();
+    typed = filter.value.trim();
     turnTo(0);
   }
 
-  async function load() {
-    const where = condition && `WHERE ${condition}`;
-    const found = await query(`SELECT * FROM ${quoted(name)} ${where}
-      ORDER BY ${table.key.map(quoted)} LIMIT ${PAGE_ROWS + 1} OFFSET ${offset}`);
-    const rows = await Promise.all(found.slice(0, PAGE_ROWS).map(cells => line(table, cells, saved)));
+  async function line(row) {
+    const key = pick(row, table.key);
+    const explanation = await why(name, key);
+    const sources = column => table.key.includes(column)
+      ? explanation.existence
+      : explanation.cells.find(cell => cell.column === column)?.sources ?? [];
     return [
-      grid([...table.columns.map(column => heading(table, column)), ''], rows),
+      ...table.columns.map(column => cell(table, column, row[column.name], sources(column.name))),
+      html('td', {class: 'actions'},
+        html('a', {href: whyLink(name, key)}, 'Why?'),
+        network.may_write && button('Edit', () => edit(row))),
+    ];
+  }
+
+  async function load() {
+    const {condition, reading} = readFilter(network, table, typed);
+    let found;
+    try {
+      found = await select(table, condition, `ORDER BY ${table.key.map(quoted)} LIMIT ${PAGE_ROWS + 1} OFFSET ${offset}`);
+    } catch (error) {
+      if (error.code !== 'bad_query') throw error;
+      return [problem(`The filter is not a condition that can be tested: ${error.message.replace(/^.*?line \d+[^:]*: /, '')}`),
+        note('To look for those very signs, put them in double quotes.')];
+    }
+    const rows = await Promise.all(found.slice(0, PAGE_ROWS).map(line));
+    return [
+      grid([...table.columns.map(column => heading(table, column)), html('th', {class: 'actions'})], rows),
       html('div', {class: 'bar'},
         button('Previous', () => turnTo(offset - PAGE_ROWS), {disabled: offset === 0}),
         button('Next', () => turnTo(offset + PAGE_ROWS), {disabled: found.length <= PAGE_ROWS}),
-        note(rows.length ? `Rows ${offset + 1} to ${offset + rows.length}` : 'No rows'),
+        note(rows.length ? `Rows ${digits(offset + 1)} to ${digits(offset + rows.length)}` : 'No rows', reading),
         legend()),
     ];
   }
 
   const head = form({class: 'bar'}, search, html('h1', {}, name), filter, html('button', {}, 'Filter'),
-    button('Add a row', () => editRow(table, null, saved), {class: 'primary'}));
+    network.may_write && button('Add a row', () => edit(null), {class: 'primary'}));
   return {head: html('div', {}, head, notice), load};
 }
 
-const example = table => `A condition, such as ${table.columns.at(-1).name} IS NOT NULL`;
+const example = table => `Words, a number, or ${table.columns.at(-1).name} IS NOT NULL`;
 
 function heading(table, column) {
   const kind = column.type.toLowerCase() + (table.key.includes(column.name) ? ' · key' : '');
   return html('div', {class: isNumeric(column) && 'number'}, column.name, html('small', {}, kind));
 }
 
-async function line(table, cells, saved) {
-  const row = Object.fromEntries(table.columns.map((column, i) => [column.name, cells[i]]));
-  const key = Object.fromEntries(table.key.map(name => [name, row[name]]));
-  const explanation = await why(table.name, key);
-  const sources = name => table.key.includes(name)
-    ? explanation.existence
-    : explanation.cells.find(cell => cell.column === name)?.sources ?? [];
-  return [
-    ...table.columns.map(column => cell(row[column.name], column, sources(column.name))),
-    html('td', {class: 'actions'},
-      html('a', {href: whyLink(table.name, key)}, 'Why?'),
-      button('Edit', () => editRow(table, {row, key}, saved))),
-  ];
-}
-
-function cell(value, column, sources) {
+function cell(table, column, value, sources) {
   const winner = sources.find(source => source.state === 'shown');
   const derived = winner?.route.length > 0;
   const contested = sources.some(isBeaten);
   return html('td', {
     class: [derived && 'derived', contested && 'contested', isNumeric(column) && 'number'].filter(Boolean).join(' '),
     title: winner && `Entered at ${winner.origin} in ${winner.transaction}${contested ? '; another value lost' : ''}`,
-  }, show(value));
+  }, show(value, {isInItsRow: ownKeyColumns(table).includes(column.name)}));
 }
 
 const legend = () => html('p', {class: 'legend'},

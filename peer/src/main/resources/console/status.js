@@ -1,24 +1,37 @@
 // The bar at the top: the peer's state, the offline switch, and how far it has caught up.
 import {call} from './api.js';
-import {count, digits, html} from './dom.js';
+import {html} from './dom.js';
+import {summarise, total} from './summary.js';
 
 const JUST_BACK_MS = 30_000;
 
-export function statusBar(peer) {
+/** Long enough to read why the switch did not move. */
+const REFUSAL_MS = 6000;
+
+export function statusBar({peer, may_write: mayWrite}) {
   const summary = html('span', {class: 'summary', role: 'status'});
   const refusal = html('span', {class: 'refusal', role: 'alert'});
   const progress = html('progress', {hidden: true, 'aria-label': 'Catching up'});
   const toggle = html('input', {type: 'checkbox', role: 'switch', onchange: setOffline});
   const element = html('header', {}, html('strong', {}, peer), summary, progress, refusal,
-    html('label', {}, toggle, 'Work offline'));
+    mayWrite ? html('label', {class: 'mode'}, toggle, 'Work offline') : html('span', {class: 'mode'}, 'Read-only'));
   let mostBehind = 0;
   let isReturning = false;
   let switchedAt = 0;
+  let clearing;
 
   async function setOffline() {
+    const offline = toggle.checked;
     toggle.disabled = true;
+    clearTimeout(clearing);
     refusal.textContent = '';
-    await call('PUT', '/v1/offline', {offline: toggle.checked}).catch(error => refusal.textContent = error.message);
+    try {
+      await call('PUT', '/v1/offline', {offline});
+    } catch (error) {
+      toggle.checked = !offline;
+      refusal.textContent = `Could not go ${offline ? 'offline' : 'online'}: ${error.message}`;
+      clearing = setTimeout(() => refusal.textContent = '', REFUSAL_MS);
+    }
     toggle.disabled = false;
     switchedAt = performance.now();
   }
@@ -34,28 +47,18 @@ export function statusBar(peer) {
     else progress.removeAttribute('value');
     // A status that was asked for just before the switch moved must not move it back.
     if (!toggle.disabled && performance.now() - switchedAt > 500) toggle.checked = status.offline;
-    element.className = status.state !== 'ready' ? 'trouble' : status.offline ? 'offline' : '';
-    summary.textContent = describe(status, live, behind, isReturning);
+    const {mood, phrases} = summarise(status, isReturning);
+    element.className = mood;
+    summary.textContent = phrases.join(' · ');
   }
 
   function fail(message) {
     element.className = 'trouble';
-    summary.textContent = message;
+    progress.hidden = true;
+    summary.textContent = `${message} What this page shows may be out of date.`;
   }
 
   const isJustBack = () => isReturning && !toggle.checked && performance.now() - switchedAt < JUST_BACK_MS;
 
   return {element, show, fail, isJustBack};
-}
-
-const total = (links, field) => links.reduce((sum, link) => sum + link[field], 0);
-
-function describe(status, live, behind, isReturning) {
-  if (status.state === 'recovering') return `Recovering its data from ${status.waiting_for.join(', ') || 'its neighbours'}`;
-  if (status.state !== 'ready') return status.problem ?? status.state;
-  if (status.offline) return `Offline · ${digits(total(status.links, 'backlog'))} to send`;
-  const links = `${live.length} of ${count(status.links.length, 'link')} up`;
-  if (behind) return `${links} · catching up: ${digits(total(live, 'backlog'))} to send, ${digits(total(live, 'incoming'))} to receive`;
-  if (isReturning && live.length) return `${links} · catching up on what it missed`;
-  return `${links} · ${status.idle ? 'nothing left to do' : 'at work'}`;
 }

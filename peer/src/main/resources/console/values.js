@@ -1,5 +1,5 @@
 // Cells as people read and type them.
-import {html} from './dom.js';
+import {html, shorten} from './dom.js';
 
 export const isPlaceholder = value => value?.placeholder !== undefined;
 
@@ -16,23 +16,55 @@ export function text(value) {
   return isPlaceholder(value) ? `?${value.placeholder.slice(0, 8)}` : value.rawJSON ?? String(value);
 }
 
-export function show(value) {
+/** A placeholder is marked to be named later, unless it `isInItsRow`, where its name stands next to it. */
+export function show(value, {isInItsRow = false} = {}) {
   if (isPlaceholder(value)) {
-    return html('span', {class: 'placeholder', title: `Not known yet: placeholder ${value.placeholder}`}, text(value));
+    const id = value.placeholder;
+    return html('span', {class: 'placeholder', title: `Not known yet: placeholder ${id}`, 'data-placeholder': !isInItsRow && id}, text(value));
   }
-  return html('span', {class: value === null && 'null'}, text(value));
+  if (value === null) return html('span', {class: 'null'}, text(value));
+  if (value === '') return html('span', {class: 'null'}, 'empty text');
+  const {before, middle, after} = splitAtBlanks(text(value));
+  return html('span', {class: 'value'}, blanks(before), middle, blanks(after));
 }
 
-export const keyText = key => Object.entries(key).map(([name, value]) => `${name} ${text(value)}`).join(', ');
+/** What cannot be seen at either end of a text: spaces of any kind, line breaks and characters without a width. */
+export function splitAtBlanks(whole) {
+  const [before] = whole.match(/^[\s\p{Cf}]*/u);
+  const rest = whole.slice(before.length);
+  const [after] = rest.match(/(?<![\s\p{Cf}])[\s\p{Cf}]*$/u);
+  return {before, middle: rest.slice(0, rest.length - after.length), after};
+}
 
-export const whyLink = (table, key) => `#why/${encodeURIComponent(table)}/${encodeURIComponent(JSON.stringify(key))}`;
+const MARKS = {'\t': '→', '\n': '¶', '\r': ''};
+const MOST_MARKS = 20;
 
-export const tableLink = table => `#table/${encodeURIComponent(table)}`;
+/** The marks are drawn by the style sheet, so that copying the value does not copy them. */
+const blanks = run => run && html('span', {
+  class: 'blanks',
+  title: 'Spaces or other blank characters, which are part of the value',
+  'data-marks': shorten([...run].map(blank => MARKS[blank] ?? '·').join('') || '¶', MOST_MARKS),
+}, html('span', {}, run));
+
+/** Such as "student 7, course L101". */
+export const showCells = cells => Object.entries(cells).map(([name, value], i) => [i > 0 && ', ', `${name} `, show(value)]);
+
+/** Empty parts at the end are left out. */
+export const address = (...parts) => `#${parts.map(encodeURIComponent).join('/').replace(/\/+$/, '')}`;
+
+export const whyLink = (table, key) => address('why', table, JSON.stringify(key));
+
+export const tableLink = table => address('table', table);
+
+/** `site` is the address of another peer's console. */
+export const rowLink = ({table, key}, site = '') =>
+  html('a', {href: site + whyLink(table, key), target: site ? '_blank' : null}, `${table}: `, showCells(key));
 
 /** What was typed, as the API takes it. An empty field is NULL. */
 export function parse(typed, column) {
   if (typed === '') return null;
   if (column.type === 'BOOLEAN') return typed === 'true';
+  if (column.type === 'DATE' || column.type === 'TIMESTAMP') return typed.trim();
   if (!isNumeric(column)) return typed;
   const digits = typed.trim().replace(/^(-?)0+(?=\d)/, '$1');
   if (!/^-?\d+(\.\d+)?(e[-+]?\d+)?$/i.test(digits)) {

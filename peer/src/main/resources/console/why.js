@@ -1,9 +1,9 @@
 // Where a row came from: its provenance, and every value that reached each cell.
 import {parseJson, why} from './api.js';
-import {grid, html, note, tag} from './dom.js';
+import {html, note, records, tag} from './dom.js';
 import {provenance} from './provenance.js';
 import {reason} from './undo.js';
-import {keyText, show, sourcesOf, tableLink} from './values.js';
+import {show, showCells, sourcesOf, tableLink} from './values.js';
 
 export function whyView(network, refresh, table, keyJson) {
   const key = parseJson(keyJson);
@@ -14,7 +14,7 @@ export function whyView(network, refresh, table, keyJson) {
     source.column && show(source.value),
     tag(source.state),
     [source.transaction, html('small', {title: `Stamp ${source.stamp}`}, new Date(source.time).toLocaleString())],
-    reason(network.peer, {table, key}, source, refresh),
+    reason(network, {table, key}, source, refresh),
   ];
 
   async function load() {
@@ -23,11 +23,11 @@ export function whyView(network, refresh, table, keyJson) {
     return [
       !explanation.row && note('This peer does not show the row.'),
       sources.length > 0 && [
-        grid(['Column', 'Value', 'State', 'Entered in', 'Why'], sources.map(line)),
+        records(['Column', 'Value', 'State', 'Entered in', 'Why'], sources.map(line)),
         html('div', {class: 'drawing'}, draw(explanation)),
       ],
     ];
   }
 
-  return {head: html('h1', {}, html('a', {href: tableLink(table)}, table), `: ${keyText(key)}`), load};
+  return {head: html('h1', {}, html('a', {href: tableLink(table)}, table), ': ', showCells(key)), load};
 }

@@ -40,7 +40,7 @@ public final class Api {
         this.plain = plain;
     }
 
-    private static List<Route> routes(Network network, String name, Keeper keeper) {
+    private List<Route> routes(Network network, String name, Keeper keeper) {
         Peer peer = network.peer(name);
         StateEndpoints state = new StateEndpoints(peer, keeper);
         InquiryEndpoints inquiry = new InquiryEndpoints(network, name, keeper);
@@ -56,9 +56,9 @@ public final class Api {
                 new Route("GET", "/v1/premises", READ, state.whenReady(inquiry::premises)),
                 Route.sharing("/v1/premises"),
                 new Route("GET", "/v1/receipt", READ, state.whenReady(inquiry::receipt)),
-                new Route("GET", "/v1/network", READ, new NetworkEndpoint(network, peer)),
-                new Route("GET", "/", Keyring.Access.NONE, ConsoleFiles::answer),
-                new Route("GET", "/console/*", Keyring.Access.NONE, ConsoleFiles::answer),
+                new Route("GET", "/v1/network", READ, new NetworkEndpoint(network, peer, keyring)),
+                new Route("GET", "/", Keyring.Access.NONE, new ConsoleFiles(name)),
+                new Route("GET", "/console/*", Keyring.Access.NONE, new ConsoleFiles(name)),
                 new Route("GET", "/v1/status", READ, _ -> state.status()),
                 Route.sharing("/v1/status"),
                 new Route("GET", "/v1/health", READ, _ -> state.health()),

@@ -1,5 +1,7 @@
 package org.crosswalk.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The web console's files, from the jar. They are the same at every peer and hold no data, so they need no token. */
-final class ConsoleFiles {
+/** The web console's files, from the jar. They hold nothing of a peer but its name, so they need no token. */
+record ConsoleFiles(String peer) implements Route.Endpoint {
     private static final Pattern FILE = Pattern.compile("/console/[a-z]+\\.(html|css|js)");
     private static final Map<String, String> TYPES =
             Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
@@ -24,9 +26,8 @@ final class ConsoleFiles {
             "cache-control",
             "no-cache");
 
-    private ConsoleFiles() {}
-
-    static CompletableFuture<Reply> answer(Request request) throws IOException {
+    @Override
+    public CompletableFuture<Reply> answer(Request request) throws IOException {
         String path = request.uri().path();
         Matcher file = FILE.matcher(path.equals("/") ? "/console/index.html" : path);
         try (InputStream content = file.matches() ? ConsoleFiles.class.getResourceAsStream(file.group()) : null) {
@@ -34,8 +35,10 @@ final class ConsoleFiles {
                 throw new ApiError(404, "not_found", "the console has no such file");
             }
             String type = TYPES.get(file.group(1)) + "; charset=utf-8";
+            // A peer's name has only letters, digits and underscores, so it is never markup.
+            String text = new String(content.readAllBytes(), UTF_8).replace("{{peer}}", peer);
             return CompletableFuture.completedFuture(
-                    new Reply.Body(200, type, Unpooled.wrappedBuffer(content.readAllBytes()), HEADERS));
+                    new Reply.Body(200, type, Unpooled.copiedBuffer(text, UTF_8), HEADERS));
         }
     }
 }

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.crosswalk.client.Addresses;
+import org.crosswalk.credentials.Keyring;
 import org.crosswalk.json.Json;
 import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Mapping;
@@ -13,17 +15,19 @@ import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 
-/** {@code GET /v1/network}: this peer's tables, and the graph of the mappings. */
-record NetworkEndpoint(Network network, Peer peer) implements Route.Endpoint {
+/** {@code GET /v1/network}: this peer's tables, the graph of the mappings, and what the caller's token allows. */
+record NetworkEndpoint(Network network, Peer peer, Keyring keyring) implements Route.Endpoint {
     @Override
     public CompletableFuture<Reply> answer(Request request) {
         request.allowParameters();
-        return CompletableFuture.completedFuture(Reply.json(200, this::write));
+        boolean mayWrite = Router.access(keyring, request.headers()) == Keyring.Access.WRITE;
+        return CompletableFuture.completedFuture(Reply.json(200, out -> write(out, mayWrite)));
     }
 
-    private void write(JsonGenerator out) throws IOException {
+    private void write(JsonGenerator out, boolean mayWrite) throws IOException {
         out.writeStartObject();
         out.writeStringField("peer", peer.name());
+        out.writeBooleanField("may_write", mayWrite);
         out.writeArrayFieldStart("tables");
         for (Table table : peer.tables().values()) {
             table(out, table);
@@ -49,13 +53,20 @@ record NetworkEndpoint(Network network, Peer peer) implements Route.Endpoint {
         out.writeEndObject();
     }
 
-    private static void table(JsonGenerator out, Table table) throws IOException {
+    private void table(JsonGenerator out, Table table) throws IOException {
         out.writeStartObject();
         out.writeStringField("name", table.name());
-        Json.writeStrings(
-                out,
-                "key",
-                table.key().stream().map(i -> table.columns().get(i).name()).toList());
+        Json.writeStrings(out, "key", columnNames(table, table.key()));
+        out.writeArrayFieldStart("uniques");
+        for (List<Integer> unique : table.uniques()) {
+            out.writeArray(columnNames(table, unique).toArray(String[]::new), 0, unique.size());
+        }
+        out.writeEndArray();
+        out.writeArrayFieldStart("foreign_keys");
+        for (Table.ForeignKey reference : table.foreignKeys()) {
+            foreignKey(out, table, reference);
+        }
+        out.writeEndArray();
         out.writeArrayFieldStart("columns");
         for (Table.Column column : table.columns()) {
             out.writeStartObject();
@@ -72,6 +83,20 @@ record NetworkEndpoint(Network network, Peer peer) implements Route.Endpoint {
         }
         out.writeEndArray();
         out.writeEndObject();
+    }
+
+    private void foreignKey(JsonGenerator out, Table child, Table.ForeignKey reference) throws IOException {
+        Table parent = Objects.requireNonNull(peer.tables().get(reference.parent()));
+        out.writeStartObject();
+        Json.writeStrings(out, "columns", columnNames(child, reference.columns()));
+        out.writeStringField("parent", parent.name());
+        Json.writeStrings(out, "parent_columns", columnNames(parent, reference.parentColumns()));
+        out.writeStringField("on_delete", reference.onDelete().name().toLowerCase(Locale.ROOT));
+        out.writeEndObject();
+    }
+
+    private static List<String> columnNames(Table table, List<Integer> positions) {
+        return positions.stream().map(i -> table.columns().get(i).name()).toList();
     }
 
     private static List<String> tableNames(List<Mapping.Atom> atoms) {

@@ -1,6 +1,7 @@
 package org.crosswalk.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
 import org.crosswalk.credentials.Keyring;
@@ -24,12 +25,17 @@ record Router(List<Route> routes, Keyring keyring) {
         throw new IllegalArgumentException(old.path());
     }
 
-    Route admit(HttpRequest request, String path) {
-        String method = request.method().name();
-        String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        Access access = header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+    /** What the request's token allows. */
+    static Access access(Keyring keyring, HttpHeaders headers) {
+        String header = headers.get(HttpHeaderNames.AUTHORIZATION, "");
+        return header.regionMatches(true, 0, BEARER, 0, BEARER.length())
                 ? keyring.access(header.substring(BEARER.length()).strip())
                 : Access.NONE;
+    }
+
+    Route admit(HttpRequest request, String path) {
+        String method = request.method().name();
+        Access access = access(keyring, request.headers());
         Route found = null;
         for (Route route : routes) {
             if (found == null && route.matches(path) && route.methods().contains(method)) {

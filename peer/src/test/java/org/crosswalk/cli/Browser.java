@@ -1,5 +1,6 @@
 package org.crosswalk.cli;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
@@ -17,6 +18,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.crosswalk.client.Addresses;
 import org.crosswalk.credentials.Credentials;
+import org.crosswalk.network.Peer;
+import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.Rectangle;
@@ -28,6 +31,8 @@ import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Headless Chromium, used as a person would: by the words on the page. Each call waits until it can be done. */
 final class Browser implements AutoCloseable {
+    static final int PHONE_WIDTH = 360;
+
     private static final int TRIES = 600;
 
     final ChromeDriver driver;
@@ -59,9 +64,39 @@ final class Browser implements AutoCloseable {
     }
 
     void signIn(Registry registry, String peer) throws IOException {
-        driver.get(Addresses.apiUri(registry.network.peer(peer)).toString());
-        type("input", Credentials.of(registry.folder, peer).token() + "\n");
-        awaitText("header", peer);
+        signIn(registry.folder, registry.network.peer(peer));
+    }
+
+    void signIn(Path network, Peer peer) throws IOException {
+        driver.get(Addresses.apiUri(peer).toString());
+        type("input", Credentials.of(network, peer.name()).token() + "\n");
+        awaitText("header", peer.name());
+    }
+
+    void becomePhone() {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", PHONE_WIDTH, "height", 740, "deviceScaleFactor", 2, "mobile", true));
+    }
+
+    void clickOn(String selector) {
+        use(By.cssSelector(selector), WebElement::click);
+    }
+
+    Alert awaitQuestion() {
+        await("a question", () -> driver.switchTo().alert() != null);
+        return driver.switchTo().alert();
+    }
+
+    /** What these elements say at one moment. */
+    List<String> texts(String selector) {
+        String script = "return [...document.querySelectorAll(arguments[0])].map(element => element.textContent)";
+        List<?> texts = (List<?>) requireNonNull(driver.executeScript(script, selector));
+        return texts.stream().map(String::valueOf).toList();
+    }
+
+    String valueOf(String field) {
+        return String.valueOf(driver.findElement(By.cssSelector(field)).getDomProperty("value"));
     }
 
     void click(String words) {

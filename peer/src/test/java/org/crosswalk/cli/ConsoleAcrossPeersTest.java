@@ -45,6 +45,25 @@ class ConsoleAcrossPeersTest extends WithConsortium {
     }
 
     @Test
+    void aGradeThatLostIsNotMarkedAsShownBecauseItsRowIs() throws IOException {
+        registry.ok("offline", "laptop");
+        registry.ok("sql", "laptop", "INSERT INTO grade VALUES (1, 'LAW1', 5)");
+        registry.commit("north", "INSERT INTO exam VALUES (1, 'LAW1', 9)");
+        registry.ok("online", "laptop");
+        registry.ok("wait");
+        try (Browser browser = new Browser()) {
+            browser.signIn(registry, "north");
+            browser.click("exam");
+            browser.awaitText("td", "LAW1");
+            browser.click("Why?");
+            browser.awaitText(".entry", "Entered at laptop");
+            assertThat(browser.texts(".entry .fate")).contains("grade 5 lost", "grade 9 shown");
+            assertThat(browser.texts("li.lost > .way span")).containsExactly("laptop_to_north");
+            browser.screenshot("lost");
+        }
+    }
+
+    @Test
     void aDeletedDerivedRowIsBroughtBackAndFollowsItsOriginAgain() throws IOException {
         registry.commit("north", "INSERT INTO exam VALUES (1, 'LAW1', 7)");
         registry.commit("west", "DELETE FROM result");

@@ -51,7 +51,7 @@ class ConsoleTest extends WithRegistry {
 
             browser.click("Edit");
             browser.click("Delete");
-            browser.driver.switchTo().alert().accept();
+            browser.awaitQuestion().accept();
             browser.awaitText(".note", "No rows");
             browser.click("Undo");
             browser.awaitText("td", "0.25");

@@ -1,0 +1,68 @@
+// Shows the view that the address names, and loads it again when the peer's state has changed.
+import {conflictsView} from './conflicts.js';
+import {html, problem} from './dom.js';
+import {holdsView} from './holds.js';
+import {networkView} from './network.js';
+import {namePlaceholders} from './placeholders.js';
+import {rowsView} from './rows.js';
+import {whyView} from './why.js';
+
+const LEAST_GAP_MS = 900;
+
+/** A slow view, such as a filter on a large table, is followed by a pause this many times as long. */
+const REST = 4;
+
+/**
+ * A view is a `head` that stays, and a `load` that gives the part that changes with the data. It is loaded again when
+ * this peer's status has changed, or all the time if it `isLive`. A `load` that takes long may `draw` what it has so far,
+ * and should stop once it `isOutdated`.
+ */
+const VIEWS = {table: rowsView, why: whyView, holds: holdsView, conflicts: conflictsView, network: networkView};
+
+/** Fills `main`, and returns the function to call with each state of the peer, which may be any text. */
+export function present(main, network, firstState) {
+  const content = html('div');
+  let view;
+  let state = firstState;
+  let loadedState;
+  let latest = 0;
+  let restsUntil = 0;
+
+  async function refresh() {
+    const mine = ++latest;
+    const start = performance.now();
+    const isOutdated = () => mine !== latest || !content.isConnected;
+    let drawings = 0;
+    async function draw(parts) {
+      const drawing = ++drawings;
+      const loaded = html('div', {}, parts);
+      await Promise.all([view.head, loaded].map(part => namePlaceholders(network, part)));
+      // An unchanged view is left alone, so that focus, selection and scrolling stay.
+      if (!isOutdated() && drawing === drawings && !loaded.isEqualNode(content.firstChild)) content.replaceChildren(loaded);
+    }
+    loadedState = state;
+    restsUntil = Infinity;
+    let isWorthRetrying = false;
+    await draw(await view.load({draw, isOutdated}).catch(error => {
+      isWorthRetrying = error.status === 0 || error.status >= 500;
+      return problem(error.message);
+    }));
+    if (isOutdated()) return;
+    if (isWorthRetrying) loadedState = null;
+    restsUntil = start + Math.max(LEAST_GAP_MS, (1 + REST) * (performance.now() - start));
+  }
+
+  try {
+    const [name, ...parts] = location.hash.slice(1).split('/').map(decodeURIComponent);
+    view = VIEWS[name](network, refresh, ...parts);
+    main.replaceChildren(view.head, content);
+  } catch {
+    main.replaceChildren(problem('There is no such page.'));
+    return () => {};
+  }
+  refresh();
+  return newState => {
+    state = newState;
+    if ((state !== loadedState || view.isLive) && performance.now() >= restsUntil) refresh();
+  };
+}

@@ -1,0 +1,1 @@
+CREATE TABLE notice (id INTEGER PRIMARY KEY, body TEXT);
