@@ -1,106 +1,98 @@
 // The dialog that adds, changes or deletes one row.
-import {call} from './api.js';
+import {call, select} from './api.js';
 import {foreseeDelete} from './cascade.js';
-import {button, form, html, note, problem} from './dom.js';
+import {button, form, html, list, note, problem} from './dom.js';
+import {field} from './field.js';
 import {namePlaceholders} from './placeholders.js';
 import {pick} from './schema.js';
-import {isPlaceholder, parse, show, showCells, splitAtBlanks, text} from './values.js';
+import {isOneOf} from './sql.js';
+import {show, showCells} from './values.js';
 import {inPlainWords} from './wording.js';
 
-const HINTS = {DATE: '2025-06-30', TIMESTAMP: '2025-06-30T14:05:00'};
-
 const UNSURE = 'It is not known whether this was saved. Try again: it will not be saved twice.';
+const SAVED_BEFORE = 'Your first try was saved after all, without what you have changed since. Close this, and edit that row.';
+const GONE = 'Nothing was saved: meanwhile this row has been deleted, or has got another key.';
 
-/** `row` is null for a new one. `done` gets the transaction, if there was one. */
+/** `row` is as the user saw it, or null for a new one. `done` gets the answer to the commit, if there was one. */
 export function editRow(network, table, row, done) {
   const key = row && pick(row, table.key);
-  const fields = table.columns.map(column => field(column, row?.[column.name]));
+  const made = row ? [] : table.columns.filter(column => column.generated);
+  const fields = table.columns.filter(column => !made.includes(column)).map(column => field(column, row?.[column.name]));
   const subject = html('span', {}, key && showCells(key));
   const outcome = html('div');
   const controls = html('fieldset');
-  // Sent again after a lost answer, the same edit has the same id, and is not made twice.
-  const ids = new Map();
+  // However often an answer is lost, one dialog commits one transaction.
+  const id = crypto.randomUUID();
 
   /** Runs what a button does, and shows what went wrong. */
   async function attempt(action) {
     const focused = document.activeElement;
     controls.disabled = true;
     outcome.replaceChildren();
-    try {
-      await action();
-    } catch (error) {
-      outcome.replaceChildren(problem(inPlainWords(error.message)));
-      namePlaceholders(network, outcome);
-    }
+    await action().catch(error => refuse(inPlainWords(error.message)));
     controls.disabled = false;
     focused.focus();
   }
 
+  function refuse(words) {
+    outcome.replaceChildren(problem(words));
+    outcome.scrollIntoView({block: 'nearest'});
+    namePlaceholders(network, outcome);
+  }
+
+  /** The edit counts only if the row is still as the user saw it. */
   async function commit(edit) {
-    const spelling = JSON.stringify(edit);
-    if (!ids.has(spelling)) ids.set(spelling, crypto.randomUUID());
+    const edits = [...row ? [{op: 'expect', key, row}] : [], edit].map(part => ({table: table.name, ...part}));
     try {
-      finish(await call('POST', '/v1/transactions', {id: ids.get(spelling), edits: [{table: table.name, ...edit}]}));
+      finish(await call('POST', '/v1/transactions', {id, edits}));
     } catch (error) {
-      throw error.status === 0 || error.code === 'outcome_unknown' ? new Error(UNSURE) : error;
+      if (error.code === 'stale') refuse(await catchUp());
+      else if (error.code === 'id_reused') refuse(SAVED_BEFORE);
+      else if (error.code === 'outcome_unknown' || error.status === 0) refuse(UNSURE);
+      else throw error;
     }
+  }
+
+  /** Takes the row as it is now, and says how that differs. */
+  async function catchUp() {
+    const [current] = await select(table, isOneOf(table.key, [Object.values(key)]));
+    if (!current) return GONE;
+    const differences = fields
+      .filter(({name}) => JSON.stringify(current[name]) !== JSON.stringify(row[name]))
+      .map(({name}) => html('span', {class: 'difference'}, `${name} was `, show(row[name]), ', and is now ', show(current[name])));
+    row = current;
+    fields.forEach(({name, rebase}) => rebase(row[name]));
+    return ['Nothing was saved, because this row has changed meanwhile. ', differences, ' If you still mean it, try again.'];
   }
 
   function finish(answer) {
     dialog.close();
-    done(answer?.transaction);
+    done(answer);
   }
 
   /** Only what was changed is sent, since a value that is sent counts as entered here. */
-  function save() {
-    const cells = Object.fromEntries(fields.filter(field => field.changed()).map(field => field.entry()));
+  async function save() {
+    const cells = Object.fromEntries(fields.filter(({changed}) => changed()).map(({entry}) => entry()));
     if (!row) return commit({op: 'insert', row: cells});
     return Object.keys(cells).length ? commit({op: 'update', key, set: cells}) : finish();
   }
 
   async function remove() {
     const {obstacle, effects} = await foreseeDelete(network, table, row);
-    if (obstacle) throw new Error(obstacle);
+    if (obstacle) return refuse(obstacle);
     if (confirm([`Delete ${subject.textContent} from ${table.name}?`, ...effects].join('\n\n'))) await commit({op: 'delete', key});
   }
 
-  controls.append(...fields.map(field => field.element), outcome, html('div', {class: 'bar'},
+  controls.append(...fields.map(({element}) => element), outcome, html('div', {class: 'bar'},
     html('button', {class: 'primary'}, 'Save'),
     button('Cancel', () => dialog.close()),
     row && button('Delete', () => attempt(remove), {class: 'danger'})));
   const dialog = html('dialog', {onclose: () => dialog.remove()}, form({}, () => attempt(save),
     html('h1', {}, row ? [`${table.name}: `, subject] : `New row in ${table.name}`),
-    note(row ? 'A field that you empty is left without a value (NULL).' : 'An empty field takes its default.'),
+    note(row ? 'A field that you empty is left without a value (NULL).' : 'An empty field takes its default.',
+      made.length > 0 && ` Its ${list(made.map(column => column.name))} will be made for you.`),
     controls));
   document.body.append(dialog);
   dialog.showModal();
   namePlaceholders(network, dialog);
-}
-
-function field(column, value = null) {
-  const given = value === null || isPlaceholder(value) ? '' : text(value);
-  const byDefault = column.default === null ? HINTS[column.type] : text(column.default);
-  const input = column.type === 'BOOLEAN'
-    ? html('select', {name: column.name}, ['', 'true', 'false'].map(option => html('option', {}, option)))
-    : html(/[\r\n]/.test(given) ? 'textarea' : 'input',
-      {name: column.name, autocomplete: 'off', placeholder: isPlaceholder(value) ? 'not known yet' : byDefault});
-  input.value = given;
-  const before = input.value;
-  const warning = html('div', {class: 'warning'});
-  if (/^(TEXT|VARCHAR)/.test(column.type)) {
-    input.oninput = () => warning.replaceChildren(...blanksIn(input.value));
-    input.oninput();
-  }
-  return {
-    element: html('label', {}, column.name,
-      html('small', {}, column.type.toLowerCase() + (column.not_null ? ', required' : '')), input, warning),
-    changed: () => input.value !== before,
-    entry: () => [column.name, parse(input.value, column)],
-  };
-}
-
-/** A field does not show them, and with them "Ada " is not "Ada". */
-function blanksIn(typed) {
-  const {before, after} = splitAtBlanks(typed);
-  return before || after ? [`${before && after ? 'Starts and ends' : before ? 'Starts' : 'Ends'} with a space: `, show(typed)] : [];
 }

@@ -4,9 +4,9 @@ import {button, digits, form, grid, html, note, problem} from './dom.js';
 import {editRow} from './editor.js';
 import {readFilter} from './filter.js';
 import {ownKeyColumns, pick, tableNamed} from './schema.js';
-import {quoted} from './sql.js';
+import {literal, quoted} from './sql.js';
 import {undoButton} from './undo.js';
-import {address, isBeaten, isNumeric, show, whyLink} from './values.js';
+import {address, isBeaten, isNumeric, show, showCells, whyLink} from './values.js';
 
 const PAGE_ROWS = 25;
 
@@ -18,12 +18,15 @@ export function rowsView(network, refresh, name, typed = '', page = '1') {
   const notice = html('div', {class: 'bar', role: 'status'});
   let offset = (page - 1) * PAGE_ROWS;
 
-  function saved(transaction) {
+  function saved(answer) {
     const undone = undo => {
       notice.replaceChildren(note(`Undone in ${undo}.`));
       refresh();
     };
-    if (transaction) notice.replaceChildren(note(`Saved as ${transaction}.`), undoButton({transaction}, undone));
+    if (answer) {
+      const {transaction, generated} = answer;
+      notice.replaceChildren(note(`Saved as ${transaction}.`, generated && madeFor(generated[0])), undoButton({transaction}, undone));
+    }
     refresh();
   }
 
@@ -80,6 +83,12 @@ export function rowsView(network, refresh, name, typed = '', page = '1') {
   const head = form({class: 'bar'}, search, html('h1', {}, name), filter, html('button', {}, 'Filter'),
     network.may_write && button('Add a row', () => edit(null), {class: 'primary'}));
   return {head: html('div', {}, head, notice), load};
+}
+
+/** A made id sorts its row anywhere, so the link finds it. */
+function madeFor({table, row}) {
+  const [[column, id]] = Object.entries(row);
+  return [' The new row has ', html('a', {href: address('table', table, `${quoted(column)} = ${literal(id)}`)}, showCells(row)), '.'];
 }
 
 const example = table => `Words, a number, or ${table.columns.at(-1).name} IS NOT NULL`;

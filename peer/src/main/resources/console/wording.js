@@ -17,7 +17,8 @@ const PHRASES = [
   [String.raw`a row of (\S+) refers to ${ROW}, which would not exist`,
     (child, parent, key) => `A row of ${child} needs a row of ${parent} with ${values(key)}, and there would be none.`],
   [String.raw`${ROW} breaks CHECK \((.*)\)`, (table, cells, rule) => `${table} does not allow ${values(cells)}. Its rule is: ${rule}`],
-  [`${CELL} must not be NULL`, column => `${column} must be filled in.`],
+  [`${CELL} (?:must not be|is part of the key and cannot be) NULL`, column => `${column} must be filled in.`],
+  [`the row needs its key column ${CELL}`, column => `${column} must be filled in.`],
   [String.raw`${CELL}: (-?\d+(?:E\+\d+)?) is not a whole number of at most 64 bits`,
     (column, value) => `${value} has too many digits for ${column}.`],
   [`${CELL}: (.*) is not a whole number of at most 64 bits`, (column, value) => `${column} takes a whole number, not ${value}.`],
@@ -35,7 +36,7 @@ const PHRASES = [
 
 /** Gives text and elements. A message that is not known here is passed on as it is. */
 export function inPlainWords(message) {
-  // The console sends one edit at a time, so its number says nothing.
+  // The console edits one row at a time, so the edit's number says nothing.
   const bare = message.replace(/^edits\[\d+]: /, '');
   const [pattern, reword] = PHRASES.find(([candidate]) => candidate.test(bare)) ?? [];
   const plain = pattern ? reword(...pattern.exec(bare).slice(1)) : bare;

@@ -2,6 +2,8 @@ package org.crosswalk.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.openqa.selenium.Alert;
@@ -9,13 +11,63 @@ import org.openqa.selenium.Alert;
 /** Adding, changing and deleting rows. */
 @Timeout(240)
 class ConsoleEditorTest extends AtTheOffice {
+    private static final String ADA = "SELECT name, fee FROM student WHERE id = 1";
+
+    @Test
+    void anEditDoesNotOverwriteOneThatWasMadeMeanwhile() throws IOException {
+        browser.click("Edit");
+        registry.commit("office", "UPDATE student SET fee = 30, name = 'Ada Jones' WHERE id = 1");
+        browser.type("[name=fee]", "13.5\n");
+        browser.awaitText("dialog .problem", "fee was 12.50, and is now 30.00");
+        browser.screenshot("stale");
+        assertThat(registry.rows("office", ADA)).containsExactly("Ada Jones,30.00");
+        assertThat(browser.valueOf("[name=name]")).isEqualTo("Ada Jones");
+        assertThat(browser.valueOf("[name=fee]")).isEqualTo("13.5");
+
+        browser.click("Save");
+        browser.awaitText("td", "13.50");
+        assertThat(registry.rows("office", ADA)).containsExactly("Ada Jones,13.50");
+    }
+
+    @Test
+    void aDeleteDoesNotTakeAnEditAlongThatWasMadeMeanwhile() {
+        browser.click("Edit");
+        registry.commit("office", "UPDATE student SET fee = 30 WHERE id = 1");
+        browser.click("Delete");
+        browser.awaitQuestion().accept();
+        browser.awaitText("dialog .problem", "is now 30.00");
+        assertThat(registry.rows("office", ADA)).containsExactly("Ada Smith,30.00");
+
+        registry.commit("office", "DELETE FROM student WHERE id = 1");
+        browser.type("[name=fee]", "1\n");
+        browser.awaitText("dialog .problem", "this row has been deleted");
+    }
+
+    @Test
+    void generatedIdsAreNotAskedForAndAreShownOnceMade() throws IOException {
+        browser.click("appeal");
+        browser.awaitText("h1", "appeal");
+        browser.click("Add a row");
+        browser.type("[name=student]", "1");
+        assertThat(browser.texts("[name=number], [name=receipt]")).isEmpty();
+        browser.click("Save");
+        browser.awaitText(".note", "The new row has");
+        List<String> made = registry.rows("office", "SELECT 'number ' || number FROM appeal");
+        assertThat(made).singleElement().asString().matches("number \\d{15}");
+        browser.awaitMatch(".note a", made.getFirst() + ", receipt [-0-9a-f]{36}");
+        browser.screenshot("made-id");
+        browser.clickOn(".note a");
+        browser.awaitText(".note", "Rows 1 to 1 where");
+    }
+
     @Test
     void aDeleteSaysWhatElseItDoes() {
         registry.commit("office", """
                 INSERT INTO course VALUES (1, 'LAW1'), (2, 'ART1');
                 INSERT INTO exam VALUES (1, 1, 7), (1, 2, 8), (43, 1, 5);
-                INSERT INTO appeal VALUES (1, 1, 2), (2, 43, 1);
+                INSERT INTO appeal (number, student, course) VALUES (1, 1, 2), (2, 43, 1);
                 UPDATE student SET mentor = 1""");
+        browser.awaitMatch("td:nth-child(7)", "^1$");
         browser.click("Edit");
         browser.click("Delete");
         Alert question = browser.awaitQuestion();
@@ -67,6 +119,11 @@ class ConsoleEditorTest extends AtTheOffice {
         assertRefused("born", "2001-02-03 10:00", "born takes a date without a time of day.");
         assertRefused("fee", "1000", "1000 is too large: fee takes 3 digits before the point.");
         assertRefused("mentor", "9", "A row of student needs a row of student with id 9, and there would be none.");
+
+        browser.click("Add a row");
+        browser.type("[name=name]", "Di\n");
+        browser.awaitMatch("dialog .problem", "^id must be filled in.$");
+        browser.click("Cancel");
 
         registry.commit("home", "INSERT INTO result VALUES (1, 'LAW1', 11)");
         browser.click("Holds");

@@ -18,7 +18,8 @@ CREATE TABLE exam (
 );
 
 CREATE TABLE appeal (
-  number  INTEGER PRIMARY KEY,
+  number  SERIAL PRIMARY KEY,
+  receipt UUID DEFAULT gen_random_uuid(),
   student INTEGER,
   course  INTEGER,
   FOREIGN KEY (student, course) REFERENCES exam ON DELETE CASCADE
