@@ -9,6 +9,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.crosswalk.client.RemoteTables;
+import org.crosswalk.shell.Effect;
 import org.crosswalk.shell.Session;
 import org.crosswalk.sql.syntax.Script;
 import org.jspecify.annotations.Nullable;
@@ -75,15 +76,16 @@ final class SqlCommand implements Callable<Integer> {
     }
 
     private void run(Session session, String statement) throws IOException {
-        switch (session.run(statement)) {
-            case Session.Result.Rows rows ->
-                format.print(rows.answer(), spec.commandLine().getOut());
+        Effect effect = session.run(statement);
+        if (effect.rows() != null) {
+            format.print(effect.rows(), spec.commandLine().getOut());
+        }
+        if (effect.message() != null) {
             // With JSON or CSV, standard output has only the data.
-            case Session.Result.Done done ->
-                (format == AnswerFormat.TABLE
-                                ? spec.commandLine().getOut()
-                                : spec.commandLine().getErr())
-                        .println(done.message());
+            (format == AnswerFormat.TABLE
+                            ? spec.commandLine().getOut()
+                            : spec.commandLine().getErr())
+                    .println(effect.message());
         }
     }
 

@@ -68,6 +68,22 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
         return Answer.of(client.send("POST", "/v1/query", request).at("/results/0"));
     }
 
+    /** Up to {@link #MAX_IDS} new ids for a generated column. */
+    public List<Value> reserveIds(Table table, int column, int count) throws IOException {
+        byte[] request = Json.bytes(out -> {
+            out.writeStartObject();
+            out.writeStringField("table", table.name());
+            out.writeStringField("column", table.columns().get(column).name());
+            out.writeNumberField("count", count);
+            out.writeEndObject();
+        });
+        return client.send("POST", "/v1/ids", request)
+                .path("ids")
+                .valueStream()
+                .map(Answer::value)
+                .toList();
+    }
+
     /**
      * Commits the edits once, and returns the transaction's id. After any exception but {@link
      * UnknownOutcomeException}, nothing is committed.

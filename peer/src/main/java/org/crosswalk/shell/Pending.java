@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.crosswalk.client.RemoteTables;
 import org.crosswalk.network.Table;
@@ -21,9 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class Pending {
     private final List<Edit> edits = new ArrayList<>();
     private final Map<Table, Map<List<Value>, Step.Change>> rows = new LinkedHashMap<>();
+    private final Reads reads = new Reads();
 
-    /** One edit, with the row that it leaves, if any. */
-    record Change(Edit edit, List<Value> oldKey, @Nullable List<Value> row) {}
+    /** One edit, with the cells of its row that it was worked out from, and the row that it leaves, if any. */
+    record Change(
+            Edit edit,
+            List<Value> oldKey,
+            Map<Integer, Value> read,
+            @Nullable List<Value> row) {}
 
     static List<Value> key(Table table, List<Value> row) {
         return table.key().stream().map(row::get).toList();
@@ -53,10 +59,12 @@ final class Pending {
             byKey.put(change.oldKey(), new Step.Change(table, change.oldKey(), null));
         }
         coming.forEach(change -> byKey.put(change.key(), change));
+        reads.add(table, changes);
     }
 
+    /** With the expects that make the peer refuse them if a row has changed since it was read. */
     List<Edit> edits() {
-        return edits;
+        return Stream.concat(reads.expects().stream(), edits.stream()).toList();
     }
 
     /** The pending rows that can matter to a statement. */

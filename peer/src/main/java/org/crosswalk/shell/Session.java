@@ -1,10 +1,7 @@
 package org.crosswalk.shell;
 
 import java.io.IOException;
-import java.util.List;
-import org.crosswalk.client.Answer;
 import org.crosswalk.client.RemoteTables;
-import org.crosswalk.protocol.Edit;
 import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.sql.syntax.Syntax;
@@ -12,14 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one user's statements. Outside BEGIN and COMMIT, each is a transaction of its own. */
 public final class Session {
-    public sealed interface Result {
-        record Rows(Answer answer) implements Result {}
-
-        record Done(String message) implements Result {}
-    }
-
     private final RemoteTables remote;
-    private @Nullable Pending open;
+    private @Nullable Transaction open;
 
     public Session(RemoteTables remote) {
         this.remote = remote;
@@ -30,41 +21,37 @@ public final class Session {
     }
 
     /** A statement that fails has no effect, and leaves its transaction open. Only a failed COMMIT ends it. */
-    public Result run(String text) throws IOException {
+    public Effect run(String text) throws IOException {
         SqlParser.StatementContext statement = Syntax.statement(text);
-        Pending pending = open == null ? new Pending() : open;
-        Writes writes = new Writes(remote, pending);
         return switch (statement) {
-            case SqlParser.ReadContext read -> new Result.Rows(remote.query(Syntax.source(read), pending.seenBy(read)));
-            case SqlParser.InsertContext insert -> written(writes.insert(insert), "inserted", pending);
-            case SqlParser.UpdateContext update -> written(writes.update(update), "updated", pending);
-            case SqlParser.DeleteContext delete -> written(writes.delete(delete), "deleted", pending);
             case SqlParser.BeginContext _ -> {
                 if (open != null) {
                     throw new StatementException("a transaction is open already");
                 }
-                open = pending;
-                yield new Result.Done("Transaction begun.");
+                open = new Transaction(remote);
+                yield new Effect("Transaction begun.", null);
             }
             case SqlParser.CommitContext _ -> {
-                List<Edit> edits = end().edits();
-                yield new Result.Done(
-                        edits.isEmpty() ? "Nothing to commit." : "Committed as " + remote.commit(edits) + ".");
+                String id = end().commit(true);
+                yield new Effect(id == null ? "Nothing to commit." : "Committed as " + id + ".", null);
             }
-            default -> {
+            case SqlParser.RollbackContext _ -> {
                 end();
-                yield new Result.Done("Rolled back.");
+                yield new Effect("Rolled back.", null);
             }
+            default -> open == null ? runAlone(statement) : open.run(statement).endedWith(", not yet committed.");
         };
     }
 
-    private Result written(int rows, String verb, Pending pending) throws IOException {
-        String where = open != null ? ", not yet committed" : rows == 0 ? "" : " in " + remote.commit(pending.edits());
-        return new Result.Done(rows + (rows == 1 ? " row " : " rows ") + verb + where + ".");
+    private Effect runAlone(SqlParser.StatementContext statement) throws IOException {
+        Transaction alone = new Transaction(remote);
+        alone.run(statement);
+        String id = alone.commit(false);
+        return alone.last().endedWith(id == null ? "." : " in " + id + ".");
     }
 
-    private Pending end() {
-        Pending ended = open;
+    private Transaction end() {
+        Transaction ended = open;
         if (ended == null) {
             throw new StatementException("no transaction is open");
         }

@@ -6,7 +6,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.tree.Trees;
+import org.crosswalk.client.Answer;
 import org.crosswalk.client.ApiException;
 import org.crosswalk.client.RemoteTables;
 import org.crosswalk.network.Table;
@@ -15,7 +18,6 @@ import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.SqlText;
 import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.sql.syntax.Syntax;
-import org.crosswalk.sql.translate.Literals;
 import org.crosswalk.value.Cast;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Type;
@@ -26,27 +28,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds the edits of a statement to a transaction, all or none. The peer finds the rows and computes the values. */
 record Writes(RemoteTables remote, Pending pending) {
-    /** Returns the number of rows, as do the other two. */
-    int insert(SqlParser.InsertContext insert) throws IOException {
+    Effect insert(SqlParser.InsertContext insert, ReservedIds ids) throws IOException {
         Table table = remote.table(Syntax.unquoted(insert.name()));
-        List<Integer> columns = insert.names() == null
-                ? all(table)
-                : positions(
-                        table,
-                        insert.names().name().stream().map(Syntax::unquoted).toList());
-        List<List<Value>> rows = constants(insert.query());
+        List<Map<Integer, Value>> rows = new NewRows(table, insert).read(sql -> query(sql, insert));
+        if (rows.size() > RemoteTables.MAX_EDITS) {
+            throw Pending.tooMany();
+        }
+        List<Integer> made = rows.size() == 1 ? table.lackingIds(rows.getFirst()) : List.of();
+        ids.fill(table, rows);
         List<Value> defaults =
                 table.columns().stream().map(Table.Column::defaultValue).toList();
         List<Pending.Change> changes = new ArrayList<>();
-        for (List<Value> values : rows == null ? query(Syntax.source(insert.query()), insert) : rows) {
-            Map<Integer, Value> cells = cells(table, columns, values);
+        List<List<Value>> whole = new ArrayList<>();
+        for (Map<Integer, Value> cells : rows) {
             List<Value> row = changed(defaults, cells);
-            changes.add(new Pending.Change(new Edit.Insert(table, cells), Pending.key(table, row), row));
+            whole.add(row);
+            changes.add(new Pending.Change(new Edit.Insert(table, cells), Pending.key(table, row), Map.of(), row));
         }
-        return add(table, changes);
+        Answer returned = insert.returning() == null ? null : returned(table, insert.returning(), whole);
+        pending.add(table, changes);
+        String named = made.isEmpty() ? "" : " as " + table.describe(made, pick(whole.getFirst(), made));
+        return Effect.ofEdit(rows.size(), "inserted" + named, returned);
     }
 
-    int update(SqlParser.UpdateContext update) throws IOException {
+    Effect update(SqlParser.UpdateContext update, ReservedIds ids) throws IOException {
         Table table = remote.table(Syntax.unquoted(update.table().name()));
         List<Integer> columns = positions(
                 table,
@@ -54,37 +59,79 @@ record Writes(RemoteTables remote, Pending pending) {
                         .map(assignment -> Syntax.unquoted(assignment.name()))
                         .toList());
         StringBuilder results = new StringBuilder(SqlText.columns(table));
+        List<Integer> renumbered = new ArrayList<>();
         for (int i = 0; i < columns.size(); i++) {
             SqlParser.ExprContext value = update.assignment(i).expr();
             List<Value> byDefault = List.of(table.columns().get(columns.get(i)).defaultValue());
-            results.append(", ").append(value == null ? SqlText.row(byDefault) : Syntax.source(value));
+            results.append(", ").append(NewRows.isDefault(value) ? SqlText.row(byDefault) : Syntax.source(value));
+            if (NewRows.isDefault(value) && table.generators().containsKey(columns.get(i))) {
+                renumbered.add(columns.get(i));
+            }
         }
         int width = table.columns().size();
+        List<Integer> read = readBy(update, table);
         List<Pending.Change> changes = new ArrayList<>();
-        for (List<Value> found : query(select(results.toString(), update.table(), update.expr()), update)) {
-            List<Value> old = List.copyOf(
-                    cells(table, all(table), found.subList(0, width)).values());
+        List<List<Value>> rows = query(select(results.toString(), update.table(), update.expr()), update);
+        for (List<Value> found : rows) {
+            Map<Integer, Value> seen = cells(table, all(table), found.subList(0, width));
+            List<Value> old = List.copyOf(seen.values());
             Map<Integer, Value> cells = cells(table, columns, found.subList(width, found.size()));
+            for (int column : renumbered) {
+                cells.put(column, ids.get(table, column, changes.size(), rows.size()));
+            }
             List<Value> key = Pending.key(table, old);
-            changes.add(new Pending.Change(new Edit.Update(table, key, cells), key, changed(old, cells)));
+            seen.keySet().retainAll(read);
+            changes.add(new Pending.Change(new Edit.Update(table, key, cells), key, seen, changed(old, cells)));
         }
-        return add(table, changes);
+        pending.add(table, changes);
+        return Effect.ofEdit(changes.size(), "updated", null);
     }
 
-    int delete(SqlParser.DeleteContext delete) throws IOException {
+    Effect delete(SqlParser.DeleteContext delete) throws IOException {
         Table table = remote.table(Syntax.unquoted(delete.table().name()));
+        List<Integer> columns = Stream.concat(table.key().stream(), readBy(delete, table).stream())
+                .toList();
         List<Pending.Change> changes = new ArrayList<>();
         for (List<Value> found :
-                query(select(SqlText.columns(table, table.key()), delete.table(), delete.expr()), delete)) {
-            List<Value> key = List.copyOf(cells(table, table.key(), found).values());
-            changes.add(new Pending.Change(new Edit.Delete(table, key), key, null));
+                query(select(SqlText.columns(table, columns), delete.table(), delete.expr()), delete)) {
+            Map<Integer, Value> seen = cells(table, columns, found);
+            List<Value> key = table.key().stream().map(seen::remove).toList();
+            changes.add(new Pending.Change(new Edit.Delete(table, key), key, seen, null));
         }
-        return add(table, changes);
+        pending.add(table, changes);
+        return Effect.ofEdit(changes.size(), "deleted", null);
     }
 
-    private int add(Table table, List<Pending.Change> changes) {
-        pending.add(table, changes);
-        return changes.size();
+    /** The columns beside the key that a statement may read. A subquery of the same table can do so without naming them. */
+    private static List<Integer> readBy(ParseTree statement, Table table) {
+        Stream<Integer> columns = Syntax.mentions(statement, table.name()) > 1
+                ? all(table).stream()
+                : Trees.findAllRuleNodes(statement, SqlParser.RULE_operand).stream()
+                        .map(operand -> operand instanceof SqlParser.ReferenceContext reference
+                                ? table.position(Syntax.unquoted(reference.column))
+                                : -1);
+        return columns.filter(column -> column >= 0 && !table.key().contains(column))
+                .distinct()
+                .toList();
+    }
+
+    private static Answer returned(Table table, SqlParser.ReturningContext clause, List<List<Value>> rows) {
+        List<Integer> columns = positionsOrAll(table, clause.name());
+        return new Answer(
+                columns.stream()
+                        .map(column -> table.columns().get(column).name())
+                        .toList(),
+                rows.stream().map(row -> pick(row, columns)).toList());
+    }
+
+    private static List<Value> pick(List<Value> row, List<Integer> columns) {
+        return columns.stream().map(row::get).toList();
+    }
+
+    static List<Integer> positionsOrAll(Table table, List<SqlParser.NameContext> names) {
+        return names.isEmpty()
+                ? all(table)
+                : positions(table, names.stream().map(Syntax::unquoted).toList());
     }
 
     private List<List<Value>> query(String sql, ParseTree statement) throws IOException {
@@ -101,27 +148,6 @@ record Writes(RemoteTables remote, Pending pending) {
     private static String select(String results, SqlParser.TableContext from, SqlParser.@Nullable ExprContext where) {
         return "SELECT " + results + " FROM " + Syntax.source(from)
                 + (where == null ? "" : " WHERE " + Syntax.source(where));
-    }
-
-    /** The rows of a VALUES that has only literals, for which the peer need not be asked, or else null. */
-    private static @Nullable List<List<Value>> constants(SqlParser.QueryContext query) {
-        if (!(query.body() instanceof SqlParser.ValuesContext values)
-                || !Syntax.source(values).equals(Syntax.source(query))) {
-            return null;
-        }
-        List<List<Value>> rows = new ArrayList<>();
-        for (SqlParser.ExprsContext written : values.exprs()) {
-            List<Value> row = new ArrayList<>();
-            for (SqlParser.ExprContext expr : written.expr()) {
-                Value value = Literals.constant(Syntax.bare(expr));
-                if (value == null) {
-                    return null;
-                }
-                row.add(value);
-            }
-            rows.add(row);
-        }
-        return rows;
     }
 
     static Map<Integer, Value> cells(Table table, List<Integer> columns, List<Value> values) {

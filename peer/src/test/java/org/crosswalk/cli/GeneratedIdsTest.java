@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -83,6 +84,29 @@ class GeneratedIdsTest extends WithNumberedRows {
             assertThat(registry.rows(peer, "SELECT count(*), count(DISTINCT token) FROM student"))
                     .containsExactly("4510,4510");
         }
+    }
+
+    @Test
+    void theShellShowsItsIdsBeforeTheCommit() {
+        assertThat(registry.ok("sql", "laptop", "INSERT INTO student (name, token) VALUES ('Ada', NULL)"))
+                .matches("1 row inserted as student\\(id = \\d{15}\\) in laptop:\\d+\\.\\s");
+        List<String> returned = registry.rows("laptop", """
+                BEGIN;
+                INSERT INTO student VALUES (DEFAULT, 'B' || 'o', DEFAULT), (5, 'Cy', DEFAULT);
+                UPDATE student SET id = DEFAULT WHERE id = 5;
+                INSERT INTO exam (student) SELECT id FROM student WHERE token IS NOT NULL ORDER BY name RETURNING id, student;
+                COMMIT""");
+        assertThat(returned).hasSize(2).allMatch(row -> row.matches("\\d{15},\\d{15}"));
+        assertThat(registry.rows(
+                        "laptop", "SELECT e.id, s.id FROM exam e JOIN student s ON s.id = student ORDER BY name"))
+                .isEqualTo(returned);
+
+        assertThat(registry.failure("sql", "laptop", "INSERT INTO exam SELECT max(id) + 1, max(student), 4 FROM exam"))
+                .contains("exam.id is GENERATED ALWAYS");
+        registry.ok("sql", "laptop", "INSERT INTO exam OVERRIDING SYSTEM VALUE SELECT 1, max(student), 4 FROM exam");
+        assertThat(registry.failure("sql", "laptop", "INSERT INTO student DEFAULT VALUES"))
+                .contains("name");
+        assertThat(registry.failure("sql", "laptop", "SELECT DEFAULT")).contains("DEFAULT can only stand for");
     }
 
     private static String students(String group, int count) {

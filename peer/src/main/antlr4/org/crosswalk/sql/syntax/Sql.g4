@@ -8,14 +8,16 @@ onlyStatement : statement ';'* EOF ;
 
 statement
     : query                                                          # read
-    | INSERT INTO name names? query                                  # insert
+    | INSERT INTO name names? (OVERRIDING SYSTEM VALUE)?
+        (query | DEFAULT VALUES) returning?                          # insert
     | UPDATE table SET assignment (',' assignment)* (WHERE expr)?    # update
     | DELETE FROM table (WHERE expr)?                                # delete
     | (BEGIN | START) TRANSACTION?                                   # begin
     | (COMMIT | END) TRANSACTION?                                    # commit
     | ROLLBACK TRANSACTION?                                          # rollback
     ;
-assignment : name '=' (DEFAULT | expr) ;
+assignment : name '=' expr ;
+returning : RETURNING ('*' | name (',' name)*) ;
 
 query : (WITH RECURSIVE? common (',' common)*)? body orderBy? paging ;
 common : name names? AS (NOT? MATERIALIZED)? '(' query ')' ;
@@ -65,6 +67,7 @@ test
     ;
 operand
     : literal                                                           # constant
+    | DEFAULT                                                           # byDefault
     | operand '::' type                                                 # cast
     | op=('+' | '-') operand                                            # signed
     | operand op=('*' | '/' | '%') operand                              # binary
@@ -93,7 +96,7 @@ name
     : WORD | QUOTED
     | BEGIN | COMMIT | CURRENT | DATE | END | ESCAPE | EXTRACT | FILTER | FIRST | FOLLOWING | LAST | MATERIALIZED
     | NEXT | NULLS | OFFSET | ONLY | OVER | PARTITION | PLACEHOLDER | PRECEDING | PRECISION | RANGE | RECURSIVE | ROLLBACK
-    | ROW | ROWS | START | TIMESTAMP | TRANSACTION | UNBOUNDED | VARYING
+    | ROW | ROWS | START | TIMESTAMP | TRANSACTION | UNBOUNDED | VARYING | OVERRIDING | RETURNING | SYSTEM | VALUE
     ;
 
 ALL: 'all'; AND: 'and'; AS: 'as'; ASC: 'asc'; BEGIN: 'begin'; BETWEEN: 'between'; BY: 'by'; CASE: 'case';
@@ -110,6 +113,7 @@ RANGE: 'range'; RECURSIVE: 'recursive'; RIGHT: 'right'; ROLLBACK: 'rollback'; RO
 ROWS: 'rows'; SELECT: 'select'; SET: 'set'; START: 'start'; THEN: 'then'; TIMESTAMP: 'timestamp';
 TRANSACTION: 'transaction'; TRUE: 'true'; UNBOUNDED: 'unbounded'; UNION: 'union'; UPDATE: 'update'; USING: 'using';
 VALUES: 'values'; VARYING: 'varying'; WHEN: 'when'; WHERE: 'where'; WITH: 'with';
+OVERRIDING: 'overriding'; RETURNING: 'returning'; SYSTEM: 'system'; VALUE: 'value';
 
 SEMICOLON : ';' ;
 NUMBER : ([0-9]+ ('.' [0-9]*)? | '.' [0-9]+) ('e' [+-]? [0-9]+)? ;

@@ -54,6 +54,8 @@ record Expressions(Program program, Scope scope) {
                         cast.expr() == null ? term(cast.operand()) : term(cast.expr()), Literals.type(cast.type()));
             case SqlParser.ExtractContext extract ->
                 functions.extract(extract.name().getText(), term(extract.expr()));
+            case SqlParser.ByDefaultContext _ ->
+                throw new StatementException("DEFAULT can only stand for a whole value of an INSERT or an UPDATE");
             case SqlParser.CaseContext choice -> choice(choice);
             case SqlParser.CallContext call -> new Aggregates(this, call).translate();
             case SqlParser.ExistsContext exists ->

@@ -1,0 +1,41 @@
+package org.crosswalk.shell;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.client.RemoteTables;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Value;
+
+/** The ids of one statement, which later statements see before the commit. It gets the same ones if it is run again. */
+final class ReservedIds {
+    private final RemoteTables remote;
+    private final Map<Integer, List<Value>> byColumn = new HashMap<>();
+
+    ReservedIds(RemoteTables remote) {
+        this.remote = remote;
+    }
+
+    /** Gives these rows the ids that they lack. */
+    void fill(Table table, List<Map<Integer, Value>> rows) throws IOException {
+        for (int column : table.generators().keySet()) {
+            List<Map<Integer, Value>> lacking = rows.stream()
+                    .filter(cells -> table.lackingIds(cells).contains(column))
+                    .toList();
+            for (int i = 0; i < lacking.size(); i++) {
+                lacking.get(i).put(column, get(table, column, i, lacking.size()));
+            }
+        }
+    }
+
+    /** The id for one of so many rows. */
+    Value get(Table table, int column, int row, int rows) throws IOException {
+        List<Value> ids = byColumn.computeIfAbsent(column, _ -> new ArrayList<>());
+        while (ids.size() <= row) {
+            ids.addAll(remote.reserveIds(table, column, Math.min(rows - ids.size(), RemoteTables.MAX_IDS)));
+        }
+        return ids.get(row);
+    }
+}
