@@ -242,7 +242,19 @@ paths:
                 required: [transaction, state, passes_to]
                 properties:
                   transaction: {type: string}
-                  state: {enum: [shown, held, unaffected, not_yet]}
+                  state: {enum: [shown, lost, held, unaffected, not_yet]}
+                  loss:
+                    type: object
+                    description: A value of the transaction that has lost, or else one that its insert has displaced.
+                    required: [table, key, column, loser, winner, collision, message]
+                    properties:
+                      table: {type: string}
+                      key: {$ref: "#/components/schemas/Cells"}
+                      column: {type: string}
+                      loser: {type: string}
+                      winner: {type: string}
+                      collision: {type: boolean}
+                      message: {type: string}
                   hold: {$ref: "#/components/schemas/Hold"}
                   passes_to: {$ref: "#/components/schemas/Names"}
         default: {$ref: "#/components/responses/Error"}
@@ -479,7 +491,7 @@ components:
               writes: {$ref: "#/components/schemas/Names"}
     Status:
       type: object
-      required: [peer, state, waiting_for, definition, behind, ahead, changing, offline, held, placeholders, stopped, on_one_disk, idle, activity, links]
+      required: [peer, state, waiting_for, definition, behind, ahead, changing, offline, held, placeholders, collisions, stopped, on_one_disk, idle, activity, links]
       properties:
         peer: {type: string}
         state: {enum: [ready, recovering, failed]}
@@ -493,6 +505,12 @@ components:
         held: {type: integer}
         placeholders: {type: integer}
         stopped: {$ref: "#/components/schemas/Names"}
+        collisions:
+          type: object
+          required: [count, rows]
+          properties:
+            count: {type: integer}
+            rows: {$ref: "#/components/schemas/Names"}
         on_one_disk: {type: integer}
         idle: {type: boolean}
         activity: {type: integer}

@@ -91,6 +91,7 @@ public final class Admission {
         verdict.holds().forEach(holds::put);
         verdict.disputes().forEach(disputes::add);
         Map<RowId, Step.Change> changes = court.tables().show(views);
+        views.forEach(this::noteCollision);
 
         SortedSet<Stamp> shown = new TreeSet<>(wereHeld);
         // A row that several transactions have changed back to what it was still shows them all.
@@ -118,6 +119,7 @@ public final class Admission {
     public void startOver() {
         disputes.all().forEach(id -> disputes.remove(id).held().forEach(holds::remove));
         court.tables().startOver();
+        new Collisions(parts.batch()).clear();
         Chunks.clear(parts.batch(), Space.TOUCHED.key());
     }
 
@@ -143,8 +145,19 @@ public final class Admission {
 
     /** The same in words, with those values marked that the witness rests on. */
     public Explanation explain(RowId row, Set<Long> witness) {
-        return new Explainer(shown(row), parts.rows().get(row), parts.catalogue(), parts.policy(), holds, witness)
-                .explain();
+        return explain(shown(row), row, witness);
+    }
+
+    private void noteCollision(RowId row, View view) {
+        new Collisions(parts.batch())
+                .note(
+                        court.tables().relation(row).table(),
+                        row.key(),
+                        view.hasLosers() ? explain(view, row, Set.of()) : null);
+    }
+
+    private Explanation explain(View view, RowId row, Set<Long> witness) {
+        return new Explainer(view, parts.rows().get(row), parts.catalogue(), parts.policy(), holds, witness).explain();
     }
 
     /** The rows whose history names a transaction. */

@@ -60,6 +60,17 @@ final class View {
         return shown[column + 1];
     }
 
+    /** Whether a cell has a value beside the one that it shows. */
+    boolean hasLosers() {
+        return history.spells().stream().anyMatch(spell -> {
+            Spell best = shown(spell.column());
+            return best != null
+                    && !spell.isStopgap()
+                    && !best.entry().value().equals(spell.entry().value())
+                    && isOn(spell);
+        });
+    }
+
     /** The rules that the row breaks by itself. */
     List<Violation> violations() {
         List<Violation> found = new ArrayList<>(0);

@@ -20,7 +20,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "arrived",
         description =
-                "Says which registries show a transaction, hold it or are still to get it, and fails until all show it.")
+                "Says which registries show a transaction, hold it or are still to get it, and fails until all show it, with no value lost.")
 final class ArrivedCommand implements Callable<Integer> {
     /** A registrar who has few tokens cannot ask hundreds of peers, and they would bury the ones that matter. */
     private static final int MAX_BYSTANDERS = 5;
@@ -53,8 +53,10 @@ final class ArrivedCommand implements Callable<Integer> {
         long shown = count(places, State.SHOWS);
         long others = count(places, State.UNCONCERNED) + count(places, State.UNREACHABLE_UNCONCERNED);
         boolean hasArrived = shown + others == places.size();
-        out.println((hasArrived ? "It has arrived" : "It has not arrived everywhere, as far as can be told")
-                + ": shown at " + shown + " of " + places.size() + " registries, and not meant for " + others + ".");
+        boolean isLoss = count(places, State.HAS_LOST) + count(places, State.COLLIDES) > 0;
+        String failure = isLoss ? "A value has lost" : "It has not arrived everywhere, as far as can be told";
+        out.println((hasArrived ? "It has arrived" : failure) + ": shown at " + shown + " of " + places.size()
+                + " registries, and not meant for " + others + ".");
         return hasArrived ? 0 : 1;
     }
 
@@ -65,6 +67,8 @@ final class ArrivedCommand implements Callable<Integer> {
     private static String words(State state) {
         return switch (state) {
             case SHOWS -> "shows it";
+            case HAS_LOST -> "has it, but a value lost";
+            case COLLIDES -> "shows it, but another row's value lost";
             case HOLDS -> "holds it";
             case IS_TO_GET -> "is still to get it";
             case MAY_GET -> "may still get it";

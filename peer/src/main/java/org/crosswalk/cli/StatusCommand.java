@@ -50,6 +50,12 @@ final class StatusCommand implements Callable<Integer> {
         if (status.changing()) {
             notes.add("following a change");
         }
+        Status.Collisions collisions = status.collisions();
+        if (collisions.count() > 0) {
+            long more = collisions.count() - collisions.rows().size();
+            notes.add("a value lost where two peers inserted " + String.join(", ", collisions.rows())
+                    + (more > 0 ? " and " + more + " more" : ""));
+        }
         note(notes, "waits for", status.waitingFor());
         note(notes, "older definition at", behind(status, sweep));
         note(notes, "newer definition at", status.ahead());

@@ -16,6 +16,7 @@ import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.value.Value;
 
 /**
  * A peer's tables, read and edited through its API in values instead of JSON.

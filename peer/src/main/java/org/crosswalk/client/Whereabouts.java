@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class Whereabouts {
     public enum State {
         SHOWS,
+        /** It is applied, and one of its values has lost. */
+        HAS_LOST,
+        /** It shows, but its insert has displaced a value of another origin's row with the same key. */
+        COLLIDES,
         HOLDS,
         /** A peer that has it passes it on to this one. */
         IS_TO_GET,
@@ -34,7 +38,7 @@ public final class Whereabouts {
         UNCONCERNED
     }
 
-    /** {@code detail} says why it is held, who passes it on, or why the peer could not be asked. */
+    /** {@code detail} says what lost, why it is held, who passes it on, or why the peer could not be asked. */
     public record Place(State state, String detail) {}
 
     /** Either a receipt, or the failure to get one. */
@@ -72,7 +76,8 @@ public final class Whereabouts {
         replies.forEach((peer, reply) -> {
             boolean isWaiting = reply.receipt().at("/hold/reason").asText().equals("waiting_for_peer");
             if (isWaiting
-                    || (senders.containsKey(peer) && !Set.of("shown", "held").contains(reply.state()))) {
+                    || (senders.containsKey(peer)
+                            && !Set.of("shown", "lost", "held").contains(reply.state()))) {
                 open.add(peer);
             }
         });
@@ -106,8 +111,10 @@ public final class Whereabouts {
         }
         JsonNode hold = reply.receipt().path("hold");
         String holder = hold.path("transaction").asText();
+        String loss = reply.receipt().at("/loss/message").asText();
         return switch (reply.state()) {
-            case "shown" -> new Place(State.SHOWS, "");
+            case "shown" -> new Place(loss.isEmpty() ? State.SHOWS : State.COLLIDES, loss);
+            case "lost" -> new Place(State.HAS_LOST, loss);
             case "held" ->
                 new Place(
                         State.HOLDS,

@@ -41,7 +41,7 @@ public record Conflicts(
     }
 
     /** Nothing can have lost in a row without a marker and with one value for each cell, and most rows are such. */
-    private static boolean isPlain(Row row) {
+    static boolean isPlain(Row row) {
         Map<Integer, Value> values = new HashMap<>();
         for (Advert advert : row.adverts()) {
             Entry entry = advert.entry();

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import org.crosswalk.admission.Collisions;
 import org.crosswalk.completion.Limits;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
@@ -200,6 +201,7 @@ public final class Engine {
                 isOffline,
                 core.holds.count(),
                 core.tables.placeholders(),
+                new Collisions(core.batch).status(),
                 core.exchange.stopped(),
                 core.recovery.onOneDisk(),
                 submissions.isEmpty()

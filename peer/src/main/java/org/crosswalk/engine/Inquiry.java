@@ -65,6 +65,14 @@ public final class Inquiry {
         return null;
     }
 
+    /** The explanations of those of these rows in which a value may have lost. */
+    public List<Explanation> contested(List<RowId> rows) {
+        return rows.stream()
+                .filter(row -> !Conflicts.isPlain(core.rows.get(row)))
+                .map(row -> core.admission.explain(row, Set.of()))
+                .toList();
+    }
+
     /** Its sources in a cell that are held, unless the cell shows the same value all the same. */
     private Stream<Explanation.Source> withheld(List<Explanation.Source> cell) {
         String stamp = transaction.toString();

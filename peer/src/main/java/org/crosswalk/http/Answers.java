@@ -8,6 +8,7 @@ import org.crosswalk.json.Json;
 import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Loss;
 import org.crosswalk.protocol.Receipt;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.protocol.Step;
@@ -45,11 +46,19 @@ final class Answers {
         out.writeEndObject();
     }
 
-    static void receipt(JsonGenerator out, String transaction, Receipt receipt, List<String> recipients)
+    static void receipt(
+            JsonGenerator out, String transaction, Receipt receipt, @Nullable Loss loss, List<String> recipients)
             throws IOException {
         out.writeStartObject();
         out.writeStringField("transaction", transaction);
-        state(out, receipt.state());
+        if (loss != null && loss.isLossOf(transaction)) {
+            out.writeStringField("state", "lost");
+        } else {
+            state(out, receipt.state());
+        }
+        if (loss != null) {
+            loss(out, loss);
+        }
         if (receipt.hold() != null) {
             out.writeFieldName("hold");
             hold(out, receipt.hold());
@@ -74,6 +83,10 @@ final class Answers {
         out.writeBooleanField("offline", status.offline());
         out.writeNumberField("held", status.held());
         out.writeNumberField("placeholders", status.placeholders());
+        out.writeObjectFieldStart("collisions");
+        out.writeNumberField("count", status.collisions().count());
+        Json.writeStrings(out, "rows", status.collisions().rows());
+        out.writeEndObject();
         Json.writeStrings(out, "stopped", status.stopped());
         out.writeNumberField("on_one_disk", status.onOneDisk());
         out.writeBooleanField("idle", status.idle() && !failed);
@@ -88,6 +101,17 @@ final class Answers {
             out.writeEndObject();
         }
         out.writeEndArray();
+        out.writeEndObject();
+    }
+
+    private static void loss(JsonGenerator out, Loss loss) throws IOException {
+        out.writeObjectFieldStart("loss");
+        tableAndKey(out, loss.table(), loss.key());
+        out.writeStringField("column", loss.column());
+        out.writeStringField("loser", loss.loser().transaction());
+        out.writeStringField("winner", loss.winner().transaction());
+        out.writeBooleanField("collision", loss.isCollision());
+        out.writeStringField("message", loss.message());
         out.writeEndObject();
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -17,6 +18,7 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Loss;
 import org.crosswalk.protocol.Receipt;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,8 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
                         throw new ApiError(404, "not_found", peer + " has committed no transaction " + id);
                     }
                     return withSharedHold(transaction, receipt)
-                            .thenCompose(whole -> withRecipients(transaction, id, whole));
+                            .thenCompose(whole -> loss(transaction, id, whole)
+                                    .thenCompose(loss -> withRecipients(transaction, id, whole, loss)));
                 });
     }
 
@@ -72,7 +75,30 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
                 .thenApply(_ -> found.get() == null ? receipt : new Receipt(Receipt.State.HELD, found.get()));
     }
 
-    private CompletableFuture<Reply> withRecipients(Stamp transaction, String id, Receipt receipt) {
+    /** A value of its own that has lost, or else one that its insert has displaced. */
+    private CompletableFuture<Optional<Loss>> loss(Stamp transaction, String id, Receipt receipt) {
+        if (receipt.state() != Receipt.State.SHOWN) {
+            return completedFuture(Optional.empty());
+        }
+        AtomicReference<@Nullable Loss> found = new AtomicReference<>();
+        return search(transaction, (inquiry, rows) -> {
+                    for (Explanation row : inquiry.contested(rows)) {
+                        for (Loss loss : Loss.in(row)) {
+                            if (loss.isLossOf(id)) {
+                                found.set(loss);
+                                return true;
+                            } else if (loss.isDisplacedBy(id)) {
+                                found.compareAndSet(null, loss);
+                            }
+                        }
+                    }
+                    return false;
+                })
+                .thenApply(_ -> Optional.ofNullable(found.get()));
+    }
+
+    private CompletableFuture<Reply> withRecipients(
+            Stamp transaction, String id, Receipt receipt, Optional<Loss> loss) {
         // With this peer in the set from the start, the rules that stay within it are not run.
         SortedSet<String> peers = new TreeSet<>(Set.of(peer));
         List<String> targets = network.mappings().stream()
@@ -85,7 +111,8 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
                 })
                 .thenApply(_ -> {
                     peers.remove(peer);
-                    return Reply.json(200, out -> Answers.receipt(out, id, receipt, List.copyOf(peers)));
+                    return Reply.json(
+                            200, out -> Answers.receipt(out, id, receipt, loss.orElse(null), List.copyOf(peers)));
                 });
     }
 

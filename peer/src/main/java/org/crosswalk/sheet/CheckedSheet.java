@@ -22,6 +22,10 @@ public final class CheckedSheet {
     }
 
     final Table table;
+
+    /** The columns of the key that the sheet leaves to be generated. */
+    final List<Integer> unnamedIds;
+
     private final Path file;
     private final SheetOptions options;
     private final RowReader reader;
@@ -42,6 +46,7 @@ public final class CheckedSheet {
             if (sheet.header.line() > 1) {
                 progress.note("The header is on line " + sheet.header.line() + "; what is above it is left out.");
             }
+            unnamedIds = sheet.header.unnamedIds(table);
             reader = new RowReader(table, sheet.header, options);
             for (Sheet.Row row = sheet.next(); row != null; row = sheet.next()) {
                 reader.observe(row);
@@ -81,18 +86,21 @@ public final class CheckedSheet {
     private void check(Progress progress) throws IOException {
         List<String> problems = new ArrayList<>();
         Map<String, Long> lineOfKey = new HashMap<>();
+        long checked = 0;
         try (Sheet sheet = new Sheet(file, table, options)) {
             for (Sheet.Row row = sheet.next(); row != null && problems.size() < MAX_PROBLEMS; row = sheet.next()) {
                 try {
-                    String key = SqlText.row(key(reader.read(row)));
-                    Long earlier = lineOfKey.putIfAbsent(key, row.line());
+                    List<Value> values = key(reader.read(row));
+                    String key = SqlText.row(values);
+                    // A key that is still to be generated is like no other.
+                    Long earlier = values.contains(Value.NULL) ? null : lineOfKey.putIfAbsent(key, row.line());
                     if (earlier != null) {
                         problems.add("line " + row.line() + ": the key " + key + " is on line " + earlier + " too");
                     }
                 } catch (SheetException e) {
                     problems.add(e.getMessage());
                 }
-                progress.show("Checking", lineOfKey.size(), rows);
+                progress.show("Checking", ++checked, rows);
             }
         }
         if (!problems.isEmpty()) {

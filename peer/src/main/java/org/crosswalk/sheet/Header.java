@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -19,7 +20,7 @@ import org.crosswalk.value.Values;
 
 /**
  * The line that names a sheet's columns. It is the first one that names the whole key, with whichever separator makes
- * it do so. Lines above it are taken for a title.
+ * it do so. If the key is left to be generated, it names all that a new row needs instead. Lines above it are taken for a title.
  *
  * @param columns for each heading, the position of its column in the table, {@link #IGNORED} or {@link #UNNAMED}
  */
@@ -51,7 +52,7 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
                     best = candidate.known() > best.known() ? candidate : best;
                 }
             }
-            if (best.known() > 0 && best.missingKey(table).isEmpty()) {
+            if (best.known() > 0 && best.missing(table).isEmpty()) {
                 break;
             }
         }
@@ -77,9 +78,12 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
                 throw new SheetException(line, "the column " + heading + " is there twice");
             }
         }
-        List<Integer> missing = missingKey(table);
+        List<Integer> missing = missing(table);
         if (!missing.isEmpty()) {
-            throw new SheetException(line, "the header lacks " + SqlText.columns(table, missing) + " of the key");
+            throw new SheetException(
+                    line,
+                    "the header lacks " + SqlText.columns(table, missing)
+                            + (unnamedIds(table).isEmpty() ? " of the key" : ", which a new row needs"));
         }
     }
 
@@ -87,10 +91,21 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
         return columns.stream().filter(column -> column >= 0).count();
     }
 
-    private List<Integer> missingKey(Table table) {
+    private List<Integer> missing(Table table) {
+        boolean rowsAreNew = !unnamedIds(table).isEmpty();
+        return IntStream.range(0, table.columns().size())
+                .filter(column -> rowsAreNew
+                        ? table.columns().get(column).notNull()
+                        : table.key().contains(column))
+                .filter(column -> !columns.contains(column) && !table.isFilledIn(column))
+                .boxed()
+                .toList();
+    }
+
+    List<Integer> unnamedIds(Table table) {
         return table.key().stream()
                 .filter(column ->
-                        !columns.contains(column) && table.columns().get(column).defaultValue() instanceof Value.Null)
+                        !columns.contains(column) && table.generators().containsKey(column))
                 .toList();
     }
 

@@ -12,6 +12,7 @@ import org.crosswalk.client.RemoteTables;
 import org.crosswalk.client.UnknownOutcomeException;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.sql.syntax.SqlText;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,11 @@ public final class Import {
     }
 
     public void run(CheckedSheet sheet) throws IOException {
+        if (plan.upsert() && !sheet.unnamedIds.isEmpty()) {
+            throw new SheetException("--upsert finds rows by their key, and the header lacks "
+                    + SqlText.columns(sheet.table, sheet.unnamedIds)
+                    + "; without --upsert, every row is added with a new id");
+        }
         int batchRows =
                 Objects.requireNonNullElse(plan.batchRows(), sheet.rows() <= WHOLE_ROWS ? WHOLE_ROWS : PIECE_ROWS);
         sheet.forEach((line, cells) -> {

@@ -124,7 +124,7 @@ final class RowReader {
         try {
             Value value = Guard.read(row.cells().get(index), options.nullText());
             if (value instanceof Value.Null && column.notNull()) {
-                if (column.defaultValue() instanceof Value.Null) {
+                if (!table.isFilledIn(position)) {
                     throw new ValueException("it is empty, but needs a value");
                 }
                 return;

@@ -74,6 +74,8 @@ public enum Space {
     WATCH('v'),
     /** transaction: why it is held. */
     HOLD('h'),
+    /** table, key: two origins have inserted different rows under it; the row in words. */
+    COLLISION('L'),
     /** number: a step of the visible tables. */
     STEP('s'),
     /** neighbour, position: a piece of its encrypted log. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -107,6 +108,24 @@ class GeneratedIdsTest extends WithNumberedRows {
         assertThat(registry.failure("sql", "laptop", "INSERT INTO student DEFAULT VALUES"))
                 .contains("name");
         assertThat(registry.failure("sql", "laptop", "SELECT DEFAULT")).contains("DEFAULT can only stand for");
+    }
+
+    @Test
+    void aSheetGetsTheIdsThatItLacks() throws IOException {
+        Path students = Files.writeString(scratch.resolve("students.csv"), "Token\n\nName;Token\nAda;\nBo;\n");
+        assertThat(registry.failure("import", "campus", "student", students, "--upsert"))
+                .contains("header lacks \"id\"");
+        registry.ok("import", "campus", "student", students);
+        String ada = registry.rows("campus", "SELECT id FROM student WHERE name = 'Ada'")
+                .getFirst();
+
+        Path exams = Files.writeString(
+                scratch.resolve("exams.csv"), "id,student,grade\n1,A,6\n,A,7\n,A,8\n".replace("A", ada));
+        registry.ok("import", "campus", "exam", exams);
+        assertThat(registry.rows("campus", "SELECT length(CAST(id AS TEXT)) FROM exam ORDER BY grade"))
+                .containsExactly("1", "15", "15");
+        assertThat(registry.rows("campus", "SELECT count(DISTINCT id) FROM student"))
+                .containsExactly("2");
     }
 
     private static String students(String group, int count) {

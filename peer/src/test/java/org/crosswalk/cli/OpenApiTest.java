@@ -79,6 +79,13 @@ class OpenApiTest extends WithConsortium {
     private void callForIds() throws IOException, InterruptedException {
         registry.close();
         registry = new Registry(scratch.resolve("numbered"), WithNumberedRows.NETWORK);
+        registry.ok("offline", "laptop");
+        String loser = registry.commit("laptop", "INSERT INTO tally VALUES (1, 1, NULL)");
+        registry.commit("campus", "INSERT INTO tally VALUES (1, 2, NULL)");
+        registry.ok("online", "laptop");
+        registry.ok("wait");
+        assertThat(get("campus", "/v1/receipt?transaction=" + loser).has("loss"))
+                .isTrue();
         get("campus", "/v1/network");
         send("campus", "POST", "/v1/ids", "{'table': 'exam', 'column': 'id', 'count': 2}");
         String edits = "{'op': 'expect', 'table': 'student', 'key': {'id': 1}, 'row': null}, "

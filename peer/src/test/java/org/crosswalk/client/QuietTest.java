@@ -91,6 +91,7 @@ class QuietTest {
                 offline,
                 0,
                 0,
+                new Status.Collisions(0, List.of()),
                 List.of(),
                 0,
                 idle,
