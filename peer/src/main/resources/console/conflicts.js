@@ -1,6 +1,6 @@
 // The values that lost, and the rows that were overridden or deleted here. Finding them takes a search of the tables.
 import {get} from './api.js';
-import {button, count, html, note, records, tag} from './dom.js';
+import {button, count, grid, html, note, tag} from './dom.js';
 import {reason} from './undo.js';
 import {address, isBeaten, rowLink, show} from './values.js';
 
@@ -36,7 +36,7 @@ export function conflictsView(network, refresh, chosen = '') {
   function page(rows, place, isSearching) {
     const isDone = !place.tables.length;
     return [
-      rows.length > 0 && records(['Row', 'Column', 'Shows', 'Instead of', 'State', 'Why'], rows.flatMap(lines)),
+      rows.length > 0 && grid(['Row', 'Column', 'Shows', 'Instead of', 'State', 'Why'], rows.flatMap(lines)),
       html('div', {class: 'bar'},
         button('Previous', () => turn(() => starts.pop()), {disabled: starts.length === 1 || isSearching}),
         button('Next', () => turn(() => starts.push(nextStart)), {disabled: isDone || isSearching}),

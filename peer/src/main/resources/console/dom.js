@@ -13,19 +13,19 @@ function fill(element, attributes = {}, ...children) {
   return element;
 }
 
-/** Each row is a list of cells. A heading that is not a `th`, or a cell that is not a `td`, is put into one. */
-export function grid(headings, rows, kind = '') {
-  const heading = content => content?.tagName === 'TH' ? content : html('th', {scope: 'col'}, content);
-  const cell = content => content?.tagName === 'TD' ? content : html('td', {}, content);
-  return html('div', {class: `grid ${kind}`}, html('table', {},
-    html('thead', {}, html('tr', {}, headings.map(heading))),
+/**
+ * Each row is a list of cells; one that is not a `td` is put into one. On a narrow screen each row is a block, with the
+ * `labels` beside its cells.
+ */
+export function grid(headings, rows, labels = headings) {
+  function cell(content, i) {
+    const element = content?.tagName === 'TD' ? content : html('td', {}, content);
+    element.dataset.label = labels[i] ?? '';
+    return element;
+  }
+  return html('div', {class: 'grid'}, html('table', {},
+    html('thead', {}, html('tr', {}, headings.map(heading => html('th', {scope: 'col'}, heading)))),
     html('tbody', {}, rows.map(row => html('tr', {}, row.map(cell))))));
-}
-
-/** A grid with sentences in it. On a narrow screen each row becomes a block, with the headings beside its cells. */
-export function records(headings, rows) {
-  const cell = (content, i) => html('td', {'data-heading': headings[i]}, html('div', {}, content || null));
-  return grid(headings, rows.map(row => row.map(cell)), 'records');
 }
 
 export const button = (label, onclick, attributes = {}) =>

@@ -32,11 +32,12 @@ export function editRow(network, table, row, done) {
     await action().catch(error => refuse(inPlainWords(error.message)));
     controls.disabled = false;
     focused.focus();
+    // What went wrong may have come to cover the field.
+    focused.scrollIntoView({block: 'center'});
   }
 
   function refuse(words) {
     outcome.replaceChildren(problem(words));
-    outcome.scrollIntoView({block: 'nearest'});
     namePlaceholders(network, outcome);
   }
 
@@ -83,10 +84,10 @@ export function editRow(network, table, row, done) {
     if (confirm([`Delete ${subject.textContent} from ${table.name}?`, ...effects].join('\n\n'))) await commit({op: 'delete', key});
   }
 
-  controls.append(...fields.map(({element}) => element), outcome, html('div', {class: 'bar'},
+  controls.append(...fields.map(({element}) => element), html('footer', {}, outcome, html('div', {class: 'bar'},
     html('button', {class: 'primary'}, 'Save'),
     button('Cancel', () => dialog.close()),
-    row && button('Delete', () => attempt(remove), {class: 'danger'})));
+    row && button('Delete', () => attempt(remove), {class: 'danger'}))));
   const dialog = html('dialog', {onclose: () => dialog.remove()}, form({}, () => attempt(save),
     html('h1', {}, row ? [`${table.name}: `, subject] : `New row in ${table.name}`),
     note(row ? 'A field that you empty is left without a value (NULL).' : 'An empty field takes its default.',

@@ -17,6 +17,10 @@ export function readFilter(network, table, typed) {
   };
 }
 
+/** The query's lines and columns mean nothing to the user, whose text ends with the first line. */
+export const faultOfCondition = message =>
+  /^line 2,/.test(message) ? 'it is not complete' : message.replace(/^line 1, column \d+: /, '');
+
 function isSql(table, typed) {
   const flags = table.columns.filter(column => column.type === 'BOOLEAN').map(column => column.name);
   const words = typed.toLowerCase().split(/\s+/).filter(word => !['not', 'and', 'or'].includes(word));

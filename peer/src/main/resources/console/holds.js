@@ -1,6 +1,6 @@
 // The transactions that this peer does not show yet, and what would lift each.
 import {get} from './api.js';
-import {button, html, note, records, tag} from './dom.js';
+import {button, grid, html, note, tag} from './dom.js';
 import {rowLink, tableLink} from './values.js';
 import {holdReason, inPlainWords} from './wording.js';
 
@@ -23,7 +23,7 @@ export function holdsView(_, refresh) {
     const {held, next} = await get('/v1/held', {limit: PAGE_HOLDS, ...cursors.length && {after: cursors.at(-1)}});
     if (!held.length && !cursors.length) return note('Nothing is held.');
     return [
-      records(['Transaction', 'Reason', 'Row', 'What is wrong', 'It lifts by itself when'], held.map(hold => [
+      grid(['Transaction', 'Reason', 'Row', 'What is wrong', 'It lifts by itself when'], held.map(hold => [
         hold.transaction,
         tag(holdReason(hold.reason), 'held'),
         place(hold),
@@ -36,5 +36,5 @@ export function holdsView(_, refresh) {
     ];
   }
 
-  return {head: html('h1', {}, 'Held transactions'), load};
+  return {head: html('h1', {}, 'Held transactions'), load, hasHeldRows: true};
 }

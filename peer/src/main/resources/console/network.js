@@ -1,6 +1,6 @@
 // The mapping graph round one peer, this one at first, with the state and the backlog of that peer's links.
 import {getAt} from './api.js';
-import {count, digits, html, note, problem, records, tag} from './dom.js';
+import {count, digits, grid, html, note, problem, tag} from './dom.js';
 import {fan, ring} from './graph.js';
 import {guestForm} from './tokens.js';
 import {address} from './values.js';
@@ -79,7 +79,7 @@ export function networkView(network, refresh, centre = network.peer) {
         status.stopped.length > 0 && ` The chase was stopped at ${status.stopped.join(', ')}.`),
       !isSmall && farther(network, centre, circles),
       html('h2', {}, 'Links'),
-      records(['Neighbour', 'State', 'To send', 'To receive', 'Mappings to it', 'Mappings from it'],
+      grid(['Neighbour', 'State', 'To send', 'To receive', 'Mappings to it', 'Mappings from it'],
         troubledFirst.map(peer => line(peer, links.get(peer)))),
       inside.length > 0 && [html('h2', {}, `Mappings within ${centre}`), inside],
     ];

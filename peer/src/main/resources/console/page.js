@@ -15,7 +15,7 @@ const REST = 4;
 /**
  * A view is a `head` that stays, and a `load` that gives the part that changes with the data. It is loaded again when
  * this peer's status has changed, or all the time if it `isLive`. A `load` that takes long may `draw` what it has so far,
- * and should stop once it `isOutdated`.
+ * and should stop once it `isOutdated`. One that `hasHeldRows` may name rows that the tables do not show.
  */
 const VIEWS = {table: rowsView, why: whyView, holds: holdsView, conflicts: conflictsView, network: networkView};
 
@@ -36,9 +36,9 @@ export function present(main, network, firstState) {
     async function draw(parts) {
       const drawing = ++drawings;
       const loaded = html('div', {}, parts);
-      await Promise.all([view.head, loaded].map(part => namePlaceholders(network, part)));
+      await Promise.all([view.head, loaded].map(part => namePlaceholders(network, part, view)));
       // An unchanged view is left alone, so that focus, selection and scrolling stay.
-      if (!isOutdated() && drawing === drawings && !loaded.isEqualNode(content.firstChild)) content.replaceChildren(loaded);
+      if (!isOutdated() && drawing === drawings && !loaded.isEqualNode(content.firstChild)) replace(content, loaded);
     }
     loadedState = state;
     restsUntil = Infinity;
@@ -65,4 +65,14 @@ export function present(main, network, firstState) {
     state = newState;
     if ((state !== loadedState || view.isLive) && performance.now() >= restsUntil) refresh();
   };
+}
+
+/** What is wider than the screen stays scrolled as it was. A new drawing starts at its middle. */
+function replace(content, loaded) {
+  const panes = () => [...content.querySelectorAll('.grid, .drawing')];
+  const before = new Map(panes().map(pane => [pane.className, pane.scrollLeft]));
+  content.replaceChildren(loaded);
+  for (const pane of panes()) {
+    pane.scrollLeft = before.get(pane.className) ?? (pane.matches('.drawing') ? (pane.scrollWidth - pane.clientWidth) / 2 : 0);
+  }
 }

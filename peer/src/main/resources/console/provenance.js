@@ -47,24 +47,24 @@ export function provenance(network, refresh) {
   }
 
   /** What lies behind the point that these sources reached `hops` mappings before this peer. */
-  function branches(sources, hops) {
+  function branches(sources, hops, hasValues) {
     const before = source => source.route.at(-1 - hops);
     const groups = [...Map.groupBy(sources, source => before(source) ?? source.transaction).values()];
     return html('ul', {}, groups.map(group => {
-      const state = stateOfRoute(group);
+      const state = stateOfRoute(group, hasValues);
       const name = before(group[0]);
-      if (!name) return html('li', {class: state}, html('div', {class: 'way'}), entry(group));
+      if (!name) return html('li', {class: state}, html('div', {class: 'way'}), entry(group, state));
       const mapping = network.mappings.find(candidate => candidate.name === name);
       return html('li', {class: state},
         html('div', {class: 'way'}, html('span', {}, name)),
         mapping ? card(mapping.source, rowsRead(mapping, group)) : card('?', note('The mapping has been removed.')),
-        branches(group, hops + 1));
+        branches(group, hops + 1, hasValues));
     }));
   }
 
   return explanation => html('div', {class: 'tree', role: 'figure', 'aria-label': 'Where the row came from'},
     card(network.peer, html('div', {}, `${explanation.table}: `, showCells(explanation.key)), 'self'),
-    branches(sourcesOf(explanation), 0));
+    branches(sourcesOf(explanation), 0, explanation.cells.some(cell => cell.sources.length)));
 }
 
 const card = (title, content, kind = '') => html('div', {class: `card ${kind}`}, html('strong', {}, title), content);
@@ -73,21 +73,27 @@ const strongest = sources => STATES.find(state => sources.some(source => source.
 
 const isInView = source => source.state === 'shown' || source.state === 'agrees';
 
-/** Nearly every route also brings the row itself, which shows whatever became of the values. So the values decide. */
-function stateOfRoute(sources) {
+/**
+ * Nearly every route also brings the row itself, which shows whatever became of the values. So the values decide. A route
+ * is `bare` if it brings none, as when they lost on the way.
+ */
+function stateOfRoute(sources, rowHasValues) {
+  if (rowHasValues && sources.every(source => !source.column && isInView(source))) return 'bare';
   const values = sources.filter(source => source.column && source.state !== 'filled');
   if (values.some(isInView) && !values.every(isInView)) return 'partly';
   return strongest(values.length ? values : sources);
 }
 
 /** One transaction's values, each with its own state. */
-function entry(sources) {
-  const [{origin, transaction, time}] = sources;
+function entry(sources, state) {
+  const [{origin, transaction, time, route}] = sources;
   const values = Map.groupBy(sources, ({column, value}) => JSON.stringify([column, value]));
   const line = same => html('div', {class: 'fate'},
     same[0].column ? [`${same[0].column} `, show(same[0].value)] : 'the row itself', ' ', tag(strongest(same)));
   return card(`Entered at ${origin}`, [
+    route.length > 0 && html('small', {}, 'Here it gives'),
     [...values.values()].map(line),
+    state === 'bare' && html('div', {}, 'but none of its values'),
     html('small', {}, transaction),
     html('small', {}, new Date(time).toLocaleString()),
   ], 'entry');

@@ -2,8 +2,8 @@
 import {select, why} from './api.js';
 import {button, digits, form, grid, html, note, problem} from './dom.js';
 import {editRow} from './editor.js';
-import {readFilter} from './filter.js';
-import {ownKeyColumns, pick, tableNamed} from './schema.js';
+import {faultOfCondition, readFilter} from './filter.js';
+import {columnNames, ownKeyColumns, pick, tableNamed} from './schema.js';
 import {literal, quoted} from './sql.js';
 import {undoButton} from './undo.js';
 import {address, isBeaten, isNumeric, show, showCells, whyLink} from './values.js';
@@ -17,6 +17,7 @@ export function rowsView(network, refresh, name, typed = '', page = '1') {
   const filter = html('input', {type: 'search', 'aria-label': 'Filter', value: typed, placeholder: example(table)});
   const notice = html('div', {class: 'bar', role: 'status'});
   let offset = (page - 1) * PAGE_ROWS;
+  let loadedFilter = '';
 
   function saved(answer) {
     const undone = undo => {
@@ -59,19 +60,22 @@ export function rowsView(network, refresh, name, typed = '', page = '1') {
     ];
   }
 
-  async function load() {
+  async function load({draw}) {
+    // Looking for words reads the whole table, and the rows of the last filter must not pass for the answer meanwhile.
+    if (typed !== loadedFilter) await draw(note('Searching…'));
+    loadedFilter = typed;
     const {condition, reading} = readFilter(network, table, typed);
     let found;
     try {
       found = await select(table, condition, `ORDER BY ${table.key.map(quoted)} LIMIT ${PAGE_ROWS + 1} OFFSET ${offset}`);
     } catch (error) {
       if (error.code !== 'bad_query') throw error;
-      return [problem(`The filter is not a condition that can be tested: ${error.message.replace(/^.*?line \d+[^:]*: /, '')}`),
+      return [problem(`The filter is not a condition that can be tested: ${faultOfCondition(error.message)}`),
         note('To look for those very signs, put them in double quotes.')];
     }
     const rows = await Promise.all(found.slice(0, PAGE_ROWS).map(line));
     return [
-      grid([...table.columns.map(column => heading(table, column)), html('th', {class: 'actions'})], rows),
+      grid([...table.columns.map(column => heading(table, column)), ''], rows, columnNames(table)),
       html('div', {class: 'bar'},
         button('Previous', () => turnTo(offset - PAGE_ROWS), {disabled: offset === 0}),
         button('Next', () => turnTo(offset + PAGE_ROWS), {disabled: found.length <= PAGE_ROWS}),

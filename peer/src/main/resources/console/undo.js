@@ -9,7 +9,7 @@ export function undoButton(what, done) {
   const outcome = html('span');
   const undo = () => call('POST', '/v1/transactions', {id, edits: [{op: 'undo', ...what}]})
     .then(answer => done(answer.transaction), error => outcome.replaceChildren(problem(inPlainWords(error.message))));
-  return html('span', {}, button('Undo', undo), outcome);
+  return html('span', {}, button('Undo', undo, {title: `Takes back ${what.transaction}`}), outcome);
 }
 
 /** Why a source of this row does not show, with a button if an edit at this peer is the cause. */

@@ -1,6 +1,6 @@
 // Where a row came from: its provenance, and every value that reached each cell.
 import {parseJson, why} from './api.js';
-import {html, note, records, tag} from './dom.js';
+import {grid, html, note, tag} from './dom.js';
 import {provenance} from './provenance.js';
 import {reason} from './undo.js';
 import {show, showCells, sourcesOf, tableLink} from './values.js';
@@ -23,11 +23,11 @@ export function whyView(network, refresh, table, keyJson) {
     return [
       !explanation.row && note('This peer does not show the row.'),
       sources.length > 0 && [
-        records(['Column', 'Value', 'State', 'Entered in', 'Why'], sources.map(line)),
+        grid(['Column', 'Value', 'State', 'Entered in', 'Why'], sources.map(line)),
         html('div', {class: 'drawing'}, draw(explanation)),
       ],
     ];
   }
 
-  return {head: html('h1', {}, html('a', {href: tableLink(table)}, table), ': ', showCells(key)), load};
+  return {head: html('h1', {}, html('a', {href: tableLink(table)}, table), ': ', showCells(key)), load, hasHeldRows: true};
 }

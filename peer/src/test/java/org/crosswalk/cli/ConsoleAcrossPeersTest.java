@@ -60,6 +60,12 @@ class ConsoleAcrossPeersTest extends WithConsortium {
             assertThat(browser.texts(".entry .fate")).contains("grade 5 lost", "grade 9 shown");
             assertThat(browser.texts("li.lost > .way span")).containsExactly("laptop_to_north");
             browser.screenshot("lost");
+
+            browser.signIn(registry, "west");
+            browser.click("result");
+            browser.awaitText("td", "LAW1");
+            browser.click("Why?");
+            browser.awaitMatch("li.bare .entry", "Entered at laptop.*none of its values");
         }
     }
 

@@ -18,7 +18,7 @@ class ConsoleBarTest {
     private static final String DONE = "nothing left to do";
 
     @AutoClose
-    private final Browser browser = new Browser();
+    private Browser browser;
 
     private Site site;
 
@@ -32,6 +32,7 @@ class ConsoleBarTest {
                 .students("north", "west");
         site = new Site(network.folder(), scratch.resolve("data"));
         site.up();
+        browser = new Browser();
         browser.signIn(site.net(), network.read().peer("north"));
         browser.click("student");
         browser.awaitText("header", DONE);

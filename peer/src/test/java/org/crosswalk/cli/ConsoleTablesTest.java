@@ -30,6 +30,8 @@ class ConsoleTablesTest extends AtTheOffice {
         assertFinds("NOT active", "where NOT active", "4321");
         browser.type("[type=search]", "nmae = 'Ada'\n");
         browser.awaitText(".problem", "there is no column nmae");
+        browser.type("[type=search]", "fee >\n");
+        browser.awaitText(".problem", "it is not complete");
     }
 
     @Test
@@ -64,6 +66,10 @@ class ConsoleTablesTest extends AtTheOffice {
         browser.click("Cancel");
         browser.click("Why?");
         browser.awaitText("h1", "(code ART1)");
+
+        registry.commit("home", "INSERT INTO result VALUES (99, 'BIO1', 7)");
+        browser.click("Holds");
+        browser.awaitMatch("td a", "student 99, course \\?\\w{8} \\(code BIO1\\)");
     }
 
     @Test
@@ -132,12 +138,15 @@ class ConsoleTablesTest extends AtTheOffice {
         browser.becomePhone();
         browser.driver.get(Addresses.apiUri(registry.network.peer("office")) + "/#table/student");
         browser.awaitText("td", "Ada Smith");
-        assertOnScreen("td a, td button");
+        assertOnScreen("td a, td button, td .value");
         browser.screenshot("phone-rows");
         browser.click("Conflicts");
         browser.awaitText("td", "replaced it");
         assertOnScreen("td a, td button");
         browser.screenshot("phone-conflicts");
+        browser.clickOn("td a");
+        browser.awaitText(".entry", "Entered at home");
+        assertOnScreen(".card");
     }
 
     private void assertOnScreen(String selector) {
