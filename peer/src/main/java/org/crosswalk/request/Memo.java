@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What a peer keeps of a committed request that had an id, to answer a repeat of it. It belongs in the log, so that it comes
  * back after the loss of a disk.
  *
- * @param fingerprint of the edits as they were sent; null in a record that ends before it, as those of 8910e27 do
+ * @param fingerprint of the edits as they were sent; null if the record ends before it, as one may in a store of version 4
  */
 public record Memo(String id, @Nullable HashCode fingerprint, List<Outcome.Generated> generated) {
     /** Reads to the end of a record. */
