@@ -40,7 +40,7 @@ final class WhyCommand implements Callable<Integer> {
             index = "3..*",
             arity = "1..*",
             paramLabel = "COLUMN=VALUE",
-            description = "Such as student=7 course=LAW1. A row that does not show needs its whole key.")
+            description = "Such as student=7 course=?9f3a1c2d. A row that does not show needs its whole key.")
     private Map<String, String> cells;
 
     @Override
@@ -49,8 +49,9 @@ final class WhyCommand implements Callable<Integer> {
         Table table = remote.table(tableName);
         List<List<Value>> keys = Lookup.keys(remote, table, cells, MAX_ROWS + 1);
         if (keys.isEmpty()) {
-            throw new IOException("no row of " + table.name() + " at " + peer.name()
-                    + " has these values; to ask about one that does not show, give just its whole key");
+            throw new IOException(
+                    "no row of " + table.name() + " at " + peer.name()
+                            + " has these values; to ask about one that does not show, give just its whole key, with all digits of a placeholder");
         }
         PrintWriter out = spec.commandLine().getOut();
         WhyReport report = new WhyReport(peer.network, peer.name(), out);

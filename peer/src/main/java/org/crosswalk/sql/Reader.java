@@ -48,8 +48,6 @@ final class Reader implements AutoCloseable {
         connection = Sqlite.open(file, config, "cache_size = -1024", "temp_store = FILE");
         connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
         connection.setLimit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH, 8 << 20);
-        // Matching takes the product of two lengths, and the time limit cannot interrupt it.
-        connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 1000);
         callbacks = new Callbacks(connection);
     }
 

@@ -42,7 +42,7 @@ public enum Operator {
             case LESS_OR_EQUAL -> new Value.Bool(order(arguments) <= 0);
             case GREATER -> new Value.Bool(order(arguments) > 0);
             case GREATER_OR_EQUAL -> new Value.Bool(order(arguments) >= 0);
-            case LIKE -> new Value.Bool(Texts.like(Texts.of(first), Texts.of(arguments[1])));
+            case LIKE -> new Value.Bool(Like.PLAIN.matches(Texts.of(first), Texts.of(arguments[1])));
             case NOT -> new Value.Bool(!truth(first));
             case IS_NULL -> new Value.Bool(false);
             case COALESCE -> first;

@@ -50,34 +50,6 @@ final class Texts {
         return text.substring(start, end);
     }
 
-    /** Going back to the latest {@code %} alone is enough, and unlike a regular expression it cannot blow up. */
-    static boolean like(String subject, String pattern) {
-        int[] text = subject.codePoints().toArray();
-        int[] wanted = pattern.codePoints().toArray();
-        int t = 0;
-        int w = 0;
-        int afterPercent = -1;
-        int retryAt = 0;
-        while (t < text.length) {
-            if (w < wanted.length && wanted[w] == '%') {
-                afterPercent = ++w;
-                retryAt = t;
-            } else if (w < wanted.length && (wanted[w] == '_' || wanted[w] == text[t])) {
-                w++;
-                t++;
-            } else if (afterPercent >= 0) {
-                w = afterPercent;
-                t = ++retryAt;
-            } else {
-                return false;
-            }
-        }
-        while (w < wanted.length && wanted[w] == '%') {
-            w++;
-        }
-        return w == wanted.length;
-    }
-
     /** By code point, which is also the order of the UTF-8 bytes. */
     static int compare(String a, String b) {
         for (int i = 0; i < Math.min(a.length(), b.length()); i++) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -54,9 +55,30 @@ class WhyCommandTest extends WithConsortium {
         assertThat(registry.failure("why", "north", "exam", "student=9")).contains("give just its whole key");
         assertThat(registry.failure("why", "north", "exam", "student=x")).contains("exam.student: 'x' is not a number");
         assertThat(registry.failure("why", "north", "exam", "pupil=1")).contains("has no column pupil");
-        assertThat(registry.failure("why", "south", "course", "id=?0123abcd")).contains("leave its column out");
+        assertThat(registry.failure("why", "south", "course", "id=?0123abcd")).contains("no row of course");
         assertThat(registry.failure("why", "north", "student", "name=' OR ''='"))
                 .contains("no row of student");
+    }
+
+    @Test
+    void aPlaceholderIsTakenAsAnyCommandPrintsIt() {
+        registry.commit("north", "INSERT INTO exam VALUES (1, 'LAW1', 7), (1, 'ART1', 5)");
+        String exported = registry.rows("south", "SELECT course FROM exam WHERE mark = 70")
+                .getFirst();
+        String digits = exported.substring("?placeholder:".length());
+        String shown = "?" + digits.substring(0, 8);
+        for (String spelling : List.of(
+                shown,
+                "?" + digits,
+                exported,
+                "PLACEHOLDER '" + digits + "'",
+                "placeholder " + digits,
+                "{\"placeholder\": \"" + digits + "\"}")) {
+            assertThat(why("south", "exam", "student=1", "course=" + spelling))
+                    .as(spelling)
+                    .contains("south shows exam(student = 1, course = " + shown + ")", "mark 70 shown")
+                    .doesNotContain("mark 50");
+        }
     }
 
     private String why(Object... arguments) {

@@ -84,6 +84,8 @@ class QueryTest {
                 "SELECT * FROM account WHERE number = 7",
                 "SELECT * FROM exam WHERE (course, student) > ('L1', 7) ORDER BY course, student LIMIT 9",
                 "SELECT * FROM exam WHERE (student, course) IN ((1, 'a'), (2, 'b'))",
+                "SELECT * FROM student, exam LEFT JOIN account ON number = student WHERE student = id AND name = 'Ada'",
+                "SELECT (SELECT name FROM student WHERE id = student) FROM exam WHERE course = 'L1'",
                 "SELECT * FROM student JOIN exam ON student = id JOIN account ON number = id WHERE name = 'Ada'"
             })
     void lookUpsAndJoinsUseIndexes(String query) throws SQLException {
@@ -150,7 +152,10 @@ class QueryTest {
             assertThat(failure.reason()).isEqualTo(Reason.INVALID);
             return;
         }
-        String answer = ask(tables, query.startsWith("names:"), query.replaceFirst("^names:", ""))
+        String answer = ask(
+                        tables,
+                        query.startsWith("names:"),
+                        query.replaceFirst("^names:", "").replace("<NUL>", "\0"))
                 .replaceAll("\\{\"placeholder\":\"0{31}(.)\"}", "?$1")
                 .replaceAll("\\{\"placeholder\":\"[0-9a-f]{32}\"}", "?new");
         assertThat(answer).as(query).isEqualTo(expected);

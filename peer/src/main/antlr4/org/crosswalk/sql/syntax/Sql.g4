@@ -38,9 +38,10 @@ body
 item : (name '.')? '*' # star | expr alias? # output ;
 alias : AS? name | AS STRING ;
 
-from : source join* ;
+from : joined (',' joined)* ;
+joined : source join* ;
 join
-    : (',' | CROSS JOIN) source
+    : CROSS JOIN source
     | NATURAL? (INNER | side=(LEFT | RIGHT | FULL) OUTER?)? JOIN source (ON expr | USING names)?
     ;
 source : table | '(' query ')' (alias names?)? ;
@@ -62,6 +63,7 @@ test
     | NOT? IN '(' query ')'                                             # inQuery
     | NOT? IN '(' exprs? ')'                                            # inList
     | NOT? (LIKE | ILIKE) operand (ESCAPE STRING)?                      # like
+    | (ISNULL | NOTNULL)                                                # isNull
     | IS NOT? PLACEHOLDER                                               # isPlaceholder
     | IS NOT? (DISTINCT FROM)? operand                                  # is
     ;
@@ -97,6 +99,7 @@ name
     | BEGIN | COMMIT | CURRENT | DATE | END | ESCAPE | EXTRACT | FILTER | FIRST | FOLLOWING | LAST | MATERIALIZED
     | NEXT | NULLS | OFFSET | ONLY | OVER | PARTITION | PLACEHOLDER | PRECEDING | PRECISION | RANGE | RECURSIVE | ROLLBACK
     | ROW | ROWS | START | TIMESTAMP | TRANSACTION | UNBOUNDED | VARYING | OVERRIDING | RETURNING | SYSTEM | VALUE
+    | ISNULL | NOTNULL
     ;
 
 ALL: 'all'; AND: 'and'; AS: 'as'; ASC: 'asc'; BEGIN: 'begin'; BETWEEN: 'between'; BY: 'by'; CASE: 'case';
@@ -113,7 +116,7 @@ RANGE: 'range'; RECURSIVE: 'recursive'; RIGHT: 'right'; ROLLBACK: 'rollback'; RO
 ROWS: 'rows'; SELECT: 'select'; SET: 'set'; START: 'start'; THEN: 'then'; TIMESTAMP: 'timestamp';
 TRANSACTION: 'transaction'; TRUE: 'true'; UNBOUNDED: 'unbounded'; UNION: 'union'; UPDATE: 'update'; USING: 'using';
 VALUES: 'values'; VARYING: 'varying'; WHEN: 'when'; WHERE: 'where'; WITH: 'with';
-OVERRIDING: 'overriding'; RETURNING: 'returning'; SYSTEM: 'system'; VALUE: 'value';
+OVERRIDING: 'overriding'; RETURNING: 'returning'; SYSTEM: 'system'; VALUE: 'value'; ISNULL: 'isnull'; NOTNULL: 'notnull';
 
 SEMICOLON : ';' ;
 NUMBER : ([0-9]+ ('.' [0-9]*)? | '.' [0-9]+) ('e' [+-]? [0-9]+)? ;
@@ -124,4 +127,6 @@ SPACE : ([ \t\r\n\f\u00a0\ufeff]+ | '--' ~[\r\n]* | '/*' .*? '*/') -> skip ;
 
 // These are in no rule, so the parser reports them with their place.
 UNCLOSED : '\'' (~'\'' | '\'\'')* | '"' (~'"' | '""')* ;
+// Otherwise 0x10 would be a 0 with the alias x10.
+MISSPELT_NUMBER : NUMBER [a-z_] [a-z0-9_]* ;
 STRAY : . ;

@@ -3,6 +3,8 @@ package org.crosswalk.sql.syntax;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
@@ -13,6 +15,7 @@ import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.misc.Interval;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
 import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.tree.TerminalNode;
 import org.antlr.v4.runtime.tree.Trees;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +54,20 @@ public final class Syntax {
     /** This part of the statement, exactly as it was written. */
     public static String source(ParserRuleContext part) {
         return part.start.getInputStream().getText(Interval.of(part.start.getStartIndex(), part.stop.getStopIndex()));
+    }
+
+    /** The same text for parts that differ only in spaces, letter case, or the tables before their columns. */
+    public static String canonical(ParseTree part) {
+        return switch (part) {
+            case SqlParser.ReferenceContext reference ->
+                unquoted(reference.column).toLowerCase(Locale.ROOT);
+            case TerminalNode word when word.getSymbol().getType() == SqlLexer.STRING -> word.getText();
+            case TerminalNode word -> word.getText().toLowerCase(Locale.ROOT);
+            default ->
+                IntStream.range(0, part.getChildCount())
+                        .mapToObj(i -> canonical(part.getChild(i)))
+                        .collect(Collectors.joining(" "));
+        };
     }
 
     /** What a name or a string says, without its quotes. */

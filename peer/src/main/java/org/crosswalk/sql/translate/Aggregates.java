@@ -3,10 +3,14 @@ package org.crosswalk.sql.translate;
 import static java.util.stream.Collectors.joining;
 
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.crosswalk.sql.layout.SortableDecimal;
 import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.SqlParser;
@@ -18,8 +22,28 @@ import org.crosswalk.value.Values;
 
 /** Translates one call of an aggregate or a window function, and hands any other call to {@link Functions}. */
 record Aggregates(Expressions expressions, SqlParser.CallContext call) {
+    private static final Set<String> AGGREGATES =
+            Set.of("count", "sum", "avg", "min", "max", "group_concat", "string_agg");
+
     Term translate() {
         String name = Syntax.unquoted(call.name()).toLowerCase(Locale.ROOT);
+        if (!AGGREGATES.contains(name) || call.window() != null) {
+            return translate(name);
+        }
+        List<Uses> levels =
+                expressions.scope().levels().stream().map(Scope::uses).toList();
+        List<Integer> marks = levels.stream().map(Uses::mark).toList();
+        Term result = translate(name);
+        // An aggregate belongs to the innermost SELECT whose columns it reads.
+        int owner = IntStream.range(0, levels.size())
+                .filter(i -> levels.get(i).mark() > marks.get(i))
+                .findFirst()
+                .orElse(0);
+        levels.get(owner).aggregate(Syntax.source(call), result, marks.get(owner));
+        return result;
+    }
+
+    private Term translate(String name) {
         List<Term> arguments = expressions.terms(call.exprs());
         return switch (name + "/" + (call.all == null ? arguments.size() : "*")) {
             case "count/*", "count/0", "count/1" -> Term.known(apply(name, arguments), SqlType.INTEGER);
@@ -33,7 +57,7 @@ record Aggregates(Expressions expressions, SqlParser.CallContext call) {
                         apply(name, List.of(arguments.getFirst().orNull())),
                         arguments.getFirst().type());
             case "group_concat/1", "group_concat/2", "string_agg/2" ->
-                concatenate(arguments.stream()
+                join(arguments.stream()
                         .map(term -> functions().text(term).orNull())
                         .toList());
             case "row_number/0", "rank/0", "dense_rank/0" -> Term.known(apply(name, arguments), SqlType.INTEGER);
@@ -75,6 +99,23 @@ record Aggregates(Expressions expressions, SqlParser.CallContext call) {
                 : Term.known(apply("avg", List.of(number)), SqlType.REAL);
     }
 
+    /** SQLite takes no separator with DISTINCT, and drops some in a frame with empty texts. So it only gathers those. */
+    private Term join(List<Term> texts) {
+        if (call.DISTINCT() == null && call.window() == null) {
+            return concatenate(texts);
+        }
+        String separator = texts.size() > 1 ? texts.getLast().sql() : "','";
+        Term pair = Term.known(
+                "CASE WHEN %1$s IS NOT NULL THEN hex(%2$s) || ':' || hex(%1$s) END"
+                        .formatted(texts.getFirst().sql(), separator),
+                SqlType.TEXT);
+        return expressions.program().strict("join", SqlType.TEXT, List.of(concatenate(List.of(pair))), gathered -> {
+            String pairs = Values.plain(gathered[0]);
+            String digits = pairs.substring(pairs.indexOf(':')).replace(":", "").replace(",", "");
+            return new Value.Text(new String(HexFormat.of().parseHex(digits), StandardCharsets.UTF_8));
+        });
+    }
+
     private Term concatenate(List<Term> texts) {
         expressions.program().countBuffer();
         return Term.known(apply("group_concat", texts), SqlType.TEXT);
@@ -82,15 +123,19 @@ record Aggregates(Expressions expressions, SqlParser.CallContext call) {
 
     private Term otherRow(String name, List<Term> given) {
         List<Term> arguments = new ArrayList<>(given);
-        if (given.size() > 1) {
-            Literals.whole(given.get(1).constant(), "the distance of " + name);
+        String function = name;
+        long distance = given.size() > 1 ? Literals.whole(given.get(1).constant(), "the distance of " + name) : 1;
+        if (distance < 0) {
+            // SQLite looks only one way.
+            function = name.equals("lag") ? "lead" : "lag";
+            arguments.set(1, Term.of(new Value.Int(-Math.max(distance, -Integer.MAX_VALUE))));
         }
         if (given.size() > 2) {
             List<Term> same = expressions.program().unify(List.of(given.getFirst(), given.getLast()));
             arguments.set(0, same.getFirst());
             arguments.set(2, same.getLast());
         }
-        return Term.open(apply(name, arguments), arguments.getFirst().type());
+        return Term.open(apply(function, arguments), arguments.getFirst().type());
     }
 
     private String apply(String function, List<Term> arguments) {

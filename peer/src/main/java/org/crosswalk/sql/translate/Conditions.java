@@ -10,6 +10,7 @@ import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.sql.syntax.Syntax;
+import org.crosswalk.value.Like;
 import org.crosswalk.value.Value;
 
 /**
@@ -19,15 +20,21 @@ import org.crosswalk.value.Value;
  * @param filtering whether false and NULL have the same effect here, as at the top of a WHERE
  */
 record Conditions(Expressions expressions, boolean filtering) {
+    /** Matching takes the product of two lengths, and the time limit cannot interrupt it. */
+    private static final int MAX_PATTERN_CHARS = 1000;
+
     private static final Set<String> EQUALITIES = Set.of("=", "==", "<>", "!=", "IS", "IS NOT");
 
     Term condition(SqlParser.ExprContext expr) {
-        return switch (expr) {
+        Uses uses = expressions.scope().uses();
+        int mark = uses.mark();
+        Term condition = switch (expr) {
             case SqlParser.NotContext not -> not(exact().condition(not.expr()));
             case SqlParser.JunctionContext junction ->
                 junction(condition(junction.expr(0)), junction.op.getText(), condition(junction.expr(1)));
             default -> predicate((SqlParser.PredicateContext) expr);
         };
+        return uses.expression(condition, mark);
     }
 
     Term compare(List<Term> leftRow, String operator, List<Term> rightRow) {
@@ -73,13 +80,19 @@ record Conditions(Expressions expressions, boolean filtering) {
             case SqlParser.InQueryContext in -> inQuery(expressions.row(operand), expressions.query(in.query()));
             case SqlParser.InListContext in -> inList(expressions.row(operand), in);
             case SqlParser.LikeContext like -> like(expressions.term(operand), like);
-            case SqlParser.IsContext is ->
-                compare(
-                        expressions.row(operand),
-                        is.DISTINCT() == null ? "IS" : "IS NOT",
-                        expressions.row(is.operand()));
+            case SqlParser.IsContext is -> is(operand, is);
+            case SqlParser.IsNullContext is ->
+                compare(expressions.row(operand), is.ISNULL() == null ? "IS NOT" : "IS", List.of(Term.of(Value.NULL)));
             default -> Term.condition("typeof(" + expressions.term(operand).sql() + ") = 'blob'", List.of());
         };
+    }
+
+    private Term is(SqlParser.OperandContext operand, SqlParser.IsContext is) {
+        List<Term> other = expressions.row(is.operand());
+        boolean asksTruth =
+                is.DISTINCT() == null && other.size() == 1 && other.getFirst().constant() instanceof Value.Bool;
+        List<Term> subject = asksTruth ? List.of(truth(expressions.term(operand), operand)) : expressions.row(operand);
+        return compare(subject, is.DISTINCT() == null ? "IS" : "IS NOT", other);
     }
 
     private Term inQuery(List<Term> subject, Relation rows) {
@@ -107,38 +120,25 @@ record Conditions(Expressions expressions, boolean filtering) {
         return Term.condition(texts.getFirst() + " IN (" + items + ")", List.of());
     }
 
+    /** SQLite's LIKE and GLOB stop at a NUL, and take some characters for others. */
     private Term like(Term subject, SqlParser.LikeContext like) {
         Functions functions = new Functions(expressions.program());
-        List<Term> sides = Stream.of(subject, expressions.term(like.operand()))
-                .map(functions::text)
-                .map(side -> like.ILIKE() == null ? side : functions.call("lower", List.of(side)))
-                .toList();
+        List<Term> sides = List.of(functions.text(subject), functions.text(expressions.term(like.operand())));
         String escape = like.STRING() == null ? "" : Syntax.unquoted(like.STRING());
-        Term glob = expressions
-                .program()
-                .strict(
-                        "glob " + escape,
-                        SqlType.TEXT,
-                        List.of(sides.getLast()),
-                        pattern -> new Value.Text(glob(((Value.Text) pattern[0]).value(), escape)));
-        return Term.condition(
-                sides.getFirst().orNull().sql() + " GLOB " + glob.orNull().sql(), sides);
-    }
-
-    /** SQLite's LIKE ignores the case of some letters, and its GLOB of none. */
-    private static String glob(String like, String escape) {
-        StringBuilder glob = new StringBuilder();
-        for (int i = 0; i < like.length(); i++) {
-            boolean escaped = !escape.isEmpty() && like.startsWith(escape, i) && i + escape.length() < like.length();
-            i += escaped ? escape.length() : 0;
-            char c = like.charAt(i);
-            if (!escaped && (c == '%' || c == '_')) {
-                glob.append(c == '%' ? '*' : '?');
-            } else {
-                glob.append("*?[".indexOf(c) < 0 ? String.valueOf(c) : "[" + c + "]");
-            }
+        if (escape.codePoints().count() > 1) {
+            throw new StatementException("an ESCAPE is one character");
         }
-        return glob.toString();
+        Like matcher = new Like(escape.isEmpty() ? Like.NO_ESCAPE : escape.codePointAt(0), like.ILIKE() != null);
+        Term matches = expressions.program().call(matcher.toString(), SqlType.BOOLEAN, sides, texts -> {
+            if (!(texts[0] instanceof Value.Text(String text) && texts[1] instanceof Value.Text(String pattern))) {
+                return Value.NULL;
+            }
+            if (pattern.length() > MAX_PATTERN_CHARS) {
+                throw new StatementException("a pattern may have " + MAX_PATTERN_CHARS + " characters");
+            }
+            return new Value.Bool(matcher.matches(text, pattern));
+        });
+        return Term.condition(matches.sql(), sides);
     }
 
     private Conditions exact() {

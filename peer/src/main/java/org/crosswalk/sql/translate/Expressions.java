@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.crosswalk.sql.layout.Layout;
 import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.StatementException;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates the expressions of one scope, and gives each its type. */
 record Expressions(Program program, Scope scope) {
-    /** The condition of a WHERE, ON or HAVING. */
+    /** The condition of a WHERE or an ON. */
     String filter(SqlParser.ExprContext expr) {
         return new Conditions(this, true).condition(expr).sql();
     }
@@ -35,8 +36,9 @@ record Expressions(Program program, Scope scope) {
     }
 
     Term term(SqlParser.OperandContext operand) {
-        Value constant = Literals.constant(operand);
-        return program.counted(constant == null ? computed(operand) : Term.of(constant));
+        int mark = scope.uses().mark();
+        Value constant = Literals.constant(operand, program.now);
+        return scope.uses().expression(program.counted(constant == null ? computed(operand) : Term.of(constant)), mark);
     }
 
     private Term computed(SqlParser.OperandContext operand) {
@@ -60,17 +62,26 @@ record Expressions(Program program, Scope scope) {
             case SqlParser.CallContext call -> new Aggregates(this, call).translate();
             case SqlParser.ExistsContext exists ->
                 Term.condition("EXISTS (" + query(exists.query()).sql() + ")", List.of());
-            case SqlParser.SubqueryContext subquery -> {
-                Relation rows = query(subquery.query());
-                yield Term.open(
-                        "(" + rows.sql() + ")", only(rows.terms(), operand).type());
-            }
+            case SqlParser.SubqueryContext subquery -> oneValue(subquery);
             default -> only(terms(((SqlParser.TupleContext) operand).exprs()), operand);
         };
     }
 
+    /** SQLite would take the first of several rows. */
+    private Term oneValue(SqlParser.SubqueryContext subquery) {
+        Relation rows = query(subquery.query());
+        SqlType type = only(rows.terms(), subquery).type();
+        if (rows.tail().isEmpty()) {
+            return Term.open("(" + rows.sql() + ")", type);
+        }
+        String column = Layout.column(0);
+        String check = program.whenSeveral(
+                column, "a subquery that stands for one value gives several; use IN, an aggregate or LIMIT 1");
+        return Term.open("(SELECT CASE" + check + " ELSE min(" + column + ") END FROM (" + rows.sql() + "))", type);
+    }
+
     Relation query(SqlParser.QueryContext query) {
-        return new Queries(program, scope).query(query);
+        return program.withLocalNames(() -> new Queries(program, scope).query(query));
     }
 
     /** An ORDER BY clause, in which a bare name is first looked for among the result columns. */
@@ -87,7 +98,14 @@ record Expressions(Program program, Scope scope) {
                 .collect(joining(", ", " ORDER BY ", ""));
     }
 
-    Term termOrPosition(SqlParser.ExprContext key, List<Scope.Column> results) {
+    /** A bare name is first looked for among this SELECT's tables, and then among the result columns. */
+    Term groupKey(SqlParser.ExprContext key, List<Scope.Column> results) {
+        return result(key, scope.columnsOf(null))
+                .or(() -> result(key, results))
+                .orElseGet(() -> termOrPosition(key, results));
+    }
+
+    private Term termOrPosition(SqlParser.ExprContext key, List<Scope.Column> results) {
         Term term = term(key);
         if (results.isEmpty()
                 || !(Syntax.bare(key) instanceof SqlParser.ConstantContext
@@ -123,7 +141,8 @@ record Expressions(Program program, Scope scope) {
             if (!test.doubts().isEmpty()) {
                 // Going on to ELSE would turn an unknown grade into a fail. Without an ELSE the result is NULL, or
                 // count(CASE WHEN grade > 5 THEN 1 END) would count it as a pass.
-                String unknown = unknown(Syntax.source(choice), test.doubts()).sql();
+                String unknown =
+                        unknown(Syntax.canonical(choice), test.doubts()).sql();
                 sql.append(" WHEN " + test.sql() + " IS NULL AND " + unknown + " IS NOT NULL THEN ")
                         .append(Value.NULL.equals(results.getLast().constant()) ? "NULL" : unknown);
             }

@@ -3,6 +3,7 @@ package org.crosswalk.sql.translate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.crosswalk.sql.layout.Layout;
 import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.Syntax;
@@ -11,12 +12,26 @@ import org.crosswalk.sql.syntax.Syntax;
 record From(String sql, List<Scope.Column> columns) {
     static final From NOTHING = new From("", List.of());
 
+    /** A comma binds less tightly than any JOIN, whereas SQLite takes them all from left to right. */
     static From translate(SqlParser.FromContext from, Program program, Scope outer) {
-        From joined = source(from.source(), program, outer);
-        for (SqlParser.JoinContext join : from.join()) {
-            joined = joined.join(join, source(join.source(), program, outer), program, outer);
+        From all = NOTHING;
+        for (SqlParser.JoinedContext item : from.joined()) {
+            // Only a join that keeps unmatched rows of its right side can tell the two orders apart.
+            boolean apart = item.join().stream().anyMatch(join -> join.RIGHT() != null || join.FULL() != null);
+            From joined = source(item.source(), program, outer);
+            Scope around = apart ? outer : outer.withColumns(all.columns);
+            for (SqlParser.JoinContext join : item.join()) {
+                joined = joined.join(join, source(join.source(), program, outer), program, around);
+            }
+            all = all.columns.isEmpty() ? joined : all.beside(joined, apart);
         }
-        return joined;
+        return all;
+    }
+
+    private From beside(From next, boolean apart) {
+        return new From(
+                sql + " JOIN " + (apart ? "(" + next.sql + ")" : next.sql),
+                Stream.concat(columns.stream(), next.columns.stream()).toList());
     }
 
     private static From source(SqlParser.SourceContext source, Program program, Scope outer) {

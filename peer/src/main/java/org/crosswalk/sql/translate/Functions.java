@@ -102,13 +102,20 @@ record Functions(Program program) {
     }
 
     Term extract(String part, Term time) {
+        if (part.equalsIgnoreCase("second")) {
+            return program.strict(
+                    "second",
+                    SqlType.decimal(0),
+                    List.of(time),
+                    x -> new Value.Decimal(
+                            BigDecimal.valueOf(time(x[0]).getLong(ChronoField.MICRO_OF_DAY) % 60_000_000, 6)));
+        }
         ChronoField field = switch (part.toLowerCase(Locale.ROOT)) {
             case "year" -> ChronoField.YEAR;
             case "month" -> ChronoField.MONTH_OF_YEAR;
             case "day" -> ChronoField.DAY_OF_MONTH;
             case "hour" -> ChronoField.HOUR_OF_DAY;
             case "minute" -> ChronoField.MINUTE_OF_HOUR;
-            case "second" -> ChronoField.SECOND_OF_MINUTE;
             default -> throw new StatementException("EXTRACT knows YEAR, MONTH, DAY, HOUR, MINUTE and SECOND");
         };
         return program.strict(
@@ -124,13 +131,13 @@ record Functions(Program program) {
                     "days",
                     SqlType.INTEGER,
                     List.of(date, other),
-                    x -> new Value.Int(ChronoUnit.DAYS.between(time(x[1]), time(x[0]))));
+                    x -> new Value.Int(ChronoUnit.DAYS.between(date(x[1]), date(x[0]))));
         }
-        Term days = cast(binary(sign, Term.of(new Value.Int(0)), other), Type.of(Kind.INTEGER));
+        Term days = binary(sign, Term.of(new Value.Int(0)), other);
         return program.strict("later", SqlType.DATE, List.of(date, days), x -> {
+            long step = ((Value.Int) Type.of(Kind.INTEGER).fit(x[1])).value();
             // Any step that the clamp shortens still leaves the years that a DATE can keep.
-            LocalDate later =
-                    time(x[0]).toLocalDate().plusDays(Math.clamp(((Value.Int) x[1]).value(), -4_000_000, 4_000_000));
+            LocalDate later = date(x[0]).plusDays(Math.clamp(step, -4_000_000, 4_000_000));
             return Type.of(Kind.DATE).fit(new Value.Date(later));
         });
     }
@@ -190,6 +197,10 @@ record Functions(Program program) {
         return IntStream.range(0, terms.size())
                 .mapToObj(i -> i == 0 ? first : terms.get(i))
                 .toList();
+    }
+
+    private static LocalDate date(Value value) {
+        return ((Value.Date) Type.of(Kind.DATE).fit(value)).value();
     }
 
     private static LocalDateTime time(Value value) {

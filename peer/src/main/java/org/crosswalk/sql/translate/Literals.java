@@ -24,8 +24,12 @@ public final class Literals {
 
     /** The value of a literal, which may be a number with a sign, or null for any other operand. */
     public static @Nullable Value constant(SqlParser.@Nullable OperandContext operand) {
+        return constant(operand, LocalDateTime.now(ZoneOffset.UTC));
+    }
+
+    static @Nullable Value constant(SqlParser.@Nullable OperandContext operand, LocalDateTime now) {
         return switch (operand) {
-            case SqlParser.ConstantContext constant -> value(constant.literal());
+            case SqlParser.ConstantContext constant -> value(constant.literal(), new Value.Timestamp(now));
             case SqlParser.SignedContext signed
             when signed.operand() instanceof SqlParser.ConstantContext digits
                     && digits.literal().NUMBER() != null -> number(signed.getText());
@@ -33,14 +37,14 @@ public final class Literals {
         };
     }
 
-    private static Value value(SqlParser.LiteralContext literal) {
+    private static Value value(SqlParser.LiteralContext literal, Value now) {
         return switch (literal.start.getType()) {
             case SqlLexer.NUMBER -> number(literal.getText());
             case SqlLexer.NULL -> Value.NULL;
             case SqlLexer.TRUE -> new Value.Bool(true);
             case SqlLexer.FALSE -> new Value.Bool(false);
-            case SqlLexer.CURRENT_DATE -> cast(now(), Kind.DATE);
-            case SqlLexer.CURRENT_TIMESTAMP -> cast(now(), Kind.TIMESTAMP);
+            case SqlLexer.CURRENT_DATE -> cast(now, Kind.DATE);
+            case SqlLexer.CURRENT_TIMESTAMP -> cast(now, Kind.TIMESTAMP);
             case SqlLexer.PLACEHOLDER -> Values.placeholder(Syntax.unquoted(literal.STRING()));
             case SqlLexer.DATE -> Type.of(Kind.DATE).fit(text(literal));
             case SqlLexer.TIMESTAMP -> cast(text(literal), Kind.TIMESTAMP);
@@ -74,6 +78,9 @@ public final class Literals {
         List<Integer> sizes = type.NUMBER().stream()
                 .map(size -> (int) Math.min(whole(number(size.getText()), "a size"), Integer.MAX_VALUE))
                 .toList();
+        if (kind == Kind.TIMESTAMP && !sizes.isEmpty() && sizes.getFirst() < 6) {
+            throw new StatementException("a TIMESTAMP keeps microseconds, and cannot be cast to fewer digits");
+        }
         if (sizes.isEmpty() || (kind != Kind.DECIMAL && kind != Kind.TEXT)) {
             return Type.of(kind);
         }
@@ -106,10 +113,6 @@ public final class Literals {
 
     private static Value text(SqlParser.LiteralContext literal) {
         return Type.of(Kind.TEXT).fit(new Value.Text(Syntax.unquoted(literal.STRING())));
-    }
-
-    private static Value now() {
-        return new Value.Timestamp(LocalDateTime.now(ZoneOffset.UTC));
     }
 
     private static Value cast(Value value, Kind kind) {

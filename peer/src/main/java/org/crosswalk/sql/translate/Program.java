@@ -1,10 +1,13 @@
 package org.crosswalk.sql.translate;
 
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.StatementException;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Program {
     private static final int MAX_CHARS = 16 << 20;
 
+    /** CURRENT_TIMESTAMP is the same throughout a statement. */
+    final LocalDateTime now = LocalDateTime.now(ZoneOffset.UTC);
+
     private final List<Computation> computations = new ArrayList<>();
     private final Map<String, Integer> numbers = new HashMap<>();
     private int names;
@@ -27,6 +33,14 @@ final class Program {
 
     String freshName() {
         return "t" + names++;
+    }
+
+    /** A subquery's names end with it. With the same names, two equal subqueries have the same text. */
+    Relation withLocalNames(Supplier<Relation> subquery) {
+        int before = names;
+        Relation rows = subquery.get();
+        names = before;
+        return rows;
     }
 
     /** Counts a term against the size of the whole. A short query can name a long term many times over. */
@@ -71,6 +85,15 @@ final class Program {
         });
         String sql = Callbacks.COMPUTE + "(" + number + ", " + Term.list(arguments) + ")";
         return arguments.stream().anyMatch(Term::mayBePlaceholder) ? Term.open(sql, type) : Term.known(sql, type);
+    }
+
+    /** A branch of a CASE that ends the query with this message if the column differs among the rows of a group. */
+    String whenSeveral(String column, String message) {
+        Term failure = call(message, SqlType.ANY, List.of(Term.known("count(*)", SqlType.INTEGER)), _ -> {
+            throw new StatementException(message);
+        });
+        return " WHEN min(%1$s) IS NOT max(%1$s) OR count(%1$s) NOT IN (0, count(*)) THEN %2$s"
+                .formatted(column, failure.sql());
     }
 
     /** The same values in a wider type. Unlike with a CAST, a placeholder stays itself. */

@@ -7,8 +7,16 @@ import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.StatementException;
 import org.jspecify.annotations.Nullable;
 
-/** The names that one level of a query can use. What it lacks is looked for in the levels around it. */
-record Scope(@Nullable Scope outer, List<Column> columns, List<Source> sources) {
+/**
+ * The names that one level of a query can use. What it lacks is looked for in the levels around it.
+ *
+ * @param aliases result columns, which count only if no table at any level has a column of their name
+ */
+record Scope(@Nullable Scope outer, List<Column> columns, List<Source> sources, List<Column> aliases, Uses uses) {
+    Scope(@Nullable Scope outer, List<Column> columns, List<Source> sources) {
+        this(outer, columns, sources, List.of(), new Uses());
+    }
+
     /**
      * @param table its table's name or alias, or empty
      * @param merged a USING has replaced it, so it is found only with its table's name
@@ -30,20 +38,39 @@ record Scope(@Nullable Scope outer, List<Column> columns, List<Source> sources) 
         return new Scope(this, List.of(), List.of(source));
     }
 
-    /** The same, where result columns can be named too if no column of a table has their name. */
-    Scope withAliases(List<Column> aliases) {
-        return new Scope(new Scope(outer, aliases, List.of()), columns, sources);
+    Scope withAliases(List<Column> results) {
+        return new Scope(outer, columns, sources, results, uses);
+    }
+
+    /** This level, and then those around it. */
+    List<Scope> levels() {
+        List<Scope> levels = new ArrayList<>();
+        for (Scope level = this; level != null; level = level.outer) {
+            levels.add(level);
+        }
+        return levels;
     }
 
     Term column(@Nullable String table, String name) {
         List<String> known = new ArrayList<>();
-        for (Scope scope = this; scope != null; scope = scope.outer) {
-            List<Column> candidates = scope.columnsOf(table);
+        for (Scope level : levels()) {
+            List<Column> candidates = level.columnsOf(table);
             Optional<Column> found = find(candidates, name);
             if (found.isPresent()) {
+                level.uses.column(
+                        table == null ? name : table + "." + name, found.get().term());
                 return found.get().term();
             }
             candidates.forEach(column -> known.add(column.name()));
+            if (table != null && !candidates.isEmpty()) {
+                break;
+            }
+        }
+        for (Scope level : table == null ? levels() : List.<Scope>of()) {
+            Optional<Column> found = find(level.aliases, name);
+            if (found.isPresent()) {
+                return found.get().term();
+            }
         }
         if (known.isEmpty() && table != null) {
             throw new StatementException("no table of the FROM is called " + table);
@@ -70,11 +97,7 @@ record Scope(@Nullable Scope outer, List<Column> columns, List<Source> sources) 
 
     /** The innermost come first. */
     List<Source> allSources() {
-        List<Source> all = new ArrayList<>();
-        for (Scope scope = this; scope != null; scope = scope.outer) {
-            all.addAll(scope.sources);
-        }
-        return all;
+        return levels().stream().flatMap(level -> level.sources.stream()).toList();
     }
 
     static Optional<Column> find(List<Column> columns, String name) {

@@ -30,20 +30,52 @@ record Selects(Program program, Scope outer) {
         results.forEach(_ -> program.countBuffer());
 
         Expressions clauses = new Expressions(program, scope.withAliases(results));
+        Uses uses = scope.uses();
         StringBuilder tail = new StringBuilder(select.from() == null ? "" : " FROM " + from.sql());
+        int beforeGrouping = uses.mark();
         if (select.where != null) {
             tail.append(" WHERE ").append(clauses.filter(select.where));
         }
-        if (select.exprs() != null) {
-            tail.append(select.exprs().expr().stream()
-                    .map(key -> clauses.termOrPosition(key, results).asKey())
-                    .collect(joining(", ", " GROUP BY ", "")));
+        List<Term> keys = select.exprs() == null
+                ? List.of()
+                : select.exprs().expr().stream()
+                        .map(key -> clauses.groupKey(key, results))
+                        .toList();
+        uses.settle(beforeGrouping);
+        if (!keys.isEmpty()) {
+            tail.append(keys.stream().map(Term::asKey).collect(joining(", ", " GROUP BY ", "")));
         }
-        if (select.having != null) {
-            tail.append(" HAVING ").append(clauses.filter(select.having));
+        Term having = select.having == null ? null : new Conditions(clauses, false).condition(select.having);
+        int beforeOrder = uses.mark();
+        String orderBy = clauses.orderBy(order, results);
+        if (select.DISTINCT() != null) {
+            requireSelected(
+                    uses.outside(results.stream().map(Scope.Column::term).toList(), beforeOrder));
         }
-        tail.append(clauses.orderBy(order, results));
-        return new Relation(select.DISTINCT() == null ? "SELECT " : "SELECT DISTINCT ", results, tail.toString());
+        tail.append(having(having, keys.isEmpty() && !uses.hasAggregate() ? List.of() : uses.outside(keys, 0)));
+        return new Relation(select.DISTINCT() == null ? "SELECT " : "SELECT DISTINCT ", results, tail + orderBy);
+    }
+
+    /** A column that is neither grouped nor aggregated has a meaning only where its whole group agrees on it. */
+    private String having(@Nullable Term condition, List<Uses.Use> ungrouped) {
+        String checks = ungrouped.stream()
+                .filter(use -> !use.isAggregate())
+                .map(use -> program.whenSeveral(
+                        use.term().sql(),
+                        use.name() + " has several values in one group; add it to GROUP BY, or put it in an aggregate"))
+                .distinct()
+                .collect(joining());
+        if (checks.isEmpty()) {
+            return condition == null ? "" : " HAVING " + condition.sql();
+        }
+        return " HAVING CASE" + checks + " ELSE " + (condition == null ? "1" : condition.sql()) + " END";
+    }
+
+    private static void requireSelected(List<Uses.Use> unselected) {
+        if (!unselected.isEmpty()) {
+            throw new StatementException("a SELECT DISTINCT can be ordered only by what it selects, not by "
+                    + unselected.getFirst().name());
+        }
     }
 
     private static List<Scope.Column> star(SqlParser.StarContext star, Scope scope) {
@@ -51,6 +83,7 @@ record Selects(Program program, Scope outer) {
         if (columns.isEmpty()) {
             throw new StatementException(Syntax.source(star) + " names no table of the FROM");
         }
+        columns.forEach(column -> scope.uses().column(column.name(), column.term()));
         return columns.stream()
                 .map(column -> new Scope.Column(column.name(), column.term()))
                 .toList();

@@ -77,6 +77,8 @@ record Term(String sql, SqlType type, Form form, @Nullable Value constant, List<
 
     /** For ORDER BY and GROUP BY, where SQLite would take a whole number for the position of a column. */
     String asKey() {
-        return constant == null ? sql : "NULL";
+        // Its parser makes such a number of a test like 7 IS NULL.
+        boolean isTest = form == Form.KNOWN && type.equals(SqlType.BOOLEAN);
+        return constant != null ? "NULL" : isTest ? "CAST(" + sql + " AS INTEGER)" : sql;
     }
 }
