@@ -242,7 +242,19 @@ paths:
                 required: [transaction, state, passes_to]
                 properties:
                   transaction: {type: string}
-                  state: {enum: [shown, held, unaffected, not_yet]}
+                  state: {enum: [shown, lost, held, unaffected, not_yet]}
+                  loss:
+                    type: object
+                    description: A value of the transaction that has lost, or else one that its insert has displaced.
+                    required: [table, key, column, loser, winner, collision, message]
+                    properties:
+                      table: {type: string}
+                      key: {$ref: "#/components/schemas/Cells"}
+                      column: {type: string}
+                      loser: {type: string}
+                      winner: {type: string}
+                      collision: {type: boolean}
+                      message: {type: string}
                   hold: {$ref: "#/components/schemas/Hold"}
                   passes_to: {$ref: "#/components/schemas/Names"}
         default: {$ref: "#/components/responses/Error"}
@@ -430,17 +442,29 @@ components:
           used: {const: true}
     Network:
       type: object
-      required: [peer, tables, peers, apis, mappings]
+      required: [peer, may_write, tables, peers, apis, mappings]
       properties:
         peer: {type: string}
+        may_write: {type: boolean, description: Whether the token of this request may commit edits.}
         tables:
           type: array
           items:
             type: object
-            required: [name, key, columns]
+            required: [name, key, uniques, foreign_keys, columns]
             properties:
               name: {type: string}
               key: {$ref: "#/components/schemas/Names"}
+              uniques: {type: array, items: {$ref: "#/components/schemas/Names"}}
+              foreign_keys:
+                type: array
+                items:
+                  type: object
+                  required: [columns, parent, parent_columns, on_delete]
+                  properties:
+                    columns: {$ref: "#/components/schemas/Names"}
+                    parent: {type: string}
+                    parent_columns: {$ref: "#/components/schemas/Names"}
+                    on_delete: {enum: [no_action, restrict, cascade, set_null, set_default]}
               columns:
                 type: array
                 items:
@@ -467,7 +491,7 @@ components:
               writes: {$ref: "#/components/schemas/Names"}
     Status:
       type: object
-      required: [peer, state, waiting_for, definition, behind, ahead, changing, offline, held, placeholders, stopped, on_one_disk, idle, activity, links]
+      required: [peer, state, waiting_for, definition, behind, ahead, changing, offline, held, placeholders, collisions, stopped, on_one_disk, idle, activity, links]
       properties:
         peer: {type: string}
         state: {enum: [ready, recovering, failed]}
@@ -481,6 +505,12 @@ components:
         held: {type: integer}
         placeholders: {type: integer}
         stopped: {$ref: "#/components/schemas/Names"}
+        collisions:
+          type: object
+          required: [count, rows]
+          properties:
+            count: {type: integer}
+            rows: {$ref: "#/components/schemas/Names"}
         on_one_disk: {type: integer}
         idle: {type: boolean}
         activity: {type: integer}

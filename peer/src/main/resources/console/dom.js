@@ -13,9 +13,16 @@ function fill(element, attributes = {}, ...children) {
   return element;
 }
 
-/** Each row is a list of cells; one that is not a `td` is put into one. */
-export function grid(headings, rows) {
-  const cell = content => content?.tagName === 'TD' ? content : html('td', {}, content);
+/**
+ * Each row is a list of cells; one that is not a `td` is put into one. On a narrow screen each row is a block, with the
+ * `labels` beside its cells.
+ */
+export function grid(headings, rows, labels = headings) {
+  function cell(content, i) {
+    const element = content?.tagName === 'TD' ? content : html('td', {}, content);
+    element.dataset.label = labels[i] ?? '';
+    return element;
+  }
   return html('div', {class: 'grid'}, html('table', {},
     html('thead', {}, html('tr', {}, headings.map(heading => html('th', {scope: 'col'}, heading)))),
     html('tbody', {}, rows.map(row => html('tr', {}, row.map(cell))))));
@@ -33,6 +40,12 @@ export const tag = (text, kind = text) => html('span', {class: `tag ${kind}`}, t
 export const digits = number => number.toLocaleString('en');
 
 export const count = (number, thing) => `${digits(number)} ${thing}${number === 1 ? '' : 's'}`;
+
+/** A hub may have a hundred neighbours, and a sentence has room for a few. */
+const MOST_LISTED = 5;
+
+export const list = names => new Intl.ListFormat('en-GB').format(
+  names.length > MOST_LISTED ? [...names.slice(0, MOST_LISTED - 1), `${names.length - MOST_LISTED + 1} others`] : names);
 
 export const shorten = (text, length) => text.length > length ? text.slice(0, length - 1) + '…' : text;
 

@@ -3,11 +3,12 @@ import {getAt} from './api.js';
 import {count, digits, grid, html, note, problem, tag} from './dom.js';
 import {fan, ring} from './graph.js';
 import {guestForm} from './tokens.js';
+import {address} from './values.js';
 
 /** With more peers than this, a drawing of all edges cannot be read. */
 const MOST_ON_A_RING = 12;
 
-const href = peer => `#network/${encodeURIComponent(peer)}`;
+const href = peer => address('network', peer);
 
 const state = link => !link ? 'unknown' : link.connected ? 'connected' : 'cut';
 
