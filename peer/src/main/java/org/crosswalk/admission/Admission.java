@@ -1,131 +1,65 @@
 package org.crosswalk.admission;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
-import org.crosswalk.exchange.Exchange;
-import org.crosswalk.exchange.RowId;
-import org.crosswalk.exchange.Rows;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.protocol.Explanation;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.store.Chunks;
-import org.crosswalk.store.Space;
-import org.jspecify.annotations.Nullable;
-
-/** Turns what has become complete into one atomic change of the tables that breaks no constraint. */
+/** Turns the transactions whose turn has come into one atomic change of the tables that breaks no constraint. */
 public final class Admission {
     /** The transactions whose effects a step shows, what it changes, and whose holds it lifts or begins. */
-    public record Result(
-            SortedSet<Stamp> transactions,
-            List<Step.Change> changes,
-            Set<RowId> rows,
-            Set<Stamp> lifted,
-            List<Stamp> newlyHeld) {}
-
-    /** A counter that is set until all rows that a change of trust bears on have been admitted again. */
-    public static final String HAS_NEW_TRUST = "has new trust";
+    public record Result(SortedSet<Stamp> transactions, List<Step.Change> changes, Set<Stamp> lifted, List<Stamp> newlyHeld) {}
 
     private final Exchange.Parts parts;
     private final Holds holds;
     private final Disputes disputes;
+    private final Collisions collisions;
     private final Trial.Court court;
 
-    public Admission(
-            Exchange.Parts parts, Tables tables, Holds holds, Predicate<Stamp> isWaiting, BooleanSupplier isInOutage) {
+    public Admission(Exchange.Parts parts, Tables tables, Holds holds) {
         this.parts = parts;
         this.holds = holds;
         disputes = new Disputes(parts.batch());
-        court = new Trial.Court(
-                tables, parts.rows(), parts.policy(), new Touched(parts.batch()), isWaiting, isInOutage);
+        collisions = new Collisions(parts.batch());
+        court = new Trial.Court(parts, tables, new Touched(parts.batch()));
     }
 
-    public Screening screening() {
-        return new Screening(court, holds);
-    }
-
-    /**
-     * Decides the holds around what has changed, and changes the tables.
-     *
-     * @param opened the rows whose history has grown
-     * @param released the transactions that have stopped waiting for a peer
-     */
-    public Result admit(Map<RowId, Rows.Opened> opened, List<Stamp> released) {
-        Map<Stamp, Set<RowId>> named = new HashMap<>();
-        opened.forEach((row, what) -> what.named()
-                .forEach(stamp ->
-                        named.computeIfAbsent(stamp, _ -> new LinkedHashSet<>()).add(row)));
+    /** Decides the holds around the rows whose history has grown, and changes the tables. */
+    public Result admit(Map<RowId, Opening.Opened> opened) {
+        Map<Stamp, List<RowId>> named = new HashMap<>();
+        Histories histories = new Histories(court);
+        Set<RowId> rows = new LinkedHashSet<>();
+        for (Map.Entry<RowId, Opening.Opened> row : opened.entrySet()) {
+            for (Stamp stamp : row.getValue().named) {
+                named.computeIfAbsent(stamp, _ -> new ArrayList<>()).add(row.getKey());
+            }
+            if (row.getKey().isOfTable() || hasNewBindings(histories.of(row.getKey()))) {
+                histories.addAffected(row.getKey(), rows);
+            }
+        }
         court.touched().add(named);
-        Set<RowId> rows = new LinkedHashSet<>(opened.keySet());
-        released.forEach(stamp -> court.touched().from(stamp, false).values().forEach(rows::addAll));
         Set<Stamp> wereHeld = new TreeSet<>();
         Trial trial;
         Map<RowId, View> views;
-        do {
-            trial = new Trial(court);
-            for (RowId row : opened.keySet()) {
-                court.tables().noteFormer(trial.scene.actor(row).history);
-            }
+        while (true) {
+            trial = new Trial(court, histories);
             views = trial.run(rows);
-        } while (thaw(trial) || reopen(trial, named.keySet(), rows, wereHeld) || catchUp(views, rows));
-        Verdict verdict = Verdict.of(trial, parts.catalogue(), parts.policy());
-        wereHeld.removeAll(verdict.holds().keySet());
-        wereHeld.forEach(holds::remove);
-        List<Stamp> newlyHeld = verdict.holds().keySet().stream()
-                .filter(stamp -> holds.get(stamp) == null)
-                .toList();
-        verdict.holds().forEach(holds::put);
-        verdict.disputes().forEach(disputes::add);
-        Map<RowId, Step.Change> changes = court.tables().show(views);
-        views.forEach(this::noteCollision);
-
-        SortedSet<Stamp> shown = new TreeSet<>(wereHeld);
-        // A row that several transactions have changed back to what it was still shows them all.
-        opened.forEach((row, what) ->
-                shown.addAll(changes.containsKey(row) || what.carriers().size() > 1 ? what.carriers() : Set.of()));
-        for (RowId row : changes.keySet()) {
-            requireNonNull(views.get(row))
-                    .authorsOfChange(trial.scene.actor(row).states.getFirst())
-                    .forEach(unit -> shown.add(unit.stamp()));
+            // Where there is a fault, the past decides who is held and what shows instead.
+            if (!trial.accused().isEmpty() && histories.thaw()) {
+                histories = new Histories(court);
+            } else if (!reopen(trial, named.keySet(), rows, wereHeld)) {
+                break;
+            }
         }
-        shown.removeIf(stamp -> !parts.policy().isOwn(stamp) && holds.get(stamp) != null);
-        return new Result(shown, new ArrayList<>(changes.values()), changes.keySet(), wereHeld, newlyHeld);
-    }
-
-    /** A row of each standing dispute. Admitting it has the dispute tried again. */
-    public List<RowId> disputed() {
-        return disputes.all().stream()
-                .flatMap(id -> disputes.get(id).accused().stream()
-                        .flatMap(stamp -> rowsOf(stamp).stream())
-                        .limit(1))
-                .toList();
+        List<Stamp> newlyHeld = trial.accused().isEmpty() ? List.of() : record(Verdict.of(trial, parts.catalogue(), parts.policy()), wereHeld);
+        wereHeld.forEach(holds::remove);
+        Map<RowId, Step.Change> changes = court.tables().show(views);
+        for (View view : views.values()) {
+            collisions.note(view.relation.table(), view.id.key(), view.hasLosers() ? explain(view, Set.of()) : null);
+        }
+        return new Result(authors(opened, changes, trial, views, wereHeld), new ArrayList<>(changes.values()), wereHeld, newlyHeld);
     }
 
     /** Forgets all that it has decided. No row may show. */
     public void startOver() {
         disputes.all().forEach(id -> disputes.remove(id).held().forEach(holds::remove));
         court.tables().startOver();
-        new Collisions(parts.batch()).clear();
-        Chunks.clear(parts.batch(), Space.TOUCHED.key());
-    }
-
-    /** Drops what it has in memory, after another admission has written to its batch. */
-    public void forget() {
-        disputes.reload();
+        collisions.clear();
     }
 
     /** Why the edits of an own transaction are held; null if they are not. */
@@ -138,26 +72,14 @@ public final class Admission {
         return holds.find(transaction);
     }
 
-    /** The row as clients see it, with the entries behind it. */
+    /** The row as clients see it, with the facts behind it. */
     public Inspection inspect(RowId row) {
         return new Inspection(shown(row));
     }
 
     /** The same in words, with those values marked that the witness rests on. */
     public Explanation explain(RowId row, Set<Long> witness) {
-        return explain(shown(row), row, witness);
-    }
-
-    private void noteCollision(RowId row, View view) {
-        new Collisions(parts.batch())
-                .note(
-                        court.tables().relation(row).table(),
-                        row.key(),
-                        view.hasLosers() ? explain(view, row, Set.of()) : null);
-    }
-
-    private Explanation explain(View view, RowId row, Set<Long> witness) {
-        return new Explainer(view, parts.rows().get(row), parts.catalogue(), parts.policy(), holds, witness).explain();
+        return explain(shown(row), witness);
     }
 
     /** The rows whose history names a transaction. */
@@ -165,42 +87,74 @@ public final class Admission {
         return List.copyOf(court.touched().from(transaction, false).getOrDefault(transaction, Set.of()));
     }
 
+    /** The rows of the tables on which the histories of these can bear. */
+    public List<RowId> affectedBy(List<RowId> rows) {
+        Histories histories = new Histories(court);
+        Set<RowId> affected = new LinkedHashSet<>();
+        rows.forEach(row -> histories.addAffected(row, affected));
+        return List.copyOf(affected);
+    }
+
+    /** A further derivation of a binding changes nothing, and many rows may name its placeholder. An alias shows a digest of its spells. */
+    private boolean hasNewBindings(History alias) {
+        long digest = 0;
+        for (Spell spell : alias.spells) {
+            Encoder out = spell.fact().source().write(new Encoder().value(spell.value()));
+            Unit end = spell.end();
+            (end == null ? Stamp.LAST : end.stamp()).write(spell.start().stamp().write(out));
+            digest += com.dynatrace.hash4j.hashing.Hashing.komihash5_0().hashBytesToLong(out.toBytes());
+        }
+        List<Value> shown = digest == 0 ? null : List.of(new Value.Int(digest));
+        boolean isNew = !Objects.equals(shown, alias.row.shown());
+        parts.rows().show(alias.row, shown);
+        return isNew;
+    }
+
+    /** Returns the transactions that were not held before, and leaves in {@code wereHeld} those that no longer are. */
+    private List<Stamp> record(Verdict verdict, Set<Stamp> wereHeld) {
+        wereHeld.removeAll(verdict.holds().keySet());
+        List<Stamp> newlyHeld = verdict.holds().keySet().stream().filter(stamp -> holds.get(stamp) == null).toList();
+        verdict.holds().forEach(holds::put);
+        verdict.disputes().forEach(disputes::add);
+        return newlyHeld;
+    }
+
+    private SortedSet<Stamp> authors(
+            Map<RowId, Opening.Opened> opened, Map<RowId, Step.Change> changes, Trial trial, Map<RowId, View> views, Set<Stamp> lifted) {
+        Set<Stamp> found = new HashSet<>(lifted);
+        for (Map.Entry<RowId, Opening.Opened> row : opened.entrySet()) {
+            List<Stamp> carriers = row.getValue().carriers;
+            // A row that several transactions have changed back to what it was still shows them all.
+            if (changes.containsKey(row.getKey()) || (carriers.size() > 1 && row.getKey().isOfTable())) {
+                found.addAll(carriers);
+            }
+        }
+        for (RowId row : changes.keySet()) {
+            View view = requireNonNull(views.get(row));
+            List<Value> before = trial.scene.actor(row).states.getFirst();
+            view.addAuthors(before, found::add);
+        }
+        SortedSet<Stamp> shown = new TreeSet<>();
+        for (Stamp stamp : found) {
+            if (!stamp.isRepair() && (parts.policy().isOwn(stamp) || holds.get(stamp) == null)) {
+                shown.add(stamp);
+            }
+        }
+        return shown;
+    }
+
+    private Explanation explain(View view, Set<Long> witness) {
+        return new Explainer(view, parts, holds, witness).explain();
+    }
+
     private View shown(RowId row) {
-        View view = view(row);
-        if (!Objects.equals(view.values(), court.tables().get(row))
-                && parts.rows().thaw(row)) {
-            view = view(row);
+        Histories histories = new Histories(court);
+        View view = new View(row, histories, holds::has, false);
+        if (!Objects.equals(view.values(), court.tables().get(row)) && histories.thaw()) {
+            return shown(row);
         }
         boolean isLent = view.values() == null && court.tables().get(row) != null;
-        return isLent ? new View(view.history, this::isHidden, true) : view;
-    }
-
-    private View view(RowId row) {
-        return new View(new Moves(court).history(row), this::isHidden, false);
-    }
-
-    /** A transaction may be hidden while it waits for its turn, without being listed. */
-    private boolean isHidden(Unit unit) {
-        return holds.has(unit) || court.isWaiting().test(unit.stamp());
-    }
-
-    /** Where there is a fault, the past decides who is held and what shows instead. Returns whether any had to be fetched. */
-    private boolean thaw(Trial trial) {
-        return !trial.accused().isEmpty()
-                && Sets.union(trial.scene.actors().keySet(), trial.scene.moves.followed()).stream()
-                                .filter(parts.rows()::thaw)
-                                .count()
-                        > 0;
-    }
-
-    /** Under new trust, a row that a trial only looks at may change, and must then be inspected too. Returns whether any was added. */
-    private boolean catchUp(Map<RowId, View> views, Set<RowId> rows) {
-        return parts.batch().counter(HAS_NEW_TRUST) != 0
-                && rows.addAll(Maps.filterEntries(
-                                views,
-                                row -> !Objects.equals(
-                                        row.getValue().values(), court.tables().get(row.getKey())))
-                        .keySet());
+        return isLent ? new View(row, histories, holds::has, true) : view;
     }
 
     /** Brings the standing disputes that a trial bears on into the next one, and returns whether there were any. */
@@ -211,7 +165,7 @@ public final class Admission {
         Footprint footprint = new Footprint();
         named.forEach(stamp -> footprint.add(stamp, parts.policy()));
         trial.accused().keySet().forEach(unit -> footprint.add(unit.stamp(), parts.policy()));
-        trial.scene.actors().values().forEach(actor -> footprint.add(actor, court.tables()));
+        trial.scene.actors().values().forEach(actor -> footprint.add(actor, trial.scene.histories));
         Set<Long> touched = disputes.watching(footprint.probes());
         for (long id : touched) {
             Disputes.Dispute dispute = disputes.remove(id);

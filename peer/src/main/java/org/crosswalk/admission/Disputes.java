@@ -33,11 +33,6 @@ final class Disputes {
         watched = filter();
     }
 
-    /** To be called when others have written disputes. */
-    void reload() {
-        watched = filter();
-    }
-
     boolean isEmpty() {
         return batch.counter(WATCHES) == 0;
     }

@@ -1,183 +1,155 @@
 package org.crosswalk.admission;
 
-import static org.crosswalk.plan.Relation.EXISTS;
-
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.crosswalk.exchange.Advert;
-import org.crosswalk.exchange.Candidate;
-import org.crosswalk.exchange.Entry;
-import org.crosswalk.exchange.Policy;
-import org.crosswalk.exchange.Row;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Relation;
-import org.crosswalk.protocol.Explanation;
-import org.crosswalk.protocol.Explanation.Fate;
-import org.crosswalk.protocol.Explanation.State;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.value.Value;
-import org.jspecify.annotations.Nullable;
-
 /**
  * Says what has become of each value that reached a row, and why.
  *
  * @param witness of something that was made from this row; the values that it rests on are marked
  */
-record Explainer(View view, Row row, Catalogue catalogue, Policy policy, Holds holds, Set<Long> witness) {
+record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness) {
     Explanation explain() {
-        Relation relation = view.history.relation();
+        Table table = view.relation.table();
         List<Explanation.Cell> cells = new ArrayList<>();
-        for (int column = 0; column < relation.table().columns().size(); column++) {
-            if (relation.keyPosition(column) < 0) {
-                cells.add(new Explanation.Cell(
-                        relation.table().columns().get(column).name(), sources(column)));
+        for (int column = 0; column < table.columns().size(); column++) {
+            if (view.relation.keyPosition(column) < 0) {
+                cells.add(new Explanation.Cell(table.columns().get(column).name(), sources(column)));
             }
         }
-        return new Explanation(
-                relation.table(), row.id().key(), relation.table().widen(row.shown()), sources(EXISTS), cells);
+        return new Explanation(table, view.id.key(), table.widen(parts.rows().get(view.id).shown()), sources(EXISTS), cells);
     }
 
     private List<Explanation.Source> sources(int column) {
-        Map<Entry, Explanation.Source> sources = new LinkedHashMap<>();
-        for (Spell spell : view.history.spells()) {
-            Fate fate = spell.column() == column ? fate(spell) : null;
+        Map<List<Object>, Explanation.Source> sources = new LinkedHashMap<>();
+        List<Spell> spells = view.spells.stream()
+                .filter(spell -> spell.column() == column)
+                .sorted((a, b) -> parts.policy().compare(view.id, a, b))
+                .toList();
+        for (Spell spell : spells) {
+            Explanation.Fate fate = fate(spell);
             if (fate != null) {
-                sources.put(
-                        spell.entry(), source(spell.entry(), spell.candidate().lastAdvert(), fate));
+                sources.merge(
+                        identity(spell.fact()),
+                        source(spell.history().row, spell.derivation(), spell.value(), fate),
+                        (first, later) -> first.fate().state() == Explanation.State.SHOWN ? first : later);
             }
         }
-        for (Advert advert : row.adverts()) {
-            if (advert.entry().column() == column
-                    && !advert.entry().isMarker()
-                    && !advert.gate().visible()) {
-                Fate fate = held(Stream.concat(Stream.of(advert.gate().carrier()), advert.gate().needs().stream()));
-                sources.putIfAbsent(advert.entry(), source(advert.entry(), advert, fate));
+        for (History history : view.sources) {
+            for (Derivation next : history.row.derivations()) {
+                if (next.fact().column() != column || !next.isAtHome() || next.fact().is(Fact.ERASURE)) {
+                    continue;
+                }
+                List<Stamp> cutters = history.row.cutters(next.fact(), false);
+                Explanation.Fate fate = !next.isVisible()
+                        ? held(next.needs().stream())
+                        : cutters.isEmpty() || next.isLogged() || !stillArrives(history.row, next) ? null : overridden(next.fact(), cutters.getFirst());
+                if (fate != null) {
+                    sources.putIfAbsent(identity(next.fact()), source(history.row, next, next.fact().value(), fate));
+                }
             }
         }
-        if (column == EXISTS && view.values() == null) {
-            addStagedDeletes(sources);
-        }
-        sources.keySet().removeIf(entry -> entry.value() instanceof Value.Null);
-        return List.copyOf(sources.values());
+        return sources.values().stream().filter(source -> !(source.value() instanceof Value.Null)).toList();
     }
 
-    /**
-     * A delete under a placeholder cuts the existence before it gets to this row. Only the marker comes, and the cells that
-     * the mappings still give.
-     */
-    private void addStagedDeletes(Map<Entry, Explanation.Source> sources) {
-        Spell cell = view.history.spells().stream()
-                .filter(spell -> view.isOn(spell)
-                        && !spell.entry().patch()
-                        && !spell.candidate().isEnteredHere())
-                .findFirst()
-                .orElse(null);
-        List<Advert> markers = row.adverts().stream()
-                .filter(advert ->
-                        advert.entry().column() == EXISTS && advert.entry().isMarker())
-                .filter(advert -> policy.isOwn(advert.entry().source())
-                        && !advert.witness().isEmpty())
-                .toList();
-        for (Advert advert : markers) {
-            Entry marker = advert.entry();
-            if (cell != null
-                    && marker.kind() != Entry.Kind.UNDO
-                    && markers.stream().noneMatch(undo -> undo.entry().target().equals(marker.source()))) {
-                Entry cut = Entry.own(EXISTS, Entry.Kind.VALUE, Entry.TRUE, marker.target(), false);
-                String editor = name(marker.source());
-                sources.keySet().removeIf(entry -> entry.source().equals(marker.target()));
-                sources.put(
-                        cut,
-                        source(
-                                cut,
-                                cell.candidate().lastAdvert(),
-                                new Fate(State.OVERRIDDEN, editor, editor + " deleted it")));
-            }
-        }
+    /** The copies of one value are told once. */
+    private static List<Object> identity(Fact fact) {
+        return List.of(fact.source(), fact.value(), fact.flags() & (Fact.DEFAULT | Fact.FAILED));
     }
 
     /** Null for a spell that is simply over. */
-    private @Nullable Fate fate(Spell spell) {
+    private Explanation.@Nullable Fate fate(Spell spell) {
         Spell shown = view.shown(spell.column());
+        if (view.isOn(spell) && view.isStale(spell)) {
+            return null;
+        }
         if (shown != null && view.isOn(spell)) {
             if (shown.equals(spell)) {
-                return new Fate(view.values() == null ? State.HIDDEN : State.SHOWN, null, null);
+                return new Explanation.Fate(view.values() == null ? Explanation.State.HIDDEN : Explanation.State.SHOWN, null, null);
             }
-            return shown.entry().value().equals(spell.entry().value())
-                    ? new Fate(State.AGREES, null, null)
-                    : new Fate(
-                            spell.isStopgap() ? State.FILLED : State.LOST,
-                            name(shown.entry().source()),
-                            whyBetter(shown.entry(), spell.entry()));
+            if (shown.fact().outranks(spell.fact(), true)) {
+                return null;
+            }
+            return shown.value().equals(spell.value())
+                    ? new Explanation.Fate(Explanation.State.AGREES, null, null)
+                    : new Explanation.Fate(
+                            spell.isStopgap() ? Explanation.State.FILLED : Explanation.State.LOST,
+                            name(shown.fact().source()),
+                            whyBetter(shown, spell));
         }
         Unit end = spell.end();
         if (end == null) {
-            return held(Stream.of(spell.start().stamp(), spell.source().stamp()));
+            return held(Stream.of(spell.start().stamp(), spell.fact().source()));
         }
-        Candidate candidate = spell.candidate();
         boolean isRow = spell.column() == EXISTS;
-        if (!candidate.overriders().isEmpty() && !candidate.isEnteredHere() && (!isRow || candidate.stillArrives())) {
-            String editor = name(candidate.overriders().getFirst());
-            State state = spell.isStopgap() ? State.FILLED : State.OVERRIDDEN;
-            return new Fate(state, editor, editor + (isRow ? " deleted it" : " replaced it"));
+        Row row = spell.history().row;
+        List<Stamp> cutters = row.cutters(spell.fact(), false);
+        if (!cutters.isEmpty() && !spell.isEnteredHere() && (!isRow || stillArrives(row, spell.derivation()))) {
+            return overridden(spell.fact(), cutters.getFirst());
         }
         String by = name(end.stamp());
         String how = end.isDirect() ? " deleted it" : " deleted or changed what it was made from";
-        return isRow && view.values() == null ? new Fate(State.REMOVED, by, by + how) : null;
+        return isRow && view.values() == null ? new Explanation.Fate(Explanation.State.REMOVED, by, by + how) : null;
+    }
+
+    private Explanation.Fate overridden(Fact fact, Stamp cutter) {
+        String editor = name(cutter);
+        boolean isStopgap = !fact.value().isReal() || fact.is(Fact.DEFAULT);
+        return new Explanation.Fate(
+                isStopgap ? Explanation.State.FILLED : Explanation.State.OVERRIDDEN,
+                editor,
+                editor + (fact.column() == EXISTS ? " deleted it" : " replaced it"));
+    }
+
+    /** Whether nothing but this peer's own cut ends it. */
+    private static boolean stillArrives(Row row, Derivation derivation) {
+        return row.ends().stream().noneMatch(end -> row.isEndedBy(derivation, end) && end.token() != derivation.token());
     }
 
     /** The fate of what does not show until all these transactions do. */
-    private Fate held(Stream<Stamp> needed) {
-        Hold hold = needed.map(holds::find)
-                .filter(found -> found != null)
-                .findFirst()
-                .orElse(null);
+    private Explanation.Fate held(Stream<Stamp> needed) {
+        Hold hold = needed.map(holds::find).filter(Objects::nonNull).findFirst().orElse(null);
         return hold == null
-                ? new Fate(State.ARRIVING, null, null)
-                : new Fate(State.HELD, hold.transaction(), hold.message());
+                ? new Explanation.Fate(Explanation.State.ARRIVING, null, null)
+                : new Explanation.Fate(Explanation.State.HELD, hold.transaction(), hold.message());
     }
 
     /** The first step of {@link Policy}'s order that tells the two apart. */
-    private String whyBetter(Entry winner, Entry loser) {
-        if (loser.value() instanceof Value.Placeholder) {
+    private String whyBetter(Spell winner, Spell loser) {
+        if (loser.fact().value() instanceof Value.Placeholder) {
             return winner.value().isReal() ? "a real value beats a placeholder" : "one placeholder stands for both";
         }
-        if (loser.kind() == Entry.Kind.DEFAULT && winner.kind() != Entry.Kind.DEFAULT) {
+        if (loser.fact().is(Fact.DEFAULT) && !winner.fact().is(Fact.DEFAULT)) {
             return "an entered value beats a default";
         }
-        int higher = policy.rank(row.id().owner(), winner.source());
-        int lower = policy.rank(row.id().owner(), loser.source());
+        Stamp won = winner.fact().source();
+        Stamp lost = loser.fact().source();
+        int higher = parts.policy().rank(view.id.owner(), won);
+        int lower = parts.policy().rank(view.id.owner(), lost);
         return higher == lower
-                ? name(winner.source()) + " is later, and the ranks are equal"
-                : "%s ranks %s (%d) above %s (%d)"
-                        .formatted(catalogue.peer(policy.self()), origin(winner), higher, origin(loser), lower);
+                ? name(won) + " is later, and the ranks are equal"
+                : "%s ranks %s (%d) above %s (%d)".formatted(view.relation.peer(), origin(won), higher, origin(lost), lower);
     }
 
-    private Explanation.Source source(Entry entry, Advert advert, Fate fate) {
+    private Explanation.Source source(Row row, Derivation derivation, Value value, Explanation.Fate fate) {
+        Stamp source = derivation.fact().source();
+        boolean isUsed = !witness.isEmpty()
+                && (witness.contains(derivation.root())
+                        || row.derivations().stream().anyMatch(any -> any.fact().saysSame(derivation.fact()) && witness.contains(any.token())));
         return new Explanation.Source(
-                entry.value(),
-                origin(entry),
-                name(entry.source()),
-                entry.source().toString(),
-                Instant.EPOCH.plus(entry.source().clock(), ChronoUnit.MICROS).truncatedTo(ChronoUnit.SECONDS),
-                advert.route().stream().map(id -> catalogue.mapping(id).name()).toList(),
-                advert.witness(),
+                value,
+                origin(source),
+                name(source),
+                source.toString(),
+                java.time.Instant.EPOCH.plus(source.clock(), java.time.temporal.ChronoUnit.MICROS).truncatedTo(java.time.temporal.ChronoUnit.SECONDS),
+                derivation.route().stream().map(id -> parts.catalogue().mapping(id).name()).toList(),
+                derivation.route().isEmpty() ? List.of() : Arrays.stream(derivation.witness()).boxed().toList(),
                 fate,
-                row.passedInto(witness).anyMatch(entry::equals));
+                isUsed);
     }
 
-    private String origin(Entry entry) {
-        return catalogue.peer(entry.source().origin());
+    private String origin(Stamp stamp) {
+        return parts.catalogue().peer(stamp.origin());
     }
 
     private String name(Stamp stamp) {
-        return stamp.name(catalogue);
+        return stamp.name(parts.catalogue());
     }
 }

@@ -36,17 +36,25 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
         this(new HashSet<>(), new HashSet<>());
     }
 
-    /**
-     * Under strict order, an origin's transactions stand or fall together. Any other is known by its clock, unhashed, since a
-     * large own one gets that filled in afterwards.
-     */
+    /** Under strict order, an origin's transactions stand or fall together. */
     void add(Stamp stamp, Policy policy) {
         addBoth(policy.isStrict(stamp) ? hash(start(Kind.ORIGIN).fixed32(stamp.origin())) : stamp.clock());
     }
 
-    void add(Scene.Actor actor, Tables tables) {
-        RowId row = actor.history.id();
-        Relation relation = actor.history.relation();
+    /** The holds decide what a placeholder resolves to, in every row that names it. */
+    void addAlias(RowId alias) {
+        addBoth(hash(alias.write(start(Kind.ROW))));
+    }
+
+    void add(Scene.Actor actor, Histories histories) {
+        Tables tables = histories.tables;
+        RowId row = actor.view.id;
+        Relation relation = actor.view.relation;
+        Consumer<RowId> probe = alias -> probes.add(hash(alias.write(start(Kind.ROW))));
+        for (History source : actor.view.sources) {
+            source.row.id().key().forEach(value -> histories.forEachAlias(value, probe));
+            source.spells.forEach(spell -> histories.forEachAlias(spell.value(), probe));
+        }
         long itself = hash(row.write(start(Kind.ROW)));
         long missed = hash(row.write(start(Kind.MISSED)));
         probes.add(itself);
@@ -73,7 +81,7 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
                 }
             }
         }
-        tables.formerSlots(actor.history).forEach(slot -> probes.add(hash(slot.write(start(Kind.FORMER)))));
+        tables.formerSlots(actor.view).forEach(slot -> probes.add(hash(slot.write(start(Kind.FORMER)))));
         for (Reference reference : tables.toChildren(relation)) {
             List<Integer> columns = reference.key().parentColumns();
             for (List<Value> state : actor.states) {
@@ -87,11 +95,10 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
         }
     }
 
-    /** A row with a placeholder in its key also depends on those that it has moved to. */
     private static boolean isOnlyMissed(Scene.Actor actor) {
         return !actor.isAtStake
                 && actor.states.stream().allMatch(Objects::isNull)
-                && actor.history.id().key().stream().allMatch(Value::isReal);
+                && actor.view.id.key().stream().allMatch(Value::isReal);
     }
 
     private void add(Slot slot, Kind watched, Kind probed) {

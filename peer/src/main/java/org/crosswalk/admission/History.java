@@ -1,101 +1,147 @@
 package org.crosswalk.admission;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.crosswalk.exchange.Advert;
-import org.crosswalk.exchange.Candidate;
-import org.crosswalk.exchange.Candidates;
-import org.crosswalk.exchange.Gate;
-import org.crosswalk.exchange.Lifetime;
-import org.crosswalk.exchange.News;
-import org.crosswalk.exchange.Policy;
-import org.crosswalk.exchange.Row;
-import org.crosswalk.exchange.RowId;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.plan.Relation;
-import org.crosswalk.value.Value;
-
 /**
- * What complete transactions have done to one row. It is the same in whatever order they came.
- *
- * @param spells by column, and within it the better entry first
- * @param arrivingInsert the earliest transaction whose insert of the row has come but is not complete, or the last stamp
- * @param sequel the spells of the rows that bindings have moved it to
+ * What the transactions that have had their turn have done to the facts spelt in one row. It goes by the union of a fact's
+ * derivations, since which of those have come depends on timing.
  */
-record History(
-        Relation relation,
-        RowId id,
-        List<Spell> spells,
-        Stamp arrivingInsert,
-        List<Row.Overtaking> overtakings,
-        Supplier<List<Spell>> sequel) {
-    /**
-     * What is hidden counts only in an outage, when arrivals are screened. Otherwise it is about to show, and the step is
-     * to be what the meaning says without it.
-     */
-    static History of(Trial.Court court, RowId id, Supplier<List<Spell>> sequel) {
-        Row row = court.rows().get(id);
-        Policy policy = court.policy();
+final class History {
+    private record Stretch(Stamp from, Stamp until) {}
 
-        List<Spell> spells = new ArrayList<>();
-        Relation relation = court.tables().relation(id);
-        List<Advert> adverts = court.rows().advertsOf(relation, row);
-        for (Candidate candidate :
-                Candidates.of(row, adverts, policy, Gate::visible, news -> isHeard(news, row, court))) {
-            Stamp source = candidate.entry().source();
-            Lifetime life = candidate.standing().byTransaction();
-            for (int i = 0; i < life.spells() && !candidate.entry().isMarker(); i++) {
-                Stamp start = life.start(i).stamp();
-                Stamp end = life.end(i).stamp();
-                spells.add(new Spell(
-                        candidate,
-                        new Unit(source, policy.isOwn(source)),
-                        new Unit(start, start.equals(source) && candidate.wasEnteredAsSuch()),
-                        end.equals(Stamp.LAST) ? null : new Unit(end, candidate.wasOverriddenBy(end))));
+    final Row row;
+    final List<Spell> spells;
+    private final Policy policy;
+
+    @SuppressWarnings("NullAway") // A spell does not look at its history until that is complete.
+    History(Row row, Policy policy) {
+        this.row = row;
+        this.policy = policy;
+        List<Derivation> all = row.derivations();
+        spells = new ArrayList<>(all.size());
+        for (int i = 0; i < all.size(); i++) {
+            Derivation next = all.get(i);
+            if (!counts(next)) {
+                continue;
+            }
+            boolean isAlone = true;
+            boolean isFirst = true;
+            for (int j = 0; j < all.size(); j++) {
+                Derivation other = all.get(j);
+                if (j != i && bearsOn(other, next)) {
+                    isAlone = false;
+                    isFirst &= j > i || !other.fact().saysSame(next.fact());
+                }
+            }
+            if (isAlone) {
+                add(next, next.bornIn(), row.visibleEnd(next));
+            } else if (isFirst) {
+                addAmongKin(next);
             }
         }
-        return new History(relation, id, spells, arrivingInsert(row, court), row.overtakings(), sequel);
-    }
-
-    /** What a waiting transaction ends for good counts already, as a held end, so that a later one can deal with the cell. */
-    private static boolean isHeard(News news, Row row, Trial.Court court) {
-        if (!court.isWaiting().test(news.at().stamp())) {
-            return news.gate().visible();
-        }
-        return !news.renews()
-                && (news.gate().visible() || (court.isInOutage().getAsBoolean() && !row.isOvertaken(news)));
-    }
-
-    private static Stamp arrivingInsert(Row row, Trial.Court court) {
-        Stamp arriving = Stamp.LAST;
-        for (Advert advert : row.adverts()) {
-            boolean inserts = advert.entry().column() == Relation.EXISTS
-                    && !advert.entry().isMarker();
-            if (inserts
-                    && !advert.gate().visible()
-                    && advert.bornIn().isBefore(arriving)
-                    && court.isInOutage().getAsBoolean()) {
-                arriving = advert.bornIn();
-            }
-        }
-        return arriving;
-    }
-
-    Stream<Value> valuesEver(int column) {
-        int position = relation.keyPosition(column);
-        return position >= 0
-                ? Stream.of(id.key().get(position))
-                : spells.stream()
-                        .filter(spell -> spell.column() == column)
-                        .map(spell -> spell.entry().value());
     }
 
     boolean isChangedBy(Stamp transaction) {
-        return spells.stream()
-                .anyMatch(spell -> spell.source().stamp().equals(transaction)
-                        || spell.start().stamp().equals(transaction)
-                        || (spell.end() != null && spell.end().stamp().equals(transaction)));
+        return spells.stream().anyMatch(spell -> spell.names(transaction));
+    }
+
+    /** A lent row ignores the holds on starts that other transactions would have made too. */
+    static boolean hasStarted(Spell spell, Predicate<Unit> isHeld, boolean isLent) {
+        Unit source = spell.source();
+        return (source == null || !isHeld.test(source))
+                && ((isLent && spell.fact().is(Fact.SHARED)) || !isHeld.test(spell.start()));
+    }
+
+    boolean isOn(Spell spell, Predicate<Unit> isHeld, boolean isLent) {
+        Unit end = spell.end();
+        return (end == null || lingers(spell, end, isHeld)) && hasStarted(spell, isHeld, isLent);
+    }
+
+    /** A held transaction leaves the old value in place, but only until a later one has dealt with the cell. */
+    private boolean lingers(Spell spell, Unit end, Predicate<Unit> isHeld) {
+        if (!isHeld.test(end)) {
+            return false;
+        }
+        for (Stamp cutter : row.cutters(spell.fact(), false)) {
+            if (!isHeld.test(new Unit(cutter, true))) {
+                return false;
+            }
+        }
+        int origin = spell.fact().source().origin();
+        List<Spell> kin = spells.stream().filter(next -> next.fact().source().origin() == origin).toList();
+        return kin.stream()
+                .noneMatch(next -> next.column() == spell.column()
+                        && !next.start().stamp().isBefore(end.stamp())
+                        && next.end() != null
+                        && !isHeld.test(next.end())
+                        && (spell.isStopgap() || !next.isStopgap() || settles(next.end(), spell.column(), kin)));
+    }
+
+    /** Stopgaps come and go with the rows that they are made for. That deals with a cell only if it gets a value, or its row goes. */
+    private static boolean settles(Unit end, int column, List<Spell> kin) {
+        return kin.stream().noneMatch(other -> other.column() == EXISTS && other.covers(end.stamp()))
+                || kin.stream()
+                        .anyMatch(other -> other.column() == column && !other.isStopgap() && other.start().stamp().equals(end.stamp()));
+    }
+
+    private boolean counts(Derivation derivation) {
+        return derivation.isVisible()
+                && derivation.isAtHome()
+                && !derivation.fact().is(Fact.ERASURE)
+                && (row.id().isOfTable() || derivation.fact().column() == Fact.BINDING);
+    }
+
+    private boolean bearsOn(Derivation other, Derivation derivation) {
+        Fact fact = derivation.fact();
+        return (other.fact().column() == fact.column() || fact.is(Fact.STOPGAP))
+                && (other.fact().outranks(fact, true) || other.fact().saysSame(fact))
+                && counts(other);
+    }
+
+    private void addAmongKin(Derivation first) {
+        List<Stretch> there = new ArrayList<>();
+        List<Stretch> outranked = new ArrayList<>();
+        Derivation best = first;
+        for (Derivation other : row.derivations()) {
+            if (bearsOn(other, first)) {
+                Stretch stretch = new Stretch(other.bornIn(), row.visibleEnd(other));
+                boolean isSame = other.fact().saysSame(first.fact());
+                (isSame ? there : outranked).add(stretch);
+                boolean isBetter = other.isLogged() || (stretch.until().equals(Stamp.LAST) && !row.visibleEnd(best).equals(Stamp.LAST));
+                best = isSame && isBetter && !best.isLogged() ? other : best;
+            }
+        }
+        List<Stamp> bounds = new ArrayList<>();
+        for (Stretch stretch : Iterables.concat(there, outranked)) {
+            bounds.add(stretch.from());
+            bounds.add(stretch.until());
+        }
+        Collections.sort(bounds);
+        Stamp start = null;
+        for (Stamp bound : bounds) {
+            boolean stands = contains(there, bound) && !contains(outranked, bound);
+            if (!stands && start != null) {
+                add(best, start, bound);
+            }
+            start = !stands ? null : start == null ? bound : start;
+        }
+    }
+
+    private static boolean contains(List<Stretch> stretches, Stamp transaction) {
+        for (Stretch stretch : stretches) {
+            if (!transaction.isBefore(stretch.from()) && transaction.isBefore(stretch.until())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void add(Derivation derivation, Stamp from, Stamp until) {
+        if (!from.isBefore(until)) {
+            return;
+        }
+        Fact fact = derivation.fact();
+        Unit start = new Unit(from, derivation.isLogged() && from.equals(fact.source()));
+        Unit source = fact.is(Fact.RESTATED) ? null : new Unit(fact.source(), policy.isOwn(fact.source()));
+        Unit end = until.equals(Stamp.LAST) ? null : new Unit(until, row.cutters(fact, true).contains(until));
+        spells.add(new Spell(this, derivation, fact.value(), source, start, end));
     }
 }

@@ -63,14 +63,16 @@ final class Inspector {
     }
 
     private void inspect(View view) {
-        RowId row = view.history.id();
-        Relation relation = view.history.relation();
-        for (Unit editor : Iterables.concat(
-                view.values() == null ? view.editsOfHiddenInsert() : List.of(), view.deletesOfHiddenInsert())) {
+        RowId row = view.id;
+        Relation relation = view.relation;
+        for (Unit editor : view.values() == null ? view.editsOfHiddenInsert() : List.<Unit>of()) {
             faults.add(new Fault(Violation.rowHeld(relation, row.key()), editor, row, List.of(row)));
         }
         if (view.values() == null) {
             return;
+        }
+        for (Unit mover : view.losersOfOldValues()) {
+            faults.add(new Fault(Violation.supportHeld(relation, row.key()), mover, row, List.of(row)));
         }
         for (Violation violation : view.violations()) {
             Unit blamed = violation.columns().equals(List.of(EXISTS))
@@ -116,10 +118,10 @@ final class Inspector {
         if (slot == null || !scene.overlay.find(slot).isEmpty()) {
             return;
         }
-        RowId row = child.history.id();
+        RowId row = child.id;
         View loan = slot.isKey() ? loan(RowId.of(slot.relation(), slot.values())) : null;
         if (loan != null) {
-            lent.put(loan.history.id(), loan);
+            lent.put(loan.id, loan);
             borrowers.add(row);
             return;
         }
@@ -127,9 +129,10 @@ final class Inspector {
         Unit remover = null;
         RowId removed = row;
         for (RowId parent : scene.tables.findFormer(slot)) {
+            View former = scene.actor(parent).view;
             involved.add(parent);
-            Unit end = remover(scene.actor(parent).view, slot);
-            if (end != null && View.later(remover, end).equals(end)) {
+            Unit end = slot.isKey() || hasHad(former, slot.first()) ? remover(former, slot) : null;
+            if (end != null && Unit.later(remover, end).equals(end)) {
                 remover = end;
                 removed = parent;
             }
@@ -147,18 +150,28 @@ final class Inspector {
         Unit latest = parent.remover(spell -> spell.column() == EXISTS || has(slot, spell));
         for (int i = 0; i < slot.columns().size(); i++) {
             Unit coverer = parent.coverer(slot.columns().get(i), slot.values().get(i));
-            latest = coverer == null ? latest : View.later(latest, coverer);
+            latest = coverer == null ? latest : Unit.later(latest, coverer);
         }
         return latest;
     }
 
+    private static boolean hasHad(View row, Slot slot) {
+        int position = row.relation.keyPosition(slot.columns().getFirst());
+        return position >= 0
+                ? row.id.key().get(position).equals(slot.values().getFirst())
+                : row.spells.stream().anyMatch(spell -> has(slot, spell));
+    }
+
     private static boolean has(Slot slot, Spell spell) {
         int position = slot.columns().indexOf(spell.column());
-        return position >= 0 && slot.values().get(position).equals(spell.entry().value());
+        return position >= 0 && slot.values().get(position).equals(spell.value());
     }
 
     private void inspectChildren(Scene.Actor parent) {
-        for (Reference reference : scene.tables.toChildren(parent.history.relation())) {
+        if (parent.states.size() == 1 && parent.view.values() != null) {
+            return;
+        }
+        for (Reference reference : scene.tables.toChildren(parent.view.relation)) {
             Set<Slot> deserted = new LinkedHashSet<>();
             parent.states.stream()
                     .map(reference::childrenOf)
@@ -185,8 +198,8 @@ final class Inspector {
         if (values == null || !loan.violations().isEmpty()) {
             return false;
         }
-        RowId row = loan.history.id();
-        Relation relation = loan.history.relation();
+        RowId row = loan.id;
+        Relation relation = loan.relation;
         for (Reference reference : scene.tables.toParents(relation)) {
             Slot slot = reference.parentOf(values);
             if (slot != null && scene.overlay.find(slot).isEmpty()) {
@@ -211,7 +224,7 @@ final class Inspector {
 
     private Unit culprit(View view, List<Integer> columns) {
         List<Integer> cells = columns.stream()
-                .filter(column -> view.history.relation().keyPosition(column) < 0)
+                .filter(column -> view.relation.keyPosition(column) < 0)
                 .toList();
         return view.writers(cells).stream().max(blame).orElseThrow();
     }

@@ -14,14 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class Scene {
     /** A row that has been brought on, with the states that it has been in, the visible one first. */
     static final class Actor {
-        final History history;
         final List<@Nullable List<Value>> states = new ArrayList<>(2);
         View view;
         /** Whether it has changed or is an accused's. Any other has only been looked at. */
         boolean isAtStake;
 
-        private Actor(History history, @Nullable List<Value> visible, View view) {
-            this.history = history;
+        private Actor(@Nullable List<Value> visible, View view) {
             this.view = view;
             states.add(visible);
         }
@@ -29,14 +27,14 @@ final class Scene {
 
     final Tables tables;
     final Overlay overlay;
-    final Moves moves;
+    final Histories histories;
     private final Predicate<Unit> isHeld;
     private final Map<RowId, Actor> actors = new LinkedHashMap<>();
 
     @SuppressWarnings("NullAway") // The overlay calls back only once the scene is complete.
-    Scene(Trial.Court court, Predicate<Unit> isHeld) {
-        tables = court.tables();
-        moves = new Moves(court);
+    Scene(Histories histories, Predicate<Unit> isHeld) {
+        tables = histories.tables;
+        this.histories = histories;
         this.isHeld = isHeld;
         overlay = new Overlay(tables, this::values);
     }
@@ -45,32 +43,29 @@ final class Scene {
     Actor actor(RowId row) {
         Actor actor = actors.get(row);
         if (actor == null) {
-            History history = moves.history(row);
-            actor = new Actor(history, tables.get(row), new View(history, isHeld, false));
+            actor = new Actor(tables.get(row), new View(row, histories, isHeld, false));
             actors.put(row, actor);
             note(actor);
         }
         return actor;
     }
 
-    /** Looks at these rows again, after the holds on them have changed. Returns all that this bears on. */
-    Collection<RowId> refresh(Collection<RowId> changed) {
-        Collection<RowId> rows = moves.withEarlier(changed);
+    /** Looks at these rows again, after the holds on them have changed. */
+    void refresh(Collection<RowId> rows) {
         for (RowId row : rows) {
             Actor actor = actors.get(row);
             if (actor == null) {
                 actor(row);
             } else {
-                actor.view = new View(actor.history, isHeld, false);
+                actor.view = new View(row, histories, isHeld, false);
                 note(actor);
             }
         }
-        return rows;
     }
 
     /** The row as it would be if it were lent to a child. */
     View lent(RowId row) {
-        return new View(actor(row).history, isHeld, true);
+        return new View(actor(row).view.id, histories, isHeld, true);
     }
 
     @Nullable
@@ -87,15 +82,15 @@ final class Scene {
     private void note(Actor actor) {
         note(actor, actor.view);
         if (actor.view.values() == null
-                && !tables.toChildren(actor.history.relation()).isEmpty()) {
-            note(actor, new View(actor.history, isHeld, true));
+                && !tables.toChildren(actor.view.relation).isEmpty()) {
+            note(actor, new View(actor.view.id, histories, isHeld, true));
         }
     }
 
     private void note(Actor actor, View view) {
         if (!actor.states.contains(view.values())) {
             actor.states.add(view.values());
-            overlay.note(actor.history.id(), view.values());
+            overlay.note(view.id, view.values());
         }
     }
 }

@@ -1,24 +1,43 @@
 package org.crosswalk.admission;
 
-import org.crosswalk.exchange.Candidate;
-import org.crosswalk.exchange.Entry;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.value.Value;
-import org.jspecify.annotations.Nullable;
-
-/** An unbroken run of transactions during which an entry stands. {@code end} is null if it lasts. */
-record Spell(
-        Candidate candidate,
-        Unit source,
+/**
+ * An unbroken run of transactions during which a fact stands.
+ *
+ * @param derivation one of those that make it, to say where it came from
+ * @param value the fact's, or what that resolves to
+ * @param source null if holds go by the start alone
+ * @param end null if it lasts
+ */
+public record Spell(
+        History history,
+        Derivation derivation,
+        Value value,
+        @Nullable Unit source,
         Unit start,
-        @Nullable Unit end) {
-    Entry entry() {
-        return candidate.entry();
+        @Nullable Unit end)
+        implements Contender {
+    @Override
+    public Fact fact() {
+        return derivation.fact();
+    }
+
+    @Override
+    public RowId spelt() {
+        return history.row.id();
+    }
+
+    public int column() {
+        return fact().column();
+    }
+
+    /** Whether it was logged in this row here. */
+    public boolean isEnteredHere() {
+        return derivation.isLogged();
     }
 
     /** Whether it only stands in for a value that nobody has entered. */
     boolean isStopgap() {
-        return entry().value() instanceof Value.Placeholder || entry().kind() == Entry.Kind.DEFAULT;
+        return (!fact().value().isReal() && !fact().is(Fact.FAILED)) || fact().is(Fact.DEFAULT);
     }
 
     /** Whether it stands at the end of this transaction. */
@@ -26,7 +45,13 @@ record Spell(
         return !transaction.isBefore(start.stamp()) && (end == null || transaction.isBefore(end.stamp()));
     }
 
-    int column() {
-        return entry().column();
+    boolean names(Stamp transaction) {
+        return (source != null && source.stamp().equals(transaction))
+                || start.stamp().equals(transaction)
+                || (end != null && end.stamp().equals(transaction));
+    }
+
+    Spell resolved(Value other) {
+        return other.equals(value) ? this : new Spell(history, derivation, other, source, start, end);
     }
 }

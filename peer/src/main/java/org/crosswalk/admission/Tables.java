@@ -27,13 +27,15 @@ public final class Tables {
     private final Catalogue catalogue;
     private final Batch batch;
     private final Rows rows;
+    private final Index index;
     private final Map<Relation, List<Reference>> toParents = new HashMap<>();
     private final Map<Relation, List<Reference>> toChildren = new HashMap<>();
 
-    public Tables(Catalogue catalogue, String peer, Batch batch, Rows rows) {
-        this.catalogue = catalogue;
-        this.batch = batch;
-        this.rows = rows;
+    public Tables(Exchange.Parts parts, String peer) {
+        catalogue = parts.catalogue();
+        batch = parts.batch();
+        rows = parts.rows();
+        index = parts.index();
         for (Relation child : catalogue.relationsOf(peer)) {
             for (Table.ForeignKey key : child.table().foreignKeys()) {
                 Reference reference = new Reference(child, key, catalogue.relation(peer, key.parent()));
@@ -65,11 +67,14 @@ public final class Tables {
     /** Whether a visible row is there only because a mapping within this peer derives it from the other. */
     public boolean followsFrom(RowId row, RowId other) {
         String peer = relation(row).peer();
+        Set<Long> tokens = rows.get(other).derivations().stream().map(Derivation::token).collect(Collectors.toSet());
+        Row follower = rows.get(row);
         return get(row) != null
-                && rows.get(row)
-                        .restsOn(
-                                rows.get(other),
-                                mapping -> catalogue.mapping(mapping).source().equals(peer));
+                && follower.derivations().stream()
+                        .filter(next -> next.isAtHome() && next.fact().column() == Relation.EXISTS && follower.isLiving(next))
+                        .allMatch(next -> !next.route().isEmpty()
+                                && catalogue.mapping(next.route().getLast()).source().equals(peer)
+                                && Arrays.stream(next.witness()).anyMatch(tokens::contains));
     }
 
     public long placeholders() {
@@ -90,37 +95,36 @@ public final class Tables {
         } else if (startsKey(relation, slot.columns())) {
             rows.scan(relation, slot.values(), slot.values(), row -> row.shown() == null || found.add(row.id()));
         } else {
-            listed(slot.write(Space.CHILD.key()), relation, found);
+            index.find(relation, slot.columns().getFirst(), slot.values().getFirst(), row -> !slot.holds(get(row)) || found.add(row));
         }
         return found;
     }
 
-    /** The rows that have ever had the first value of this slot, which a foreign key refers to. */
-    List<RowId> findFormer(Slot slot) {
-        List<RowId> found = new ArrayList<>(1);
+    /** The rows that may ever have had the first value of this slot, which a foreign key refers to. */
+    Set<RowId> findFormer(Slot slot) {
         if (slot.isKey()) {
-            found.add(RowId.of(slot.relation(), slot.values()));
-        } else {
-            listed(slot.first().write(Space.FORMER.key()), slot.relation(), found);
+            return Set.of(RowId.of(slot.relation(), slot.values()));
         }
+        Set<RowId> found = new LinkedHashSet<>();
+        index.find(slot.relation(), slot.columns().getFirst(), slot.values().getFirst(), row -> {
+            found.add(row);
+            found.addAll(rows.get(row).places());
+            return true;
+        });
         return found;
-    }
-
-    void noteFormer(History history) {
-        for (Slot slot : formerSlots(history)) {
-            batch.put(slot.write(Space.FORMER.key()).tuple(history.id().key()), Batch.NOTHING);
-        }
     }
 
     /** The values that a row has ever had in the first column of each UNIQUE rule that a foreign key refers to. */
-    List<Slot> formerSlots(History history) {
-        Relation relation = history.relation();
+    List<Slot> formerSlots(View view) {
         List<Slot> slots = new ArrayList<>(0);
-        for (Reference reference : toChildren(relation)) {
+        for (Reference reference : toChildren(view.relation)) {
             List<Integer> columns = reference.key().parentColumns();
-            if (!columns.equals(relation.table().key())) {
-                history.valuesEver(columns.getFirst())
-                        .forEach(value -> slots.add(new Slot(relation, columns.subList(0, 1), List.of(value))));
+            if (!columns.equals(view.relation.table().key())) {
+                int position = view.relation.keyPosition(columns.getFirst());
+                Stream<Value> values = position >= 0
+                        ? Stream.of(view.id.key().get(position))
+                        : view.spells.stream().filter(spell -> spell.column() == columns.getFirst()).map(Spell::value);
+                values.forEach(value -> slots.add(new Slot(view.relation, columns.subList(0, 1), List.of(value))));
             }
         }
         return slots;
@@ -128,7 +132,7 @@ public final class Tables {
 
     /** For when all rows have been taken away. */
     void startOver() {
-        List.of(Space.UNIQUE, Space.CHILD, Space.FORMER).forEach(space -> Chunks.clear(batch, space.key()));
+        Chunks.clear(batch, Space.UNIQUE.key());
         batch.setCounter(PLACEHOLDERS, 0);
     }
 
@@ -145,7 +149,12 @@ public final class Tables {
         changes.forEach((row, change) -> {
             index(row, change.row(), get(row), true);
             batch.count(PLACEHOLDERS, placeholders(change.row()) - placeholders(get(row)));
-            rows.show(row, change.row());
+            rows.show(rows.get(row), change.row());
+            List<Value> values = change.row();
+            if (values != null && requireNonNull(views.get(row)).isResolved()) {
+                // Under holds a row may show with values that exchange has never placed in it.
+                index.columnsOf(relation(row)).stream().forEach(column -> index.add(row, column, values.get(column)));
+            }
         });
         return changes;
     }
@@ -161,16 +170,6 @@ public final class Tables {
                         enters ? new Encoder().tuple(row.key()).toBytes() : null);
             }
         }
-        for (Reference reference : toParents(relation)) {
-            List<Integer> columns = reference.key().columns();
-            Slot slot =
-                    startsKey(relation, columns) || relation.table().uniques().contains(columns)
-                            ? null
-                            : Slot.of(relation, columns, values);
-            if (slot != null && !slot.holds(other)) {
-                write(slot.write(Space.CHILD.key()).tuple(row.key()), enters ? Batch.NOTHING : null);
-            }
-        }
     }
 
     private void write(Encoder key, byte @Nullable [] value) {
@@ -179,10 +178,6 @@ public final class Tables {
         } else {
             batch.put(key, value);
         }
-    }
-
-    private void listed(Encoder prefix, Relation relation, List<RowId> found) {
-        batch.forEach(prefix, (key, _) -> found.add(RowId.of(relation, new Decoder(key, prefix.size()).tuple())));
     }
 
     private static boolean startsKey(Relation relation, List<Integer> columns) {

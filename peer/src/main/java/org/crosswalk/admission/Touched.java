@@ -21,7 +21,7 @@ final class Touched {
         this.batch = batch;
     }
 
-    void add(Map<Stamp, Set<RowId>> rows) {
+    void add(Map<Stamp, List<RowId>> rows) {
         rows.forEach((stamp, ids) -> {
             Encoder out = new Encoder();
             byte[] bytes = out.list(ids, id -> id.write(out)).toBytes();

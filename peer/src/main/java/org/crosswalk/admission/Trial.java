@@ -26,14 +26,12 @@ import org.crosswalk.exchange.Stamp;
  * is none. Then each held unit appeals, in order of standing, and only own edits may displace others. The result depends on the histories alone.
  */
 final class Trial {
-    /** What every trial works with. A transaction that waits for a peer is hidden like a held one, but has no appeal. */
-    record Court(
-            Tables tables,
-            Rows rows,
-            Policy policy,
-            Touched touched,
-            Predicate<Stamp> isWaiting,
-            BooleanSupplier isInOutage) {}
+    /** What every trial works with. */
+    record Court(Exchange.Parts parts, Tables tables, Touched touched) {
+        Policy policy() {
+            return parts.policy();
+        }
+    }
 
     final Scene scene;
     private final Court court;
@@ -45,9 +43,9 @@ final class Trial {
     private final Set<RowId> borrowers = new LinkedHashSet<>();
 
     @SuppressWarnings("NullAway") // The scene calls back only once the trial is complete.
-    Trial(Court court) {
+    Trial(Court court, Histories histories) {
         this.court = court;
-        scene = new Scene(court, this::isHeld);
+        scene = new Scene(histories, this::isHeld);
     }
 
     /** Returns each row that it has looked at, as that is to show. */
@@ -88,13 +86,12 @@ final class Trial {
 
     Set<RowId> rowsOf(Stamp stamp) {
         Set<RowId> rows = new LinkedHashSet<>();
-        touchedBy(stamp).values().forEach(rows::addAll);
+        touchedBy(stamp).values().forEach(some -> some.forEach(row -> scene.histories.addAffected(row, rows)));
         return rows;
     }
 
     boolean isHeld(Unit unit) {
-        return (!held.isEmpty() && (held.containsKey(unit) || isBehindHold(unit)))
-                || court.isWaiting().test(unit.stamp());
+        return !held.isEmpty() && (held.containsKey(unit) || isBehindHold(unit));
     }
 
     private boolean isBehindHold(Unit unit) {
@@ -178,7 +175,8 @@ final class Trial {
 
     /** A loan depends on much, so every row that has ever needed one is inspected each time. */
     private List<Fault> inspect(Collection<RowId> changed) {
-        Collection<RowId> rows = scene.refresh(changed);
+        scene.refresh(changed);
+        Collection<RowId> rows = changed;
         if (!borrowers.isEmpty()) {
             rows = new LinkedHashSet<>(rows);
             rows.addAll(borrowers);

@@ -7,7 +7,11 @@ import org.crosswalk.exchange.Stamp;
  *
  * @param isDirect true for the edits of an own transaction; false for what mappings derive from them, and for all others
  */
-record Unit(Stamp stamp, boolean isDirect) implements Comparable<Unit> {
+public record Unit(Stamp stamp, boolean isDirect) implements Comparable<Unit> {
+    static Unit later(@Nullable Unit a, Unit b) {
+        return a == null || a.compareTo(b) < 0 ? b : a;
+    }
+
     @Override
     public int compareTo(Unit other) {
         int order = stamp.compareTo(other.stamp);

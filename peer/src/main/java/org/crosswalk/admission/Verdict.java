@@ -34,11 +34,11 @@ record Verdict(SortedMap<Stamp, Holds.Reason> holds, List<Disputes.Dispute> disp
             trial.touchedBy(unit.stamp())
                     .tailMap(unit.stamp(), false)
                     .forEach((later, rows) -> rows.stream()
-                            .filter(row -> trial.scene.actor(row).history.isChangedBy(later))
+                            .filter(row -> trial.scene.histories.of(row).isChangedBy(later))
                             .findFirst()
                             .ifPresent(row -> holds.putIfAbsent(
                                     later,
-                                    new Holds.Reason(false, true, Violation.Reason.ROW_HELD.code(), message, row))));
+                                    new Holds.Reason(false, true, Violation.Reason.ROW_HELD.code(), message, row.isOfTable() ? row : fault.row()))));
         });
         return new Verdict(holds, split(trial, policy, holds.keySet()));
     }
@@ -50,7 +50,11 @@ record Verdict(SortedMap<Stamp, Holds.Reason> holds, List<Disputes.Dispute> disp
             footprint.add(unit.stamp(), policy);
             Set<RowId> rows = new LinkedHashSet<>(involved);
             rows.addAll(trial.rowsOf(unit.stamp()));
-            rows.forEach(row -> footprint.add(trial.scene.actor(row), trial.scene.tables));
+            rows.forEach(row -> footprint.add(trial.scene.actor(row), trial.scene.histories));
+            trial.touchedBy(unit.stamp()).values().stream()
+                    .flatMap(Set::stream)
+                    .filter(row -> !row.isOfTable())
+                    .forEach(footprint::addAlias);
         });
         MutableGraph<Stamp> ties = ties(footprints);
         List<Disputes.Dispute> disputes = new ArrayList<>();

@@ -1,52 +1,56 @@
 package org.crosswalk.admission;
 
-import static java.util.Objects.requireNonNull;
-import static org.crosswalk.plan.Relation.EXISTS;
-
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.crosswalk.exchange.Entry;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.plan.Relation;
-import org.crosswalk.plan.Rule;
-import org.crosswalk.value.Value;
-import org.jspecify.annotations.Nullable;
-
 /** One row as it shows under one choice of holds, and who is responsible for each part of that. */
 final class View {
-    final History history;
+    final RowId id;
+    final Relation relation;
+
+    /** Its own history, and those of the rows that bindings could lead here. */
+    final List<History> sources;
+
+    /** The spells that belong here under these holds, with their values resolved. */
+    final List<Spell> spells;
+
+    private final Histories histories;
     private final Predicate<Unit> isHeld;
     private final boolean isLent;
+
     /** The spell that each cell shows, existence first. */
     private final @Nullable Spell[] shown;
 
     private final @Nullable List<Value> values;
+    private boolean isResolved;
+    private boolean hasLosers;
 
-    /** A lent row ignores the holds on what other transactions would have derived too. */
-    View(History history, Predicate<Unit> isHeld, boolean isLent) {
-        this.history = history;
+    View(RowId id, Histories histories, Predicate<Unit> isHeld, boolean isLent) {
+        this.id = id;
+        this.histories = histories;
         this.isHeld = isHeld;
         this.isLent = isLent;
-        Relation relation = history.relation();
-        shown = new Spell[relation.table().columns().size() + 1];
-        for (Spell spell : history.spells()) {
-            Spell best = shown[spell.column() + 1];
-            if ((best == null || best.candidate() == spell.candidate()) && isOn(spell)) {
-                shown[spell.column() + 1] = spell;
+        relation = histories.tables.relation(id);
+        History own = histories.of(id);
+        sources = own.row.members().isEmpty()
+                ? List.of(own)
+                : Stream.concat(Stream.of(own), own.row.members().stream().map(histories::of)).toList();
+        spells = new ArrayList<>(own.spells.size());
+        List<Spell> on = new ArrayList<>(own.spells.size());
+        for (int i = 0; i < sources.size(); i++) {
+            History source = sources.get(i);
+            if (!source.spells.isEmpty() && histories.resolve(source.row.id(), isHeld).equals(id)) {
+                isResolved |= i > 0;
+                take(source, on);
             }
         }
-        Value[] row = new Value[shown.length - 1];
-        Arrays.setAll(row, column -> {
-            int position = relation.keyPosition(column);
-            Spell spell = shown[column + 1];
-            return position >= 0
-                    ? history.id().key().get(position)
-                    : spell == null ? Value.NULL : spell.entry().value();
-        });
-        values = shown[0] == null ? null : List.of(row);
+        shown = new Spell[relation.table().columns().size() + 1];
+        for (int i = 0; i < on.size(); i++) {
+            Spell next = on.get(i);
+            Spell best = shown[next.column() + 1];
+            hasLosers |= best != null && !best.value().equals(next.value()) && !best.isStopgap() && !next.isStopgap();
+            if (histories.isBetter(id, next, best) && next.standsAmong(on) && !next.isStaleAmong(on)) {
+                shown[next.column() + 1] = next;
+            }
+        }
+        values = shown[0] == null ? null : assemble();
     }
 
     /** Null if the row does not show. */
@@ -60,39 +64,34 @@ final class View {
         return shown[column + 1];
     }
 
-    /** Whether a cell has a value beside the one that it shows. */
+    /** Whether a binding has had a part in it. */
+    boolean isResolved() {
+        return isResolved;
+    }
+
+    /** Whether a cell may have a value beside the one that it shows. */
     boolean hasLosers() {
-        return history.spells().stream().anyMatch(spell -> {
-            Spell best = shown(spell.column());
-            return best != null
-                    && !spell.isStopgap()
-                    && !best.entry().value().equals(spell.entry().value())
-                    && isOn(spell);
-        });
+        return hasLosers;
     }
 
     /** The rules that the row breaks by itself. */
     List<Violation> violations() {
-        List<Violation> found = new ArrayList<>(0);
-        for (Spell spell : shown) {
-            if (spell != null && spell.entry().kind() == Entry.Kind.FAILED) {
-                found.add(Violation.failure(
-                        history.relation(), spell.column(), spell.entry().value()));
+        List<Violation> found = Violation.of(relation, requireNonNull(values));
+        for (int i = shown.length - 1; i >= 0; i--) {
+            Spell spell = shown[i];
+            if (spell != null && spell.fact().is(Fact.FAILED)) {
+                found.addFirst(Violation.failure(relation, spell.column(), spell.value()));
             }
         }
-        found.addAll(Violation.of(history.relation(), requireNonNull(values)));
         return found;
     }
 
     boolean isOn(Spell spell) {
-        return hasStarted(spell) && (spell.end() == null || lingers(spell, spell.end()));
+        return spell.history().isOn(spell, isHeld, isLent);
     }
 
-    boolean hasStarted(Spell spell) {
-        Rule.Sharing sharing = isLent ? spell.entry().sharing() : Rule.Sharing.NONE;
-        return sharing == Rule.Sharing.ANY_SOURCE
-                || (!isHeld.test(spell.source())
-                        && (sharing == Rule.Sharing.SAME_SOURCE || !isHeld.test(spell.start())));
+    boolean isStale(Spell spell) {
+        return spell.isStaleAmong(spells.stream().filter(this::isOn).toList());
     }
 
     /** The writers of these columns; or that of the row, if it came later. */
@@ -104,9 +103,9 @@ final class View {
                 writers.add(writer);
             }
         }
-        Unit inserter = history.spells().stream()
+        Unit inserter = spells.stream()
                 .filter(spell -> spell.column() == EXISTS && isOn(spell))
-                .map(Spell::start)
+                .map(spell -> requireNonNull(histories.withBinders(spell.start(), spell.spelt().key(), isHeld)))
                 .min(Unit::compareTo)
                 .orElseThrow();
         if (writers.stream().allMatch(writer -> writer.compareTo(inserter) < 0)) {
@@ -115,36 +114,34 @@ final class View {
         return writers;
     }
 
-    /** The transactions by which it differs from these earlier values. */
-    List<Unit> authorsOfChange(@Nullable List<Value> before) {
-        List<Unit> authors = new ArrayList<>(2);
+    /** Adds the transactions by which it differs from these earlier values. */
+    void addAuthors(@Nullable List<Value> before, Consumer<Stamp> authors) {
+        Stamp last = Stamp.FIRST;
         for (int column = EXISTS; column < shown.length - 1; column++) {
             boolean differs = column == EXISTS
                     ? (values == null) != (before == null)
                     : values != null && (before == null || !before.get(column).equals(values.get(column)));
             Unit writer = differs ? writer(column) : null;
-            if (writer != null && !writer.stamp().equals(Stamp.FIRST)) {
-                authors.add(writer);
+            if (writer != null && !writer.stamp().equals(last)) {
+                last = writer.stamp();
+                authors.accept(last);
             }
             Spell spell = shown(column);
-            if (differs
-                    && before != null
-                    && spell != null
-                    && !spell.source().stamp().equals(Stamp.FIRST)) {
-                authors.add(spell.source());
+            Unit source = differs && before != null && spell != null ? spell.source() : null;
+            if (source != null) {
+                authors.accept(source.stamp());
             }
         }
-        return authors;
     }
 
     /** The latest transaction that is shown and has ended one of the chosen spells. */
     @Nullable
     Unit remover(Predicate<Spell> isChosen) {
         Unit latest = null;
-        for (Spell spell : history.spells()) {
+        for (Spell spell : spells) {
             Unit end = spell.end();
             if (end != null && isChosen.test(spell) && hasStarted(spell) && !isHeld.test(end)) {
-                latest = later(latest, end);
+                latest = Unit.later(latest, end);
             }
         }
         return latest;
@@ -154,19 +151,17 @@ final class View {
     @Nullable
     Unit coverer(int column, Value covered) {
         Spell best = shown(column);
-        boolean covers = best != null
-                && !best.entry().value().equals(covered)
-                && history.spells().stream()
-                        .anyMatch(spell -> spell.column() == column
-                                && spell.entry().value().equals(covered)
-                                && isOn(spell));
-        return best != null && covers ? best.start() : null;
+        return best != null
+                        && !best.value().equals(covered)
+                        && spells.stream().anyMatch(spell -> spell.column() == column && spell.value().equals(covered) && isOn(spell))
+                ? best.start()
+                : null;
     }
 
     /** Whether the row shows only because this peer's own deletes of it are held. */
     boolean awaitsOwnDelete() {
         return values != null
-                && history.spells().stream()
+                && spells.stream()
                         .filter(spell -> spell.column() == EXISTS && isOn(spell))
                         .allMatch(spell -> spell.end() != null && spell.end().isDirect());
     }
@@ -174,84 +169,94 @@ final class View {
     /** For a row that does not show: the transactions that are shown although they edit it after a hidden insert. */
     List<Unit> editsOfHiddenInsert() {
         List<Unit> hidden = new ArrayList<>(0);
-        for (Spell spell : history.spells()) {
+        for (Spell spell : spells) {
             if (spell.column() == EXISTS && !hasStarted(spell) && (spell.end() == null || isHeld.test(spell.end()))) {
                 hidden.add(spell.start());
             }
         }
         List<Unit> editors = new ArrayList<>(0);
-        for (Spell spell : history.spells()) {
+        for (int i = 0; i < spells.size() && !hidden.isEmpty(); i++) {
+            Spell spell = spells.get(i);
             Unit start = spell.start();
             // An own edit has been acknowledged, so it waits for nothing but an own insert.
-            boolean follows = hidden.stream()
-                            .anyMatch(insert -> insert.compareTo(start) < 0 && (insert.isDirect() || !start.isDirect()))
-                    || (!spell.source().isDirect() && history.arrivingInsert().isBefore(start.stamp()));
-            if (follows && start.stamp().equals(spell.entry().source()) && isOn(spell) && !existedAt(start.stamp())) {
+            boolean follows = hidden.stream().anyMatch(insert -> insert.compareTo(start) < 0 && (insert.isDirect() || !start.isDirect()));
+            if (follows && start.stamp().equals(spell.fact().source()) && isOn(spell) && !existedAt(start.stamp())) {
                 editors.add(start);
             }
         }
         return editors;
     }
 
-    /** Whether an insert that is not hidden had the row there at the end of this transaction. */
-    private boolean existedAt(Stamp transaction) {
-        return history.spells().stream()
-                .anyMatch(spell -> spell.column() == EXISTS && hasStarted(spell) && spell.covers(transaction));
+    /** The transactions that have brought a row here without its old value, which a held update has replaced. */
+    List<Unit> losersOfOldValues() {
+        List<Unit> found = List.of();
+        for (int i = 0; i < spells.size(); i++) {
+            Spell spell = spells.get(i);
+            Unit source = spell.source();
+            if (spell.fact().is(Fact.REPLACING) && spell.end() == null && source != null && isHeld.test(source)) {
+                Spell best = shown(spell.column());
+                if ((best == null || !best.value().isReal()) && !spell.start().isDirect() && !isHeld.test(spell.start())) {
+                    found = Stream.concat(found.stream(), Stream.of(spell.start())).toList();
+                }
+            }
+        }
+        return found;
     }
 
-    /** The remote transactions that delete a hidden insert of it, and so cannot take effect yet. */
-    List<Unit> deletesOfHiddenInsert() {
-        return history.overtakings().stream()
-                .filter(overtaking -> isHeld.test(new Unit(overtaking.hidden(), false)))
-                .map(overtaking -> new Unit(overtaking.later(), false))
-                .filter(isHeld.negate())
-                .toList();
+    private void take(History source, List<Spell> on) {
+        for (int i = 0; i < source.spells.size(); i++) {
+            Spell spell = source.spells.get(i);
+            Value resolved = histories.resolve(spell.value(), isHeld);
+            if (Names.isBindable(spell.value()) && !resolved.equals(spell.value())) {
+                isResolved = true;
+                spell = spell.resolved(relation.type(spell.column()).fitOrKeep(resolved));
+            }
+            spells.add(spell);
+            if (source.isOn(spell, isHeld, isLent)) {
+                on.add(spell);
+            }
+        }
+    }
+
+    private List<Value> assemble() {
+        Value[] row = new Value[shown.length - 1];
+        for (int column = 0; column < row.length; column++) {
+            Spell spell = shown[column + 1];
+            row[column] = spell == null ? Value.NULL : spell.value();
+        }
+        for (int i = 0; i < id.key().size(); i++) {
+            row[relation.table().key().get(i)] = id.key().get(i);
+        }
+        return List.of(row);
+    }
+
+    private boolean hasStarted(Spell spell) {
+        return History.hasStarted(spell, isHeld, isLent);
+    }
+
+    /** Whether an insert that is not hidden had the row there at the end of this transaction. */
+    private boolean existedAt(Stamp transaction) {
+        return spells.stream().anyMatch(spell -> spell.column() == EXISTS && hasStarted(spell) && spell.covers(transaction));
     }
 
     private @Nullable Unit writer(int column) {
         Spell best = shown(column);
-        List<Spell> better = history.spells().stream()
-                .takeWhile(spell -> best == null || spell.candidate() != best.candidate())
-                .filter(spell -> spell.column() == column)
-                .toList();
-        Unit uncoverer = remover(better::contains);
-        return best == null ? uncoverer : later(uncoverer, best.start());
-    }
-
-    /** A held transaction leaves the old value in place, but only until a later one has dealt with the cell. */
-    private boolean lingers(Spell spell, Unit end) {
-        if (!isHeld.test(end)) {
-            return false;
-        }
-        for (Stamp overrider : spell.candidate().overriders()) {
-            if (!isHeld.test(new Unit(overrider, true))) {
-                return false;
+        Unit latest = best == null ? null : best.start();
+        for (int i = 0; i < spells.size(); i++) {
+            Spell spell = spells.get(i);
+            Unit end = spell.end();
+            if (end != null
+                    && spell.column() == column
+                    && (best == null || histories.policy.compare(id, spell, best) < 0)
+                    && hasStarted(spell)
+                    && !isHeld.test(end)) {
+                latest = Unit.later(latest, end);
             }
         }
-        Stamp source = spell.entry().source();
-        Stream<Spell> here =
-                history.spells().stream().filter(next -> next.entry().source().origin() == source.origin());
-        Stream<Spell> moved = history.sequel().get().stream()
-                .filter(next -> next.entry().source().equals(source));
-        List<Spell> kin = Stream.concat(here, moved).toList();
-        return kin.stream()
-                .noneMatch(next -> next.column() == spell.column()
-                        && !next.start().stamp().isBefore(end.stamp())
-                        && next.end() != null
-                        && !isHeld.test(next.end())
-                        && (spell.isStopgap() || !next.isStopgap() || settles(next.end(), spell.column(), kin)));
-    }
-
-    /** Stopgaps come and go with the rows that they are made for. That deals with a cell only if it gets a value, or its row goes. */
-    private static boolean settles(Unit end, int column, List<Spell> kin) {
-        return kin.stream().noneMatch(other -> other.column() == EXISTS && other.covers(end.stamp()))
-                || kin.stream()
-                        .anyMatch(other -> other.column() == column
-                                && !other.isStopgap()
-                                && other.start().stamp().equals(end.stamp()));
-    }
-
-    static Unit later(@Nullable Unit a, Unit b) {
-        return a == null || a.compareTo(b) < 0 ? b : a;
+        if (best == null) {
+            return latest;
+        }
+        latest = histories.withBinders(latest, best.spelt().key(), isHeld);
+        return Names.isBindable(best.fact().value()) ? histories.withBinders(latest, List.of(best.fact().value()), isHeld) : latest;
     }
 }

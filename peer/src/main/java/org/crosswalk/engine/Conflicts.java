@@ -43,14 +43,12 @@ public record Conflicts(
     /** Nothing can have lost in a row without a marker and with one value for each cell, and most rows are such. */
     static boolean isPlain(Row row) {
         Map<Integer, Value> values = new HashMap<>();
-        for (Advert advert : row.adverts()) {
-            Entry entry = advert.entry();
-            if (entry.isMarker()
-                    || !values.computeIfAbsent(entry.column(), _ -> entry.value())
-                            .equals(entry.value())) {
+        for (Derivation next : row.derivations()) {
+            Value value = next.fact().value();
+            if (next.parent() == null && !values.computeIfAbsent(next.fact().column(), _ -> value).equals(value)) {
                 return false;
             }
         }
-        return true;
+        return row.markers().isEmpty() && row.members().isEmpty();
     }
 }

@@ -51,9 +51,6 @@ public final class Engine {
     private long session;
 
     private final Queue<Submission> submissions = new ArrayDeque<>();
-    /** The requests that the core has taken on and not yet answered. */
-    private final Set<Long> unanswered = new LinkedHashSet<>();
-
     private final List<Ready.Answer> answers = new ArrayList<>();
     /** What the links have reported, to be acted on once the next turn tells the time. */
     private final Queue<Runnable> events = new ArrayDeque<>();
@@ -65,6 +62,7 @@ public final class Engine {
     private boolean isOffline;
     private boolean hasTurned;
     private long startMs;
+    private long timeMs;
     private long wallMs;
 
     public Engine(Network network, Identity identity, Store store, Limits limits) {
@@ -122,11 +120,6 @@ public final class Engine {
         }
     }
 
-    /** Takes back the job of an earlier turn, which has been run. */
-    public void finished(Job job) {
-        core.foreman.finished(job);
-    }
-
     /** Takes effect, durably, with the next turn. The driver keeps no connection open while offline. */
     public void setOffline(boolean offline) {
         isOffline = offline;
@@ -141,52 +134,52 @@ public final class Engine {
     public Ready turn(long nowMs, long wallMs) {
         startMs = hasTurned ? startMs : nowMs;
         hasTurned = true;
-        this.wallMs = wallMs;
-        core.completion.setTime(nowMs - startMs);
-        core.usher.setTime(nowMs - startMs);
+        // The first turn is at 1 ms, so that what was found on disk is older.
+        setTime(nowMs - startMs + 1, wallMs);
         while (!events.isEmpty()) {
             events.remove().run();
         }
         boolean mustSync = isOffline != (core.batch.counter(OFFLINE) != 0);
         core.batch.setCounter(OFFLINE, isOffline ? 1 : 0);
-        core.foreman.beginTurn();
-        if (!submissions.isEmpty() && core.gatekeeper.hasDue()) {
-            // What an edit derives from a sealed transaction has no gate, and must not show before the rest of that.
-            mustSync = true;
-            core.usher.work();
+        if (!submissions.isEmpty()) {
+            // An edit takes what is stable for granted, so all of that must show first.
+            core.show(timeMs);
         }
-        for (int edits = 0;
-                !submissions.isEmpty() && (edits == 0 || (edits < EDITS_PER_TURN && core.foreman.hasTime())); ) {
+        for (int edits = 0; !submissions.isEmpty() && edits < EDITS_PER_TURN; ) {
             Submission next = submissions.remove();
-            commit(next);
+            answers.add(new Ready.Answer(next.request(), commit(next)));
             edits += next.edits().size() + 1;
         }
-        core.recovery.work(wallMs);
+        core.recovery.work();
         core.completion.work();
-        mustSync |= core.gatekeeper.hasDue();
-        core.usher.work();
-        core.show(core.recovery.sweep());
+        core.show(timeMs);
+        if (core.recovery.isRecovering()) {
+            core.show(core.recovery.rowsToShow());
+            mustSync |= !core.recovery.isRecovering();
+        }
         List<Step> shown = core.takeSteps();
         List<Ready.Frame> frames = new ArrayList<>();
         mustSync = core.recovery.flush(
                 mustSync || !shown.isEmpty(),
                 (neighbour, connection, frame) -> frames.add(new Ready.Frame(neighbour, connection, frame)));
-        core.rows.save();
+        core.rows.trim();
         core.batch.commit();
-        long sleepMs = submissions.isEmpty() && !core.recovery.isDue() && !core.foreman.isDue()
-                ? Math.clamp(
-                        Math.min(core.completion.wakeAtMs(), core.usher.wakeAtMs()) - (nowMs - startMs),
-                        0,
-                        LONGEST_SLEEP_MS)
+        long sleepMs = submissions.isEmpty() && !core.recovery.isDue()
+                ? Math.clamp(core.completion.wakeAtMs() - timeMs, 0, LONGEST_SLEEP_MS)
                 : 0;
-        Ready ready = new Ready(mustSync, shown, List.copyOf(answers), frames, core.foreman.endTurn(), nowMs + sleepMs);
+        Ready ready = new Ready(mustSync, shown, List.copyOf(answers), frames, nowMs + sleepMs);
         answers.clear();
         return ready;
     }
 
-    /** Says how long the last turn took. A peer that is slow itself is more patient with its neighbours. */
-    public void took(long ms) {
-        core.completion.noteTurn(ms);
+    /** Whether a transaction has had its turn here: it shows, or a constraint holds it. */
+    public boolean shows(Stamp transaction) {
+        return transaction.origin() == Ids.of(self) ? core.log.find(transaction.clock()) != null : core.visibility.hasShown(transaction);
+    }
+
+    /** Whether all that it shows is complete, so that its tables are just the meaning of those transactions. */
+    public boolean isExact() {
+        return !core.recovery.isRecovering() && core.visibility.isComplete(new Stamp(core.log.last(), Ids.of(self))) && core.visibility.isExact();
     }
 
     public Status status() {
@@ -206,8 +199,6 @@ public final class Engine {
                 core.recovery.onOneDisk(),
                 submissions.isEmpty()
                         && events.isEmpty()
-                        && core.foreman.isIdle()
-                        && core.usher.isIdle()
                         && core.completion.isIdle()
                         && core.recovery.isIdle(),
                 core.completion.activity() + core.recovery.activity() + core.steps.last(),
@@ -274,29 +265,25 @@ public final class Engine {
         return page;
     }
 
-    private void commit(Submission next) {
-        unanswered.add(next.request());
-        if (core.recovery.isRecovering()) {
-            turnAway(next.request());
-        } else {
-            core.commit(next.id(), next.edits(), () -> wallMs, outcome -> answer(next.request(), outcome));
-        }
+    private void setTime(long timeMs, long timeOfDayMs) {
+        this.timeMs = timeMs;
+        wallMs = timeOfDayMs;
+        core.completion.setTime(timeMs);
+        core.recovery.setTime(wallMs);
     }
 
-    private void turnAway(long request) {
-        answer(request, new Outcome.Unavailable("recovering", self + " is recovering its data"));
-    }
-
-    private void answer(long request, Outcome outcome) {
-        unanswered.remove(request);
-        answers.add(new Ready.Answer(request, outcome));
+    private Outcome commit(Submission next) {
+        return core.recovery.isRecovering()
+                ? new Outcome.Unavailable("recovering", self + " is recovering its data")
+                : core.commit(next.id(), next.edits(), wallMs);
     }
 
     private void startOver() {
-        List.copyOf(unanswered).forEach(this::turnAway);
+        core.rows.save();
         core.batch.commit();
         session++;
         core = open(true);
+        setTime(timeMs, wallMs);
         announced.forEach(core.recovery::connected);
     }
 

@@ -34,8 +34,7 @@ public final class Inquiry {
         if (hold != null || isOwn) {
             return new Receipt(hold == null ? Receipt.State.SHOWN : Receipt.State.HELD, hold);
         }
-        if (!core.gatekeeper.hasBeenShown(transaction)
-                || core.gatekeeper.gates().docket().hides(transaction)) {
+        if (!core.visibility.hasShown(transaction)) {
             return new Receipt(Receipt.State.NOT_YET, null);
         }
         return new Receipt(rows().isEmpty() ? Receipt.State.UNAFFECTED : Receipt.State.SHOWN, null);
@@ -43,7 +42,7 @@ public final class Inquiry {
 
     /** The rows that it has reached here, whether it shows or breaks a constraint. */
     public List<RowId> rows() {
-        return core.admission.rowsOf(transaction);
+        return core.admission.affectedBy(core.admission.rowsOf(transaction));
     }
 
     /** The hold on another transaction that keeps one of its values in these rows from showing, since they need both. */

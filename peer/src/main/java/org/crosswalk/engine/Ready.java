@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * the steps are published, the answers given and the frames sent. Turns are carried out in order, but the engine may
  * take its next turn meanwhile.
  *
- * @param job to be started at once
  * @param wakeAtMs when the next turn is due if no input comes before
  */
 public record Ready(
@@ -18,7 +17,6 @@ public record Ready(
         List<Step> steps,
         List<Answer> answers,
         List<Frame> frames,
-        @Nullable Job job,
         long wakeAtMs) {
     public record Answer(long request, Outcome outcome) {}
 

@@ -47,12 +47,9 @@ final class Steps {
         return batch.counter(LAST);
     }
 
-    Step add(Showing showing) {
-        List<String> transactions = showing.transactions().stream()
-                .sorted()
-                .map(stamp -> stamp.name(catalogue))
-                .toList();
-        Step step = new Step(batch.count(LAST, 1), transactions, showing.changes());
+    Step add(SortedSet<Stamp> shown, List<Step.Change> changes) {
+        List<String> transactions = shown.stream().map(stamp -> stamp.name(catalogue)).toList();
+        Step step = new Step(batch.count(LAST, 1), transactions, changes);
         Encoder out = new Encoder();
         out.list(transactions, out::text).list(step.changes(), change -> {
             List<Value> row = change.row();

@@ -60,7 +60,10 @@ final class Cuts {
         for (int i = 0; i < cutting.size(); ) {
             Marker first = cutting.get(i);
             Stamp[] needs = work.with(new Stamp[] {first.at()});
-            work.add(keeper, new End(token, Time.of(first.at()), 0, first.at(), first.edit(), needs));
+            End end = new End(token, Time.of(first.at()), 0, first.at(), first.edit(), needs);
+            work.add(keeper, end);
+            // What has been overridden never shows, whatever comes of the transactions that bring it.
+            end.state = first.at().equals(work.carrier) && !work.isReturn ? end.state : end.state == End.VISIBLE ? End.VISIBLE : End.EARLY;
             Stamp lifted = first.at();
             for (; i < cutting.size() && !lifted.isBefore(cutting.get(i).at()); i++) {
                 lifted = lifted.max(cutting.get(i).liftedAt(row.markers));

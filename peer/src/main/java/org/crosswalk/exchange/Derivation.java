@@ -144,6 +144,15 @@ public final class Derivation {
         return is(LOGGED);
     }
 
+    public boolean isPlaced() {
+        return spelt != null;
+    }
+
+    /** Whether it is a binding that a neighbour could send for this alias. Each is lower than what it binds, so no chain is a loop. */
+    public boolean mayBind(RowId alias) {
+        return (fact.column() == Fact.BINDING || fact.column() == Following.FOLLOWED) && Policy.lower(value, alias.key().getFirst()) < 0;
+    }
+
     /** Whether it is of the row that keeps it, and spelt there. */
     public boolean isAtHome() {
         return parent == null && spelt == null;

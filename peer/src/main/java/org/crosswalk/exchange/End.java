@@ -44,6 +44,10 @@ public final class End {
         return new End(token, time, version, from, edit, otherNeeds);
     }
 
+    public long token() {
+        return token;
+    }
+
     public long edit() {
         return edit;
     }

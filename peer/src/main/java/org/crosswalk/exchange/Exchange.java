@@ -16,8 +16,9 @@ public final class Exchange {
      *
      * @param outgoing by the id of the neighbour
      * @param arrivals the rows that have something new for the reader
+     * @param earlier the earlier transactions of the carrier's origin that those need
      */
-    public record Result(Map<Integer, List<Delivery>> outgoing, Set<Reliance> reliances, List<RowId> arrivals) {}
+    public record Result(Map<Integer, List<Delivery>> outgoing, Set<Reliance> reliances, List<RowId> arrivals, Set<Stamp> earlier) {}
 
     private final Parts parts;
     private final Rows rows;
@@ -175,7 +176,7 @@ public final class Exchange {
         work.close();
         count = work.count();
         Map<Integer, List<Delivery>> outgoing = work.mail.takeAll();
-        return new Result(isMuted ? Map.of() : outgoing, work.reliances, arrivals);
+        return new Result(isMuted ? Map.of() : outgoing, work.reliances, arrivals, work.earlier);
     }
 
     private void settle(Work work) {

@@ -33,6 +33,9 @@ public final class Index {
                 int column = key.columns().getFirst();
                 Relation parent = catalogue.relation(self, key.parent());
                 columnsOf(table).set(column);
+                if (!key.parentColumns().equals(parent.table().key())) {
+                    columnsOf(parent).set(key.parentColumns().getFirst());
+                }
                 if (key.columns().size() == 1 && key.parentColumns().equals(parent.table().key()) && table.keyPosition(column) >= 0) {
                     children.computeIfAbsent(parent.id(), _ -> new ArrayList<>()).add(new Column(table, column));
                 }

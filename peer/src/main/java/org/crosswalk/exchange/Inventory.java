@@ -36,8 +36,8 @@ public final class Inventory {
     }
 
     /** The scouts that have gone to every peer. */
-    public List<Delivery> renamed() {
-        return scouts.renamed();
+    public Exchange.Result renamed(int neighbour) {
+        return new Exchange.Result(Map.of(neighbour, scouts.renamed()), Set.of(), List.of(), Set.of());
     }
 
     /** Ends, as if they had never been, the chosen derivations in these rows. */

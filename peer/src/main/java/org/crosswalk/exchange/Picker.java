@@ -109,6 +109,7 @@ final class Picker {
         // The reader goes by the derivations that are at home alone.
         next.state |= !next.isAtHome() ? Derivation.VISIBLE : work.isReturn ? Derivation.RETURNED : 0;
         row.derivations.add(next);
+        work.note(next.needs);
         work.arrived(row);
     }
 

@@ -92,7 +92,7 @@ public final class Policy {
         return order != 0 ? order : Values.compare(a, b);
     }
 
-    static boolean isLinked(Value value) {
+    public static boolean isLinked(Value value) {
         return value instanceof Value.Placeholder placeholder && Names.Sort.of(placeholder) == Names.Sort.LINKED;
     }
 

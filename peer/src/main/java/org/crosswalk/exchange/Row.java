@@ -88,6 +88,13 @@ public final class Row {
         return death(derivation).equals(Time.NEVER);
     }
 
+    /** Whether it is there after a transaction, or only this peer's own cut keeps it from being so. */
+    public boolean outlives(Derivation derivation, Stamp transaction) {
+        List<End> others = endsOf(derivation).stream().filter(end -> end.token != derivation.token).toList();
+        Stamp death = End.death(others).stamp();
+        return transaction.isBefore(death) && derivation.bornIn().isBefore(death);
+    }
+
     public boolean isEndedBy(Derivation derivation, End end) {
         return derivation.restsOn(end.token);
     }

@@ -28,6 +28,8 @@ final class Work {
     final List<Change> stirred = new ArrayList<>();
     final Set<Exchange.Reliance> reliances = new LinkedHashSet<>(2);
 
+    final Set<Stamp> earlier = new LinkedHashSet<>(2);
+
     private final Rows rows;
     private long count;
 
@@ -58,6 +60,15 @@ final class Work {
         for (Stamp other : others) {
             if (!other.equals(carrier) && !marks.isStable(other)) {
                 reliances.add(new Exchange.Reliance(other, row));
+            }
+        }
+    }
+
+    /** Takes note of what an item for the reader needs. */
+    void note(Stamp[] others) {
+        for (Stamp other : others) {
+            if (other.origin() == carrier.origin() && other.clock() < carrier.clock() && !marks.isStable(other)) {
+                earlier.add(other);
             }
         }
     }
@@ -103,6 +114,7 @@ final class Work {
             }
         }
         end.state = row.id.kind() == RowId.Kind.HOLDER ? End.VISIBLE : isReturn ? End.RETURNED : 0;
+        note(end.needs);
         end.addedAt = next();
         row.ends = Row.plus(row.ends, end);
         arrived(row);

@@ -11,7 +11,7 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.protocol.Edit;
 
 /** Makes a transaction of a client's edits. */
-public record Author(String self, Exchange.Parts parts, Tables tables, Admission admission) {
+public record Author(String self, Exchange.Parts parts, Tables tables, Admission admission, Runs runs) {
     /** Runs a transaction at this peer. It may change nothing but the rows and the batch. */
     public interface Stage {
         Admission.Result run(Transaction transaction);
@@ -35,11 +35,15 @@ public record Author(String self, Exchange.Parts parts, Tables tables, Admission
             editor.apply(parts.catalogue().relation(self, ofRow.table().name()), ofRow);
         }
         editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor.overlay));
-        List<Transaction.Write> writes = new ArrayList<>();
-        editor.drafts.forEach((row, draft) ->
-                writes.add(new Transaction.Write(row, draft.entries(stamp, admission.inspect(row), parts.policy()))));
-        editor.bindings.forEach((placeholder, value) -> writes.add(new Transaction.Write(
-                RowId.alias(placeholder), List.of(Entry.own(0, Entry.Kind.VALUE, value, stamp, false)))));
-        return rehearsal.apply(new Transaction(stamp, writes), editor.drafts);
+        Map<RowId, List<Entry>> entries = new LinkedHashMap<>();
+        runs.begin();
+        editor.drafts.forEach((row, draft) -> draft.addEntries(row, stamp, admission.inspect(row), parts.policy(), runs, entries));
+        editor.bindings.forEach((placeholder, value) ->
+                Draft.add(entries, RowId.alias(placeholder), Entry.of(Fact.BINDING, Entry.Kind.VALUE, value, stamp)));
+        List<Transaction.Write> writes = new ArrayList<>(entries.size());
+        entries.forEach((row, ofRow) -> writes.add(new Transaction.Write(row, ofRow)));
+        Transaction applied = rehearsal.apply(new Transaction(stamp, writes), editor.drafts);
+        runs.keep();
+        return applied;
     }
 }

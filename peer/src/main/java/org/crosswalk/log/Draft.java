@@ -1,20 +1,5 @@
 package org.crosswalk.log;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
-import org.crosswalk.admission.Inspection;
-import org.crosswalk.exchange.Candidate;
-import org.crosswalk.exchange.Entry;
-import org.crosswalk.exchange.Policy;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.plan.Names;
-import org.crosswalk.plan.Relation;
-import org.crosswalk.value.Value;
-import org.jspecify.annotations.Nullable;
-
 /** The net effect of a local transaction on one row. */
 final class Draft {
     final Relation relation;
@@ -25,6 +10,7 @@ final class Draft {
 
     /** The row was inserted, perhaps in place of one that was deleted. */
     boolean isInserted;
+
     /** The columns that were given a value. The others of an inserted row have their default. */
     final BitSet written = new BitSet();
 
@@ -44,59 +30,81 @@ final class Draft {
     List<Integer> spoilt(@Nullable List<Value> shown) {
         List<Value> row = after;
         if (row == null || shown == null) {
-            boolean isSpoilt = row == null
-                    ? shown != null
-                    : isNamed && relation.keyOf(row).stream().noneMatch(Names::isBindable);
+            boolean isSpoilt = row == null ? shown != null : isNamed && relation.keyOf(row).stream().noneMatch(Names::isBindable);
             return isSpoilt ? List.of(Relation.EXISTS) : List.of();
         }
-        return written.stream()
-                .filter(column -> !row.get(column).equals(shown.get(column)))
-                .filter(column -> row.get(column).isReal() || (clears(column) && before != null))
-                .boxed()
-                .toList();
+        return row.equals(shown)
+                ? List.of()
+                : written.stream()
+                        .filter(column -> !row.get(column).equals(shown.get(column)))
+                        .filter(column -> row.get(column).isReal() || (clears(column) && before != null))
+                        .boxed()
+                        .toList();
     }
 
     boolean clears(int column) {
         return after != null && column != Relation.EXISTS && after.get(column) instanceof Value.Null;
     }
 
-    /** The entries that the transaction logs for this row, given what its author could see there. */
-    List<Entry> entries(Stamp stamp, Inspection visible, Policy policy) {
-        if (after != null && !isInserted && visible.awaitsOwnDelete()) {
+    /** Adds the entries that the transaction logs for this row, given what its author could see there, to the rows that they go to. */
+    void addEntries(RowId id, Stamp stamp, Inspection visible, Policy policy, Runs runs, Map<RowId, List<Entry>> entries) {
+        List<Value> row = after;
+        if (row != null && before != null && !isInserted && visible.awaitsOwnDelete()) {
             // Or else the earlier delete would take the edited row with it when its hold lifts.
             isInserted = true;
-            written.set(0, after.size());
+            written.set(0, row.size());
         }
-        Set<Entry> entries = new LinkedHashSet<>();
-        List<Value> row = after;
-        boolean isOwnRow = isInserted;
-        for (Candidate candidate : before == null && row == null ? List.<Candidate>of() : visible.seen()) {
-            Entry entry = candidate.entry();
-            boolean isExistence = entry.column() == Relation.EXISTS;
-            boolean isOwn = candidate.isEnteredHere();
+        List<Spell> seen = before == null && row == null ? List.of() : visible.seen();
+        Spell existence = visible.shown(Relation.EXISTS);
+        Stamp latest = Stamp.FIRST;
+        for (Spell spell : seen) {
+            latest = latest.max(spell.fact().source());
+            existence = spell.column() == Relation.EXISTS && spell.isEnteredHere() ? spell : existence;
+        }
+        boolean isOwnRow = existence != null && existence.isEnteredHere();
+        BitSet overridden = new BitSet();
+        for (Spell spell : seen) {
+            // The rows that an own id has drawn here go back to their placeholder when that id is deleted.
+            boolean leaves = row == null && existence != null && isOwnRow && existence.spelt().equals(id) && !spell.spelt().equals(id);
+            if (!leaves && overrides(spell, row)) {
+                boolean isRemote = !policy.isOwn(spell.fact().source());
+                boolean erases = spell.column() == Relation.EXISTS ? row == null : !isInserted && clears(spell.column());
+                add(entries, spell.spelt(), Entry.ending(spell.fact(), erases && policy.mayErase() && isRemote));
+                overridden.set(spell.column() + 1, overridden.get(spell.column() + 1) || isRemote);
+            }
+        }
+        if (row == null) {
+            return;
+        }
+        RowId home = isInserted || existence == null ? id : existence.spelt();
+        boolean isPatch = !isInserted && !isOwnRow;
+        for (int column = isInserted ? Relation.EXISTS : 0; column < row.size(); column++) {
+            boolean isExistence = column == Relation.EXISTS;
+            boolean isGiven = isExistence || written.get(column);
+            if (isExistence || ((isGiven || isInserted) && relation.keyPosition(column) < 0 && !clears(column))) {
+                Stamp reference = isPatch ? latest : runs.since(relation, column, id, row, overridden.get(column + 1), stamp);
+                boolean replaces = !isInserted && before != null && before.get(column).isReal();
+                Entry.Kind kind = isGiven ? Entry.Kind.VALUE : Entry.Kind.DEFAULT;
+                add(entries, home, new Entry(column, kind, isExistence ? Entry.TRUE : row.get(column), reference, isPatch, replaces));
+            }
+        }
+    }
+
+    private boolean overrides(Spell spell, @Nullable List<Value> row) {
+        int column = spell.column();
+        if (row == null) {
             // A deleted row keeps its derived cells, which a travelling delete needs to find its way.
-            boolean ends =
-                    row == null ? isExistence || isOwn : isInserted || (!isExistence && written.get(entry.column()));
-            boolean erases = isExistence
-                    ? row == null
-                    : row != null && !isInserted && row.get(entry.column()) instanceof Value.Null;
-            if (ends) {
-                entries.add(entry.endedBy(stamp, erases && policy.mayErase() && !policy.isOwn(entry.source())));
-            }
-            isOwnRow |= isExistence && isOwn;
+            return column == Relation.EXISTS || spell.isEnteredHere();
         }
-        if (row != null && isInserted) {
-            entries.add(Entry.own(Relation.EXISTS, Entry.Kind.VALUE, Entry.TRUE, stamp, false));
+        // A real value beats a linked placeholder anyway, and binds it if that stays.
+        boolean binds = column != Relation.EXISTS && written.get(column) && row.get(column).isReal() && Policy.isLinked(spell.fact().value()) && !spell.isEnteredHere();
+        return !binds && (isInserted || (column != Relation.EXISTS && written.get(column)));
+    }
+
+    static void add(Map<RowId, List<Entry>> entries, RowId row, Entry entry) {
+        List<Entry> ofRow = entries.computeIfAbsent(row, _ -> new ArrayList<>());
+        if (!entry.isMarker() || !ofRow.contains(entry)) {
+            ofRow.add(entry);
         }
-        for (int column = 0; row != null && column < row.size(); column++) {
-            boolean isGiven = written.get(column);
-            if ((isGiven || isInserted)
-                    && relation.keyPosition(column) < 0
-                    && !(row.get(column) instanceof Value.Null)) {
-                entries.add(Entry.own(
-                        column, isGiven ? Entry.Kind.VALUE : Entry.Kind.DEFAULT, row.get(column), stamp, !isOwnRow));
-            }
-        }
-        return new ArrayList<>(entries);
     }
 }

@@ -63,7 +63,8 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
                 Inspection shown = admission.inspect(row);
                 // What was held could not be seen, so it is not overridden.
                 if (lifted.stream().noneMatch(shown::isChangedBy)) {
-                    markers.put(row, overriding(row, draft, spoilt, shown, transaction.stamp()));
+                    overridden(row, draft, spoilt, shown, transaction.stamp())
+                            .forEach(spell -> Draft.add(markers, spell.spelt(), Entry.ending(spell.fact(), false)));
                 }
             }
         });
@@ -74,7 +75,7 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
         return amended.equals(transaction) ? null : amended;
     }
 
-    private List<Entry> overriding(RowId row, Draft draft, List<Integer> columns, Inspection shown, Stamp stamp) {
+    private List<Spell> overridden(RowId row, Draft draft, List<Integer> columns, Inspection shown, Stamp stamp) {
         if (tables.get(row) == null) {
             throw new RefusedException(
                     "missing_row",
@@ -82,10 +83,8 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
                             + " would be gone, since the same transaction takes away what it is derived from");
         }
         return shown.seen().stream()
-                .map(Candidate::entry)
-                .filter(entry -> columns.contains(entry.column()))
-                .filter(entry -> !entry.source().equals(stamp) || draft.clears(entry.column()))
-                .map(entry -> entry.endedBy(stamp, false))
+                .filter(spell -> columns.contains(spell.column()))
+                .filter(spell -> !spell.fact().source().equals(stamp) || draft.clears(spell.column()))
                 .toList();
     }
 }

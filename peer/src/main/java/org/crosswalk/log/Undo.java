@@ -1,24 +1,5 @@
 package org.crosswalk.log;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.crosswalk.admission.Admission;
-import org.crosswalk.admission.Violation;
-import org.crosswalk.exchange.Entry;
-import org.crosswalk.exchange.Exchange;
-import org.crosswalk.exchange.RowId;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.network.Table;
-import org.crosswalk.network.Trust;
-import org.crosswalk.plan.Names;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Hold;
-
 /** Takes back a logged transaction: its values end, and what it overrode or deleted counts again. */
 record Undo(String self, Exchange.Parts parts, Admission admission) {
     static final String REFUSED = "cannot_undo";
@@ -29,18 +10,17 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
         List<Transaction.Write> writes = new ArrayList<>();
         for (Transaction.Write write : undone.writes()) {
             if (isChosen(edit, write.row()) && !write.entries().isEmpty() && !isUndone(write.row(), undone.stamp())) {
-                write.entries().forEach(entry -> requireUndoable(write.row(), entry, edit.transaction()));
+                write.entries().forEach(entry -> requireUndoable(entry, edit.transaction()));
                 writes.add(new Transaction.Write(
                         write.row(),
                         write.entries().stream()
-                                .map(entry -> entry.undoneBy(stamp))
+                                .map(entry -> Entry.of(entry.column(), Entry.Kind.UNDO, Value.NULL, undone.stamp()))
                                 .distinct()
                                 .toList()));
             }
         }
         if (writes.isEmpty()) {
-            throw refusal(
-                    edit.transaction() + " has left nothing to undo" + (edit.table() == null ? "" : " in that row"));
+            throw refusal(edit.transaction() + " has left nothing to undo" + (edit.table() == null ? "" : " in that row"));
         }
         return rehearsal.apply(new Transaction(stamp, writes), (_, run) -> {
             run.newlyHeld().forEach(held -> refuseFor(requireNonNull(admission.holdOn(held)), held.equals(stamp)));
@@ -67,36 +47,19 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
             return true;
         }
         RowId chosen = RowId.of(parts.catalogue().relation(self, table.name()), edit.key());
-        if (logged.owner() != chosen.owner() || logged.key().stream().noneMatch(Names::isBindable)) {
-            return logged.equals(chosen);
-        }
-        Set<Long> witness = parts.rows().get(chosen).adverts().stream()
-                .filter(advert -> advert.entry().isMarker() || advert.route().isEmpty())
-                .flatMap(advert -> advert.witness().stream())
-                .collect(Collectors.toSet());
-        return parts.rows()
-                .get(logged.as(RowId.Kind.STAGED))
-                .passedInto(witness)
-                .findAny()
-                .isPresent();
+        return logged.equals(chosen) || parts.rows().get(logged).places().stream().anyMatch(place -> place.equals(chosen) || (!logged.isOfTable() && chosen.key().equals(place.key())));
     }
 
     private boolean isUndone(RowId row, Stamp transaction) {
-        return Stream.of(row, row.as(RowId.Kind.STAGED))
-                .flatMap(id -> parts.rows().get(id).adverts().stream())
-                .anyMatch(advert -> advert.entry().kind() == Entry.Kind.UNDO
-                        && advert.entry().target().equals(transaction));
+        return parts.rows().get(row).markers().stream().anyMatch(marker -> marker.isUndo() && marker.target().equals(transaction));
     }
 
-    private void requireUndoable(RowId row, Entry entry, String id) {
+    private void requireUndoable(Entry entry, String id) {
         if (entry.kind() == Entry.Kind.UNDO) {
             throw refusal(id + " is an undo itself; make the edit again instead");
         }
-        if (row.kind() == RowId.Kind.ALIAS) {
-            throw refusal(id + " gave a placeholder in a key its value; change that key instead");
-        }
         if (entry.kind() == Entry.Kind.ERASE) {
-            String origin = parts.catalogue().peer(entry.target().origin());
+            String origin = parts.catalogue().peer(entry.reference().origin());
             Trust trust = parts.catalogue().network().peer(origin).trust();
             if (Stream.concat(Stream.of(trust.general()), trust.tables().values().stream())
                     .anyMatch(rules -> rules.acceptDeletes().contains(self))) {

@@ -39,7 +39,7 @@ final class Widths {
                 Value value = columns.get(column).defaultValue();
                 for (Transaction.Write write : transaction.writes()) {
                     if (write.row().owner() == table.id() && !(value instanceof Value.Null)) {
-                        add(write.entries(), column, value);
+                        add(write.entries(), column, value, transaction.stamp());
                     }
                 }
             }
@@ -47,10 +47,12 @@ final class Widths {
     }
 
     /** The default begins and ends with each existence of the row that was entered here. */
-    private static void add(List<Entry> entries, int column, Value value) {
+    private static void add(List<Entry> entries, int column, Value value, Stamp transaction) {
         for (Entry entry : List.copyOf(entries)) {
-            if (entry.bringsDefaults()) {
-                entries.add(entry.asDefault(column, value));
+            if (entry.column() == Relation.EXISTS && !entry.isMarker()) {
+                entries.add(Entry.of(column, Entry.Kind.DEFAULT, value, transaction));
+            } else if (entry.column() == Relation.EXISTS && entry.reference().origin() == transaction.origin()) {
+                entries.add(Entry.of(column, entry.kind(), Value.NULL, entry.reference()));
             }
         }
     }

@@ -16,30 +16,21 @@ final class Neighbour {
     enum Fact {
         SEEN_RUN(Reset.KEPT),
         SEEN_TURN(Reset.KEPT),
-        /** Names the latest time that it has asked for an inventory of all its tables, and that this peer has. */
-        HAS_ASKED(Reset.KEPT),
-        ASKED(""),
-        /** The message that ends its latest inventory. */
-        INVENTORY_ENDS_AT(""),
         /** It has not been there since this peer's definition changed. */
         IS_BEHIND(""),
-        IS_RECOVERING(""),
         /** Its latest recovery that this peer has begun to supply. */
         LIFE(""),
-        /** The last message of that supply, once it is all queued. */
-        SUPPLIED_UP_TO(""),
+        IS_OWED_SUPPLY(""),
+        /** The repair under which it has given all its rows since then. */
+        GIVEN(""),
         /** How many own transactions it may have lost, and the clock up to which it has them again. */
         REFILL_LEFT(""),
         REFILLED(""),
         // The rest is about this peer's own recovery.
         HAS_GREETED(""),
-        /** The last message of its supply, once that is known. */
-        SUPPLY_ENDS_AT(""),
         HAS_SUPPLIED(""),
-        /** It was gathering too, so it was not muted. */
-        IS_FELLOW(""),
-        /** The message that told it to take back the old adverts. */
-        RETRACTION("");
+        /** It was gathering too, so its rows come only later. */
+        IS_FELLOW("");
 
         private final String prefix;
 
@@ -55,7 +46,7 @@ final class Neighbour {
     final String name;
     final int id;
     final boolean isLaptop;
-    final Port port;
+    final Link link;
     final Fragments fragments = new Fragments();
     private final Batch batch;
     private final Map<Fact, String> counters = new EnumMap<>(Fact.class);
@@ -63,8 +54,8 @@ final class Neighbour {
     @Nullable
     Session session;
 
-    Neighbour(Peer peer, Port port, Batch batch) {
-        this.port = port;
+    Neighbour(Peer peer, Link link, Batch batch) {
+        this.link = link;
         this.batch = batch;
         name = peer.name();
         id = Ids.of(name);
@@ -72,7 +63,6 @@ final class Neighbour {
         for (Fact fact : Fact.values()) {
             counters.put(fact, fact.counter(id));
         }
-        port.setRecovering(is(Fact.IS_RECOVERING));
     }
 
     long get(Fact fact) {
@@ -87,11 +77,6 @@ final class Neighbour {
         batch.setCounter(requireNonNull(counters.get(fact)), value);
     }
 
-    void setRecovering(boolean isRecovering) {
-        set(Fact.IS_RECOVERING, isRecovering ? 1 : 0);
-        port.setRecovering(isRecovering);
-    }
-
     Version seen() {
         return new Version(get(Fact.SEEN_RUN), get(Fact.SEEN_TURN));
     }
@@ -102,8 +87,4 @@ final class Neighbour {
         return session != null && session.isOpen ? session : null;
     }
 
-    /** What it has last said of its progress on an open connection. */
-    Hello.@Nullable Progress progress() {
-        return session != null && session.isOpen && session.heard != null ? session.heard.progress() : null;
-    }
 }

@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.completion.Completion;
@@ -33,7 +33,6 @@ public final class Recovery {
             Exchange.Parts shared,
             Exchange exchange,
             Completion completion,
-            Gatekeeper gatekeeper,
             Log log,
             Admission admission) {}
 
@@ -61,19 +60,13 @@ public final class Recovery {
     private final long definition;
     private final Batch batch;
     private final Log log;
-    private final Seals seals;
     private final Completion completion;
     private final Map<String, Neighbour> neighbours = new LinkedHashMap<>();
     private final Lineage lineage;
     private final Depositor depositor;
-    private final Gatekeeper gatekeeper;
-    private final Excuses excuses;
-    private final Keepers keepers;
     private final Errands errands;
     private final Supply supply;
-    private final Revision revision;
     private final Rebuild rebuild;
-    private final Curtain curtain;
     private final Escort escort = new Deposits();
     private boolean mustSync = true;
 
@@ -81,31 +74,24 @@ public final class Recovery {
     private boolean hasForgotten;
 
     private long activity;
+    private long wallMs;
 
     public Recovery(Start start, Parts parts) {
         this.start = start;
         log = parts.log();
-        seals = parts.shared().seals();
         completion = parts.completion();
         batch = parts.shared().batch();
         Network network = parts.shared().catalogue().network();
         definition = requireNonNull(Definition.stored(batch)).fingerprint();
         for (String name : network.neighbours(start.name())) {
-            neighbours.put(name, new Neighbour(network.peer(name), completion.port(name), batch));
+            neighbours.put(name, new Neighbour(network.peer(name), completion.link(name), batch));
         }
-        curtain = new Curtain(batch, neighbours.values());
         lineage = new Lineage(batch, start.nonce());
         Vault vault = new Vault(start.peerKey(), start.nonce());
         depositor = new Depositor(batch, log, vault, neighbours.values());
-        Replay replay = new Replay(batch, log, parts.exchange(), depositor);
-        Resending resending = new Resending(parts);
-        gatekeeper = parts.gatekeeper();
-        excuses = new Excuses(batch);
-        keepers = new Keepers(Ids.of(start.name()), excuses, completion, neighbours.values());
-        errands = new Errands(parts.exchange(), vault, replay, excuses, Ids.of(start.name()));
-        supply = new Supply(batch, Ids.of(start.name()), depositor, resending, completion);
-        revision = new Revision(start, parts, neighbours.values());
-        rebuild = new Rebuild(start.name(), parts, neighbours.values(), replay, resending);
+        rebuild = new Rebuild(parts, neighbours.values());
+        errands = new Errands(parts, vault, depositor, rebuild);
+        supply = new Supply(parts, depositor, () -> rebuild.stage() == Stage.GATHERING);
     }
 
     public void connected(String neighbour, long connection) {
@@ -134,24 +120,21 @@ public final class Recovery {
         }
         checkArgument(frame[0] == Envelope.KIND);
         Envelope envelope = Envelope.read(in);
-        LongSupplier rest = in.hasMore() ? completion.read(name, in, escort) : () -> 0;
+        Consumer<LongConsumer> rest = in.hasMore() ? completion.read(name, in, escort) : _ -> {};
         return current -> {
-            if (current.hasForgotten) {
-                return false;
-            }
             if (envelope.session() == current.start.session()) {
                 take(neighbour(name), envelope, rest);
             }
-            return true;
+            return !current.hasForgotten;
         };
     }
 
     public boolean isRecovering() {
-        return isRebuilding() || curtain.isDown();
+        return rebuild.stage() != Stage.READY;
     }
 
     public List<String> waitingFor() {
-        return isRebuilding() ? rebuild.waitingFor() : names(curtain.awaited()::contains);
+        return isRecovering() ? rebuild.waitingFor() : List.of();
     }
 
     public String definition() {
@@ -169,7 +152,7 @@ public final class Recovery {
     }
 
     public boolean isChanging() {
-        return revision.isUnderWay();
+        return false;
     }
 
     public long onOneDisk() {
@@ -194,16 +177,15 @@ public final class Recovery {
                         .allMatch(session -> session == null || session.unconfirmed.isEmpty());
     }
 
-    public void work(long wallMs) {
-        if (rebuild.work(wallMs)) {
+    /** The time of day of the turn that begins. */
+    public void setTime(long now) {
+        wallMs = now;
+    }
+
+    public void work() {
+        if (rebuild.isDue()) {
+            rebuild.work(wallMs);
             changed();
-        }
-        if (isRevisionDue()) {
-            revision.next(wallMs);
-            changed();
-        }
-        if (!isRecovering()) {
-            excuses.prune(wallMs, seals);
         }
         for (Neighbour neighbour : neighbours.values()) {
             if (neighbour.session != null && !neighbour.session.isOpen) {
@@ -216,23 +198,17 @@ public final class Recovery {
         }
     }
 
-    /** The next of the rows that a recovery has brought back or a change of definition has altered, or null. */
-    public Gates.@Nullable Opening sweep() {
-        if (!isRebuilding()
-                && !gatekeeper.hasDue()
-                && curtain.raise(completion, () -> gatekeeper.hasCaughtUp(rebuild.repair()))) {
-            changed();
-        }
-        return isRebuilding() ? rebuild.sweep() : revision.open();
+    /** The next of the rows that a recovery has brought back. */
+    public List<Row> rowsToShow() {
+        return rebuild.rowsToShow();
     }
 
     /** Sends what is due, and returns whether the turn's writes must be durable before that leaves. */
     public boolean flush(boolean isSynced, Wire wire) {
-        keepers.leave(gatekeeper.takeExcused());
         mustSync |= completion.flush(
                 log.clock(),
                 escort,
-                (name, frame) -> requireNonNull(neighbour(name).open()).frames.add(frame.toBytes()));
+                (name, frame) -> requireNonNull(neighbour(name).open()).frames.add(frame));
         if (rebuild.stage() != Stage.GATHERING) {
             depositor.offerTheRest();
         }
@@ -246,7 +222,7 @@ public final class Recovery {
             if (session != null) {
                 Consumer<byte[]> send = frame -> wire.send(neighbour.name, session.connection, frame);
                 greet(neighbour, session, send);
-                wrap(neighbour, session, frame -> Fragments.cut(frame, send));
+                wrap(session, frame -> Fragments.cut(frame, send));
             }
         }
         return syncs;
@@ -258,10 +234,11 @@ public final class Recovery {
             connected(neighbour.name, session.connection);
             return hear(neighbour, hello);
         }
+        log.observe(hello.clock());
         if (rebuild.stage() == Stage.GATHERING && !neighbour.is(Fact.HAS_GREETED)) {
             neighbour.set(Fact.HAS_GREETED, 1);
             lineage.forgive(hello.seen());
-            neighbour.port.leapPast(hello.taken());
+            rebuild.greeted(neighbour, hello);
             changed();
         } else if (!lineage.hasHad(hello.seen()) || Reset.isRestored(batch)) {
             return false;
@@ -280,23 +257,18 @@ public final class Recovery {
         if (!session.isOpen) {
             session.isOpen = true;
             neighbour.set(Fact.IS_BEHIND, 0);
-            completion.connected(neighbour.name);
+            completion.connected(neighbour.name, isRecovering());
         }
         Hello.Progress progress = hello.progress();
-        revision.heard(neighbour, progress.request());
-        if (progress.stage() != Stage.READY) {
-            neighbour.setRecovering(true);
-        }
+        neighbour.link.setGathering(progress.stage() == Stage.GATHERING);
+        neighbour.link.setFirstNumber(progress.firstNumber());
         if (progress.stage() == Stage.GATHERING && progress.life() != neighbour.get(Fact.LIFE)) {
             supply.begin(neighbour, progress.life());
-            rebuild.addFellow(neighbour);
-            revision.startedOver(neighbour);
             changed();
         }
-        neighbour.set(Fact.SUPPLY_ENDS_AT, progress.suppliedLife() == rebuild.life() ? progress.suppliedUpTo() : 0);
     }
 
-    private void take(Neighbour neighbour, Envelope envelope, LongSupplier rest) {
+    private void take(Neighbour neighbour, Envelope envelope, Consumer<LongConsumer> rest) {
         Session session = neighbour.open();
         if (session != null) {
             neighbour.set(Fact.SEEN_RUN, requireNonNull(session.heard).run());
@@ -306,21 +278,12 @@ public final class Recovery {
                 depositor.keep(neighbour, session, deposit);
                 changed();
             }
-            log.observe(rest.getAsLong());
-            // Only now, since the seal of its repair comes in the same frame.
-            neighbour.setRecovering(envelope.isRecovering());
-            curtain.heard(neighbour, envelope);
+            rest.accept(log::observe);
         }
     }
 
     private void greet(Neighbour neighbour, Session session, Consumer<byte[]> send) {
-        Hello.Progress progress = new Hello.Progress(
-                rebuild.life(),
-                neighbour.get(Fact.ASKED),
-                rebuild.stage(),
-                rebuild.calm(),
-                neighbour.get(Fact.LIFE),
-                neighbour.get(Fact.SUPPLIED_UP_TO));
+        Hello.Progress progress = rebuild.progress();
         if (!progress.equals(session.told)) {
             session.told = progress;
             send.accept(new Hello(
@@ -328,37 +291,27 @@ public final class Recovery {
                             definition,
                             start.nonce(),
                             neighbour.seen(),
-                            neighbour.port.taken(),
+                            log.clock(),
+ neighbour.link.inventorySeen(),
                             progress)
                     .toBytes());
         }
     }
 
-    private void wrap(Neighbour neighbour, Session session, Consumer<byte[]> send) {
-        boolean isRecovering = isRebuilding();
-        boolean withholds = neighbour.port.isKeptInTheDark();
-        boolean hasNews = !session.deposits.isEmpty()
-                || session.kept != session.keptTold
-                || session.toldRecovering != isRecovering
-                || (session.toldWithholding && !withholds);
+    private void wrap(Session session, Consumer<byte[]> send) {
+        boolean hasNews = !session.deposits.isEmpty() || session.kept != session.keptTold;
         if (session.isOpen && session.frames.isEmpty() && hasNews) {
             session.frames.add(Batch.NOTHING);
         }
         for (byte[] frame : session.frames) {
             long theirs = requireNonNull(session.heard).session();
             send.accept(new Envelope(
-                            theirs, lineage.current().turn(), isRecovering, withholds, session.kept, session.deposits)
+                            theirs, lineage.current().turn(), session.kept, session.deposits)
                     .wrap(frame));
             session.deposits.clear();
             session.keptTold = session.kept;
-            session.toldRecovering = isRecovering;
-            session.toldWithholding = withholds;
         }
         session.frames.clear();
-    }
-
-    private boolean isRebuilding() {
-        return rebuild.stage() != Stage.READY;
     }
 
     private boolean runsOther(Neighbour neighbour, boolean isFormer) {
@@ -373,10 +326,6 @@ public final class Recovery {
                 .filter(test)
                 .map(neighbour -> neighbour.name)
                 .toList();
-    }
-
-    private boolean isRevisionDue() {
-        return !isRebuilding() && revision.isDue();
     }
 
     private void changed() {
@@ -404,13 +353,19 @@ public final class Recovery {
 
         /** The neighbour that brings it may not have heard from this peer since the copy was made. */
         @Override
-        public void cameHome(Stamp own) {
-            hasForgotten |= !isRebuilding() && !own.isRepair() && log.find(own.clock()) == null;
+        public boolean cameHome(Stamp own) {
+            hasForgotten |= !isRecovering() && !own.isRepair() && log.find(own.clock()) == null;
+            return !hasForgotten;
         }
 
         @Override
-        public Errand read(String name, Stamp carrier, byte[] errand) {
-            return errands.read(neighbour(name), carrier, new Decoder(errand));
+        public Stamp drawRepair() {
+            return log.drawRepair(wallMs);
+        }
+
+        @Override
+        public BooleanSupplier read(String name, Stamp carrier, int depth, byte[] errand) {
+            return errands.read(neighbour(name), carrier, depth, new Decoder(errand));
         }
     }
 }

@@ -61,19 +61,11 @@ public final class Reset {
         if (old != null && isRevised) {
             old.requireReadableBy(network.peer(start.name()));
         }
-        Footing footing = old == null || isRevised ? Footing.of(catalogue, start.name()) : null;
         Definition.recall(batch, catalogue);
-        // A recovery that a change has interrupted starts again.
-        if (isOldCopy
-                || (start.hasRunBefore() && Lineage.isBlank(batch))
-                || (isRevised && (isRestored(batch) || Rebuild.stage(batch) != Stage.READY))) {
+        if (isOldCopy || (start.hasRunBefore() && Lineage.isBlank(batch)) || isRevised) {
             batch.setCounter(IS_UNDER_WAY, 1);
-        } else if (old != null && footing != null && batch.counter(IS_UNDER_WAY) == 0) {
-            new Chores(batch).plan(old, Footing.stored(batch), footing, catalogue, start.name());
-            definition.neighbours().forEach(name -> batch.setCounter(Fact.IS_BEHIND.counter(Ids.of(name)), 1));
         }
-        if (footing != null) {
-            footing.store(batch);
+        if (old == null || isRevised) {
             Definition.remember(batch, network);
         }
         if (old != null && !definition.neighbours().containsAll(old.neighbours())) {
@@ -100,7 +92,6 @@ public final class Reset {
             }
         }
         Rebuild.begin(batch, nonce);
-        Rows.startOver(batch, nonce);
         batch.setCounter(IS_UNDER_WAY, 0);
         batch.commit();
     }

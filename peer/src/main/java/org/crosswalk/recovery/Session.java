@@ -19,8 +19,6 @@ final class Session {
 
     Hello.@Nullable Progress told;
     boolean isOpen;
-    boolean toldRecovering = true;
-    boolean toldWithholding;
 
     /** Deposits that leave with this turn. */
     final List<Deposit> deposits = new ArrayList<>();

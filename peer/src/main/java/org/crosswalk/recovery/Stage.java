@@ -3,14 +3,12 @@ package org.crosswalk.recovery;
 /** How far a peer's recovery has come. Stored and sent by position. */
 enum Stage {
     READY,
-    /** It replays its log and takes in what its neighbours send again. It sends nothing, except to others that gather. */
+    /** It takes in its log and all that its neighbours give it, and sends nothing. */
     GATHERING,
-    /** It has all its inputs, and takes back those that are echoes of what it had sent. */
-    SIFTING,
-    /** It sends its neighbours all that follows from them. */
-    RESENDING,
-    /** Its neighbours take back what it had sent before it started over. */
-    RETRACTING;
+    /** It gives each neighbour an inventory of all that follows from them. */
+    SENDING,
+    /** Its neighbours end what it has not given again, and it shows its rows. */
+    SWEEPING;
 
     @SuppressWarnings("EnumOrdinal")
     int code() {

@@ -19,33 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The store as the current turn sees it. The turn's writes reach the store together, at its end. */
 public final class Batch {
-    /** Breaks off work that goes beyond a {@linkplain #restrict restriction}. */
-    public static final class Overstep extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        private final boolean isTooLarge;
-
-        private Overstep(boolean isTooLarge) {
-            super(null, null, false, false);
-            this.isTooLarge = isTooLarge;
-        }
-
-        /** If not, it would have changed a footing. */
-        public boolean isTooLarge() {
-            return isTooLarge;
-        }
-    }
-
     public static final byte[] NOTHING = {};
 
     private static final byte[] DELETED = {};
-    private static final byte COUNTERS = Space.COUNTER.key().toBytes()[0];
 
-    private final Contents contents;
-    /** A branch has none. */
-    private final @Nullable Store store;
-
-    private NavigableMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+    private final Store store;
+    private final NavigableMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
     private final Map<String, Long> counters = new HashMap<>();
     /** Each with the value that it has in the store. */
     private final Map<String, Long> changedCounters = new HashMap<>();
@@ -53,25 +32,14 @@ public final class Batch {
     /** How to take back each change since the first mark, and where in that list each mark stands. */
     private final List<Runnable> undoing = new ArrayList<>();
 
+    private final List<Runnable> keeping = new ArrayList<>();
     private final Deque<Integer> marks = new ArrayDeque<>();
 
-    private long accesses;
-    private long lastAccess = Long.MAX_VALUE;
-    private Branch.@Nullable Footing spared;
-    /** The keys that have changed since a branch was made, while there is one. */
-    private @Nullable List<byte[]> sinceBranch;
-
     public Batch(Store store) {
-        this(store, store);
-    }
-
-    Batch(Contents contents, @Nullable Store store) {
-        this.contents = contents;
         this.store = store;
     }
 
     public byte @Nullable [] get(Encoder key) {
-        access();
         return get(key.toBytes());
     }
 
@@ -91,17 +59,16 @@ public final class Batch {
         write(key, DELETED);
     }
 
-    /** In a branch it may be out of date, without that keeping the branch from being merged. */
     public long counter(String name) {
         return counters.computeIfAbsent(name, _ -> {
-            byte[] value = contents.get(Space.COUNTER.key().text(name).toBytes());
+            byte[] value = store.get(Space.COUNTER.key().text(name).toBytes());
             return value == null ? 0 : new Decoder(value).number();
         });
     }
 
-    /** Whether a look for what this counts can be spared. A branch must look, so that the key is in its footing. */
+    /** Whether a look for what this counts can be spared. */
     public boolean hasNone(String counter) {
-        return store != null && counter(counter) == 0;
+        return counter(counter) == 0;
     }
 
     public void setCounter(String name, long value) {
@@ -132,12 +99,8 @@ public final class Batch {
     public void scan(Encoder prefix, Encoder first, Store.Visitor visitor) {
         byte[] from = first.toBytes();
         byte[] to = after(prefix.toBytes());
-        access();
-        Weave weave = new Weave(from, (key, value) -> {
-            access();
-            return visitor.visit(key, value);
-        });
-        contents.scan(from, to, weave::visitStored);
+        Weave weave = new Weave(from, visitor);
+        store.scan(from, to, weave::visitStored);
         weave.visitWrittenUpTo(to);
     }
 
@@ -153,10 +116,22 @@ public final class Batch {
         }
     }
 
+    /** Does something that cannot be taken back, as soon as the changes so far are kept. */
+    public void onKeep(Runnable action) {
+        if (marks.isEmpty()) {
+            action.run();
+        } else {
+            keeping.add(action);
+            undoing.add(keeping::removeLast);
+        }
+    }
+
     public void keep() {
         marks.pop();
         if (marks.isEmpty()) {
             undoing.clear();
+            keeping.forEach(Runnable::run);
+            keeping.clear();
         }
     }
 
@@ -166,118 +141,28 @@ public final class Batch {
         }
     }
 
-    /** How many keys have been read or written, which measures work without a clock. */
-    public long accesses() {
-        return accesses;
-    }
-
-    /**
-     * Runs work that may make so many accesses, and change nothing in a footing.
-     *
-     * @throws Overstep if it would, with all of it taken back
-     */
-    public <T> T restrict(long mostAccesses, Branch.@Nullable Footing footing, Supplier<T> work) {
-        int depth = marks.size();
-        mark();
-        lastAccess = accesses + mostAccesses;
-        spared = footing;
-        try {
-            T result = work.get();
-            keep();
-            return result;
-        } catch (Overstep e) {
-            while (marks.size() > depth) {
-                undo();
-            }
-            throw e;
-        } finally {
-            lastAccess = Long.MAX_VALUE;
-            spared = null;
-        }
-    }
-
-    /** Branches off what has been committed. There is one branch at a time, which ends with {@link #merge}. */
-    public Branch branch() {
-        sinceBranch = new ArrayList<>();
-        return new Branch(requireNonNull(store).snapshot());
-    }
-
-    /** Takes over the writes of a closed branch, unless its footing has changed. Changes to counters are added up. */
-    public boolean merge(Branch branch) {
-        Batch other = branch.batch();
-        noteChanges();
-        List<byte[]> changed = requireNonNull(sinceBranch);
-        sinceBranch = null;
-        if (changed.stream()
-                .anyMatch(key -> key[0] != COUNTERS && branch.footing().has(key))) {
-            return false;
-        }
-        other.changedCounters.forEach((name, before) -> count(name, other.counter(name) - before));
-        writes.forEach(other.writes::putIfAbsent);
-        writes = other.writes;
-        return true;
-    }
-
-    /** Edits this turn's keys and values in place. The test says whether it has changed the bytes. */
-    public void patch(Predicate<byte[]> edit) {
-        Map<byte[], byte[]> moved = new TreeMap<>(Arrays::compareUnsigned);
-        writes.entrySet().removeIf(write -> {
-            var _ = edit.test(write.getValue());
-            byte[] key = write.getKey().clone();
-            boolean moves = edit.test(key);
-            if (moves) {
-                moved.put(key, write.getValue());
-            }
-            return moves;
-        });
-        writes.putAll(moved);
-    }
-
     public void commit() {
         changedCounters
                 .keySet()
                 .forEach(name -> put(Space.COUNTER.key().text(name), new Encoder().number(counter(name))));
         changedCounters.clear();
         if (!writes.isEmpty()) {
-            noteChanges();
             List<Store.Write> all = new ArrayList<>(writes.size());
             writes.forEach((key, value) -> all.add(new Store.Write(key, unlessDeleted(value))));
-            requireNonNull(store).write(all);
+            store.write(all);
             writes.clear();
         }
     }
 
-    Set<byte[]> writtenKeys() {
-        return writes.keySet();
-    }
-
     private byte @Nullable [] get(byte[] key) {
         byte[] written = writes.get(key);
-        return written == null ? contents.get(key) : unlessDeleted(written);
+        return written == null ? store.get(key) : unlessDeleted(written);
     }
 
     private void write(byte[] key, byte[] value) {
-        access();
-        if (spared != null && spared.has(key) && !Arrays.equals(get(key), unlessDeleted(value))) {
-            throw new Overstep(false);
-        }
         byte[] before = writes.put(key, value);
-        onUndo(() -> writes.compute(key, (_, _) -> before));
-    }
-
-    private void access() {
-        if (++accesses > lastAccess) {
-            throw new Overstep(true);
-        }
-    }
-
-    private void noteChanges() {
-        if (sinceBranch != null) {
-            for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
-                if (!Arrays.equals(contents.get(write.getKey()), unlessDeleted(write.getValue()))) {
-                    sinceBranch.add(write.getKey());
-                }
-            }
+        if (!marks.isEmpty()) {
+            undoing.add(() -> writes.compute(key, (_, _) -> before));
         }
     }
 

@@ -4,7 +4,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A power cut keeps a prefix of the writes, and at least those before the last sync. */
-public interface Store extends Contents {
+public interface Store {
+    byte @Nullable [] get(byte[] key);
+
+    /** Visits the keys from {@code from} up to, but not including, {@code to}, in unsigned order. */
+    void scan(byte[] from, byte[] to, Visitor visitor);
+
     /** A null value deletes the key. */
     @SuppressWarnings("ArrayRecordComponent")
     record Write(byte[] key, byte @Nullable [] value) {}
@@ -13,13 +18,6 @@ public interface Store extends Contents {
         /** Returns whether to go on. It may read the store, and scan it too. */
         boolean visit(byte[] key, byte[] value);
     }
-
-    /** The store as it once was, for one thread, which need not be the one that writes. */
-    interface Snapshot extends Contents {
-        void close();
-    }
-
-    Snapshot snapshot();
 
     /** Applies all the writes, in order, or none. Reads see them at once. */
     void write(List<Write> writes);

@@ -1,0 +1,130 @@
+package org.crosswalk.admission;
+
+/** The histories of the rows that one trial looks at, and what placeholders resolve to under a choice of holds. */
+final class Histories {
+    final Tables tables;
+    final Policy policy;
+    private final Rows rows;
+    private final Index index;
+    private final Map<RowId, History> known = new HashMap<>();
+
+    Histories(Trial.Court court) {
+        tables = court.tables();
+        policy = court.parts().policy();
+        rows = court.parts().rows();
+        index = court.parts().index();
+    }
+
+    History of(RowId row) {
+        History history = known.get(row);
+        if (history == null) {
+            history = new History(rows.get(row), policy);
+            known.put(row, history);
+        }
+        return history;
+    }
+
+    /** Brings back what is archived of all the rows so far, and returns whether there was any. */
+    boolean thaw() {
+        boolean hasThawed = false;
+        for (History history : known.values()) {
+            hasThawed |= rows.thaw(history.row);
+        }
+        return hasThawed;
+    }
+
+    /** Adds the rows of tables on which the history of this row can bear. */
+    void addAffected(RowId row, Set<RowId> affected) {
+        addAffected(row, affected, row.isOfTable() ? Set.of() : new HashSet<>());
+    }
+
+    Value resolve(Value value, Predicate<Unit> isHeld) {
+        Value resolved = value;
+        for (Spell binding = binding(resolved, isHeld); binding != null; binding = binding(resolved, isHeld)) {
+            resolved = binding.value();
+        }
+        return resolved;
+    }
+
+    RowId resolve(RowId row, Predicate<Unit> isHeld) {
+        List<Value> key = row.key();
+        for (int i = 0; i < key.size(); i++) {
+            Value resolved = resolve(key.get(i), isHeld);
+            if (!resolved.equals(key.get(i))) {
+                Relation table = tables.relation(row);
+                key = new ArrayList<>(key);
+                key.set(i, table.type(table.table().key().get(i)).fitOrKeep(resolved));
+            }
+        }
+        return key.equals(row.key()) ? row : new RowId(row.kind(), row.owner(), List.copyOf(key));
+    }
+
+    /** The later of a unit and the writers of the aliases that resolving these values reads. */
+    @Nullable
+    Unit withBinders(@Nullable Unit unit, List<Value> values, Predicate<Unit> isHeld) {
+        Unit latest = unit;
+        for (Value value : values) {
+            for (Value name = value; Names.isBindable(name); ) {
+                RowId alias = RowId.alias(name);
+                Spell best = binding(name, isHeld);
+                for (Spell spell : of(alias).spells) {
+                    Unit end = spell.end();
+                    if (end != null
+                            && (best == null || policy.compare(alias, spell, best) < 0)
+                            && !isHeld.test(end)
+                            && History.hasStarted(spell, isHeld, false)) {
+                        latest = Unit.later(latest, end);
+                    }
+                }
+                latest = best == null ? latest : Unit.later(latest, best.start());
+                name = best == null ? Value.NULL : best.value();
+            }
+        }
+        return latest;
+    }
+
+    /** Visits the aliases that resolving a value reads under any choice of holds. */
+    void forEachAlias(Value value, Consumer<RowId> action) {
+        if (Names.isBindable(value)) {
+            RowId alias = RowId.alias(value);
+            action.accept(alias);
+            of(alias).spells.stream().map(Spell::value).distinct().forEach(next -> forEachAlias(next, action));
+        }
+    }
+
+    /** The best binding that is on. Each is lower than what it binds, so no chain is a loop. */
+    @Nullable
+    Spell binding(Value name, Predicate<Unit> isHeld) {
+        if (!Names.isBindable(name)) {
+            return null;
+        }
+        History alias = of(RowId.alias(name));
+        Spell best = null;
+        for (int i = 0; i < alias.spells.size(); i++) {
+            Spell next = alias.spells.get(i);
+            best = alias.isOn(next, isHeld, false) && isBetter(alias.row.id(), next, best) ? next : best;
+        }
+        return best;
+    }
+
+    boolean isBetter(RowId row, Spell spell, @Nullable Spell best) {
+        if (best == null) {
+            return true;
+        }
+        int order = policy.compare(row, spell, best);
+        order = order != 0 ? order : best.start().compareTo(spell.start());
+        return (order != 0 ? order : Comparators.lexicographical(Values::compare).compare(spell.spelt().key(), best.spelt().key())) < 0;
+    }
+
+    private void addAffected(RowId row, Set<RowId> affected, Set<RowId> seen) {
+        if (row.isOfTable()) {
+            affected.add(row);
+            List<RowId> places = rows.get(row).places();
+            if (!places.isEmpty()) {
+                affected.addAll(places);
+            }
+        } else if (row.kind() == RowId.Kind.ALIAS && seen.add(row)) {
+            index.naming(row.key().getFirst()).forEach(naming -> addAffected(naming, affected, seen));
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package org.crosswalk.completion;
+
+/**
+ * A message is stuck on a link, and counts as acknowledged. It is closed once its own wave has ended.
+ *
+ * <p>Its stage only grows. It is even while the message is stuck, and odd while the addressee is at it.
+ */
+final class Claim implements Notice {
+    static final int CLOSED = Integer.MAX_VALUE;
+
+    private final Stamp carrier;
+    final int sender;
+    final int addressee;
+    final long number;
+    final int depth;
+    int stage;
+
+    /** Empty in a will, which says nothing of the message, and once it is closed. */
+    List<Part> parts;
+
+    Claim(Stamp carrier, int sender, int addressee, long number, int depth, int stage, List<Part> parts) {
+        this.carrier = carrier;
+        this.sender = sender;
+        this.addressee = addressee;
+        this.number = number;
+        this.depth = depth;
+        this.stage = stage;
+        this.parts = parts;
+    }
+
+    static Claim read(Decoder in) {
+        return new Claim(Stamp.read(in), in.fixed32(), in.fixed32(), in.number(), in.integer(), in.integer(), in.list(() -> Part.read(in)));
+    }
+
+    @Override
+    public Stamp carrier() {
+        return carrier;
+    }
+
+    boolean isOpen() {
+        return stage != CLOSED;
+    }
+
+    boolean isTaken() {
+        return isOpen() && stage % 2 == 1;
+    }
+
+    boolean isOn(int from, int to, long message) {
+        return sender == from && addressee == to && number == message;
+    }
+
+    Claim at(int otherStage) {
+        return new Claim(carrier, sender, addressee, number, depth, otherStage, parts);
+    }
+
+    /** Takes over what another notice of the same message knows better, and returns whether there was any. */
+    boolean merge(Claim other) {
+        boolean isNews = other.stage > stage || (isOpen() && parts.isEmpty() && !other.parts.isEmpty());
+        stage = Math.max(stage, other.stage);
+        parts = !isOpen() ? List.of() : parts.isEmpty() ? other.parts : parts;
+        return isNews;
+    }
+
+    @Override
+    public Encoder writeId(Encoder out) {
+        return out.octet(CLAIM).fixed32(sender).fixed32(addressee).number(number);
+    }
+
+    @Override
+    public Encoder write(Encoder out) {
+        carrier.write(out.octet(CLAIM)).fixed32(sender).fixed32(addressee).number(number).number(depth).number(stage);
+        return out.list(isOpen() ? parts : List.of(), part -> part.write(out));
+    }
+}

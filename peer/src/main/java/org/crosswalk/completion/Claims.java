@@ -1,0 +1,95 @@
+package org.crosswalk.completion;
+
+/** Claims this peer's stuck messages, acts for neighbours that have vanished, and closes the claims on its own links. */
+final class Claims {
+    private final int self;
+    private final Board board;
+    private final Debts debts;
+    private final Map<Integer, Link> links;
+    private final Sightings tags;
+
+    /** What a closing must be preceded by. It returns false while none may be published. */
+    private final Predicate<Stamp> mayClose;
+
+    private final Set<Claim> watched = new HashSet<>();
+
+    Claims(int self, Board board, Debts debts, Map<Integer, Link> links, Sightings tags, Predicate<Stamp> mayClose) {
+        this.self = self;
+        this.board = board;
+        this.debts = debts;
+        this.links = links;
+        this.tags = tags;
+        this.mayClose = mayClose;
+    }
+
+    /** Returns whether it claimed anything. */
+    boolean claim(Link link, long nowMs) {
+        boolean isStuck = nowMs >= link.stuckAtMs();
+        boolean[] hasClaimed = {false};
+        link.outbox.claim(isStuck, message -> {
+            hasClaimed[0] = true;
+            if (!link.isLaptop && !board.marks.isStable(message.carrier())) {
+                List<Part> parts = Part.of(message.carrier(), message.deliveries(), tags);
+                // A message of scouts alone is stuck too, but concerns nobody. An errand may do anything.
+                parts = parts.isEmpty() && !message.isErrand() ? List.of(new Part(0, List.of(), true, List.of())) : parts;
+                board.add(new Claim(message.carrier(), self, link.id, message.number(), message.depth(), 0, parts), null);
+            }
+        });
+        if (isStuck) {
+            link.giveUp();
+            List<Claim> taken = List.copyOf(link.taken);
+            link.taken.clear();
+            taken.stream().filter(Claim::isTaken).forEach(claim -> board.add(claim.at(claim.stage + 1), null));
+        }
+        if (!link.wills.isEmpty() && nowMs >= link.absentAtMs()) {
+            List<Frame.Will> wills = link.wills.values().stream().flatMap(List::stream).toList();
+            link.wills.clear();
+            wills.forEach(will -> board.add(new Claim(will.carrier(), link.id, will.addressee(), will.number(), 1, 0, List.of()), null));
+            board.seal(wills.getLast().carrier(), null);
+            return true;
+        }
+        return hasClaimed[0];
+    }
+
+    /** Looks at a claim that is new or has changed, or whose message has just been taken or acknowledged. */
+    void follow(@Nullable Claim claim) {
+        if (claim == null || (claim.sender != self && claim.addressee != self)) {
+            return;
+        }
+        Link link = links.get(claim.sender == self ? claim.addressee : claim.sender);
+        int origin = claim.carrier().origin();
+        if (link != null && claim.sender == self && claim.isTaken()) {
+            link.taken.add(claim);
+        } else if (link != null) {
+            link.taken.remove(claim);
+        }
+        if (!claim.isOpen()) {
+            return;
+        }
+        if (link == null || (claim.sender == self && !link.outbox.has(origin, claim.number))) {
+            close(claim);
+        } else if (claim.sender != self && link.hasTaken(origin, claim.number)) {
+            Wave caused = new Wave(claim.carrier(), claim.depth + 1);
+            if (watched.add(claim)) {
+                if (debts.isOpen(caused) && !claim.isTaken()) {
+                    board.add(claim.at(claim.stage + 1), null);
+                }
+                debts.whenPaid(caused, () -> {
+                    watched.remove(claim);
+                    close(claim);
+                });
+            }
+        }
+    }
+
+    /** After a restart, and when closings may be published again. */
+    void followAll() {
+        board.allOpenClaims().forEach(this::follow);
+    }
+
+    private void close(Claim claim) {
+        if (claim.isOpen() && mayClose.test(claim.carrier())) {
+            board.add(claim.at(Claim.CLOSED), null);
+        }
+    }
+}

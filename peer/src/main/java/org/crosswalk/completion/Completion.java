@@ -1,0 +1,489 @@
+package org.crosswalk.completion;
+
+import java.util.function.LongConsumer;
+
+/**
+ * Carries each transaction's wave through this peer. A message is acknowledged when all that it has caused is acknowledged or
+ * claimed, and the origin then seals.
+ */
+public final class Completion {
+    /** A counter that must not go back, even with a lost disk. */
+    public static final String LAST_NUMBER = "last message";
+
+    private static final int MOST_PARTS = 200;
+    private static final long MARK_MS_PER_PEER = 10;
+    private static final long SOONEST_MARK_MS = 500;
+
+    /** An origin marks its own transactions. Others do so for one that stays silent this many times as long. */
+    private static final int MARKS_OF_OTHERS = 4;
+
+    private final int self;
+    private final Exchange.Parts parts;
+    private final Exchange exchange;
+    private final Limits limits;
+    private final Debts debts = new Debts();
+    private final Map<Integer, Link> links = new LinkedHashMap<>();
+    private final Board board;
+    private final Claims claims;
+    private final Launcher launcher;
+    private final Visibility visibility;
+    private final Customs customs;
+    private final long markEveryMs;
+
+    /** The stable marks as they were when others' were last looked at. */
+    private final long[] marksBefore;
+
+    /** The acknowledgements that wait until this peer has gathered its rows; null if it is not doing so. */
+    private @Nullable Map<Stamp, List<Runnable>> withheld;
+
+    /** The repairs of this peer's latest recovery: what it has sent again, and what it has taken back. */
+    private Stamp resent = Stamp.FIRST;
+
+    private Stamp swept = Stamp.FIRST;
+    private long nowMs;
+    private long markAtMs;
+    private long markRounds;
+    private long activity;
+    private boolean mustSync;
+
+    public Completion(
+            String name, Exchange.Parts parts, Exchange exchange, Holds holds, Function<Stamp, List<RowId>> shownRows, Supplier<CellFlows> flows, Limits limits) {
+        this.parts = parts;
+        this.exchange = exchange;
+        this.limits = limits;
+        self = parts.policy().self();
+        Network network = parts.catalogue().network();
+        for (String neighbour : network.neighbours(name)) {
+            boolean isLaptop = network.peer(neighbour).link() == null && network.neighbours(neighbour).size() == 1;
+            links.put(Ids.of(neighbour), new Link(neighbour, isLaptop, parts.batch(), limits, debts));
+        }
+        board = new Board(parts.batch(), parts.marks());
+        board.listen(new News());
+        claims = new Claims(self, board, debts, links, exchange.sightings(), this::mayFinish);
+        launcher = new Launcher(parts.batch(), self, debts, limits.unsealedRows(), this::post);
+        Relevance relevance = new Relevance(parts.catalogue(), name, exchange.sightings(), flows);
+        visibility = new Visibility(parts, board, relevance, holds, shownRows, page -> forEachGossip(gossip -> gossip.ask(page)));
+        customs = new Customs(parts.catalogue(), name);
+        markEveryMs = Math.max(SOONEST_MARK_MS, MARK_MS_PER_PEER * parts.marks().size());
+        marksBefore = new long[parts.marks().size()];
+        links.values().forEach(link -> link.outbox.unclaimed(self).filter(message -> message.depth() == 1).forEach(message -> launcher.resume(message, link.id)));
+    }
+
+    /** To be called once recovery has said how it stands. */
+    public void open() {
+        claims.followAll();
+    }
+
+    public Visibility visibility() {
+        return visibility;
+    }
+
+    public Link link(String neighbour) {
+        return requireNonNull(links.get(Ids.of(neighbour)), neighbour);
+    }
+
+    /** The first turn is at 1 ms. */
+    public void setTime(long now) {
+        nowMs = now;
+    }
+
+    public void connected(String neighbour, boolean wantsAll) {
+        Gossip gossip = new Gossip(board);
+        link(neighbour).connect(new Link.Connection(gossip, nowMs), nowMs);
+        board.pages().stream().filter(page -> wantsAll || visibility.awaits(page)).forEach(gossip::ask);
+        if (board.openClaims() <= limits.fewClaims()) {
+            board.allOpenClaims().forEach(claim -> gossip.follow(claim.carrier().origin()));
+        }
+    }
+
+    public void disconnected(String neighbour) {
+        link(neighbour).connect(null, nowMs);
+    }
+
+    /** Sends an own transaction, or a repair that is all made, on its way. */
+    public void commit(Stamp transaction, Exchange.Result result) {
+        publish(transaction, result);
+        launcher.commit(transaction, letters(transaction, 1, result.outgoing()), links.values().stream().anyMatch(link -> link.connection != null), nowMs);
+    }
+
+    /** Sends what has come of work under a transaction that is in flight, as its wave of this depth. */
+    public void spread(Stamp carrier, int depth, Exchange.Result result) {
+        publish(carrier, result);
+        visibility.add(carrier, result.arrivals(), result.earlier());
+        for (Launcher.Letter letter : letters(carrier, depth, result.outgoing())) {
+            post(letter);
+        }
+    }
+
+    /** Sends a neighbour an errand, as a message of an own repair. */
+    public void post(Link link, Stamp repair, Encoder errand) {
+        post(new Launcher.Letter(link.id, new Message(repair, 0, 1, link.inventory(), List.of(), true, errand.toBytes())));
+    }
+
+    /** Keeps an own repair unsealed while its messages are made, or lets it be sealed. */
+    public void hold(Stamp repair, boolean isHeld) {
+        launcher.hold(repair, isHeld);
+    }
+
+    /** The first shows only with the second, at every peer that this one can affect. */
+    public void order(Stamp later, Stamp earlier) {
+        if (!later.equals(earlier) && !parts.marks().isStable(earlier)) {
+            board.add(new Notice.After(later, earlier, self, List.of()), null);
+        }
+    }
+
+    /** While this peer gathers its rows again, nothing that it is sent is finished. */
+    public void beginGathering() {
+        withheld = new LinkedHashMap<>();
+    }
+
+    /** All that it finishes from now on is after its recovery, until that is stable. */
+    public void recovered(Stamp sentAgain, Stamp takenBack) {
+        resent = sentAgain;
+        swept = takenBack;
+        Map<Stamp, List<Runnable>> owed = withheld;
+        withheld = null;
+        if (owed != null) {
+            owed.forEach((carrier, acknowledgements) -> acknowledgements.forEach(each -> finish(carrier, each)));
+            claims.followAll();
+        }
+    }
+
+    /** The latest own transaction that is known to be sealed. */
+    public long sealed() {
+        return requireNonNull(board.page(self)).sealed;
+    }
+
+    /** Whether a repair is sealed, and so is every repair that it is after. */
+    public boolean hasLanded(Stamp repair) {
+        Set<Stamp> seen = new HashSet<>(List.of(repair));
+        for (Deque<Stamp> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {
+            Stamp next = open.remove();
+            if (!board.isSealed(next)) {
+                return false;
+            }
+            for (Notice notice : board.of(next)) {
+                if (notice instanceof Notice.After after && after.parts().isEmpty() && after.on().isRepair() && seen.add(after.on())) {
+                    open.add(after.on());
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Decodes and checks a frame, and throws if it is malformed. The result takes it in, and gives its sender's clock first. */
+    public Consumer<LongConsumer> read(String neighbour, Decoder in, Escort escort) {
+        Link link = link(neighbour);
+        Frame frame = Frame.read(in);
+        List<Runnable> messages = new ArrayList<>(frame.messages.size());
+        for (Message message : frame.messages) {
+            List<Delivery> deliveries = message.deliveries();
+            for (Delivery delivery : deliveries) {
+                customs.check(link.id, delivery);
+            }
+            BooleanSupplier errand = message.isErrand() ? escort.read(neighbour, message.carrier(), message.depth(), message.body()) : null;
+            messages.add(() -> receive(link, message, deliveries, errand, escort));
+        }
+        frame.wills.forEach(will -> checkArgument(will.carrier().origin() == link.id));
+        return clock -> {
+            clock.accept(frame.clock);
+            take(link, frame);
+            messages.forEach(Runnable::run);
+        };
+    }
+
+    /** Does what is due by now. */
+    public void work() {
+        for (Link link : links.values()) {
+            Link.Connection connection = link.connection;
+            if (connection != null && !connection.errands.isEmpty()) {
+                changed();
+                while (!connection.errands.isEmpty() && connection.errands.element().getAsBoolean()) {
+                    connection.errands.remove();
+                }
+            }
+            if ((link.outbox.hasUnclaimed() || !link.wills.isEmpty() || !link.taken.isEmpty()) && claims.claim(link, nowMs)) {
+                changed();
+            }
+        }
+        board.seal(launcher.seal(), null);
+        if (mayLaunch()) {
+            launcher.launchQueued(nowMs);
+            changed();
+        }
+        if (nowMs >= markAtMs) {
+            mark();
+        }
+    }
+
+    /** Sends each neighbour what is due, and returns whether the turn's writes must be durable before that leaves. */
+    public boolean flush(long clock, Escort escort, BiConsumer<String, byte[]> wire) {
+        for (Link link : links.values()) {
+            Link.Connection connection = link.connection;
+            boolean sends = connection != null && link.outbox.maySend() && escort.clear(link.name);
+            if (connection != null && (sends || nowMs >= link.dueAtMs(connection))) {
+                Frame frame = frame(link, connection, sends, escort);
+                frame.clock = clock;
+                wire.accept(link.name, frame.toBytes());
+            }
+        }
+        visibility.save();
+        board.save();
+        boolean syncs = mustSync;
+        mustSync = false;
+        return syncs;
+    }
+
+    public long wakeAtMs() {
+        long wakeMs = mayLaunch() ? 0 : visibility.wakeAtMs();
+        for (Link link : links.values()) {
+            Link.Connection connection = link.connection;
+            wakeMs = Math.min(wakeMs, Math.min(link.stuckAtMs(), link.wills.isEmpty() ? Long.MAX_VALUE : link.absentAtMs()));
+            wakeMs = connection == null ? wakeMs : !connection.errands.isEmpty() ? 0 : Math.min(wakeMs, link.dueAtMs(connection));
+        }
+        return Math.min(wakeMs, markAtMs);
+    }
+
+    public long activity() {
+        return activity;
+    }
+
+    /** Whether nothing is left to do until a client or a neighbour acts, or a link comes up. */
+    public boolean isIdle() {
+        for (Link link : links.values()) {
+            Link.Connection connection = link.connection;
+            if (link.outbox.hasUnclaimed()
+                    || (connection == null && !link.wills.isEmpty())
+                    || (connection != null && (link.outbox.hasUnsent() || !connection.errands.isEmpty() || link.dueAtMs(connection) == 0))) {
+                return false;
+            }
+        }
+        return !mayLaunch() && visibility.wakeAtMs() == Long.MAX_VALUE;
+    }
+
+    public List<Status.Link> status() {
+        List<Status.Link> all = new ArrayList<>(links.size());
+        for (Link link : links.values()) {
+            Link.Connection connection = link.connection;
+            long incoming = connection == null || (connection.owed == 0 && !connection.hasUnsentThere) ? 0 : connection.backlogThere;
+            all.add(new Status.Link(link.name, connection != null, link.outbox.size() + launcher.queued(), incoming));
+        }
+        return all;
+    }
+
+    private void take(Link link, Frame frame) {
+        Link.Connection connection = requireNonNull(link.connection);
+        link.hear(frame, connection, nowMs);
+        frame.marks.forEach(mark -> board.mark(mark, link));
+        frame.notices.forEach(notice -> board.add(notice, link));
+        frame.seals.forEach(seal -> board.seal(seal, link));
+        frame.interests.forEach(connection.gossip::answer);
+        for (Frame.Will will : frame.wills) {
+            if (!board.isSealed(will.carrier())) {
+                link.wills.computeIfAbsent(will.carrier().clock(), _ -> new ArrayList<>(2)).add(will);
+            }
+        }
+        for (Frame.Acknowledgement each : frame.acknowledgements) {
+            activity++;
+            link.outbox.acknowledge(each.origin(), each.number(), message -> claims.follow(board.claim(message.carrier(), self, link.id, message.number())));
+        }
+    }
+
+    private void receive(Link link, Message message, List<Delivery> deliveries, @Nullable BooleanSupplier errand, Escort escort) {
+        Link.Connection connection = requireNonNull(link.connection);
+        Stamp carrier = message.carrier();
+        if (carrier.origin() == self && !escort.cameHome(carrier)) {
+            return;
+        }
+        changed();
+        link.receive(message, connection, nowMs);
+        connection.gossip.follow(carrier.origin());
+        if (errand != null) {
+            connection.errands.add(() -> errand.getAsBoolean() && taken(link, connection, message, true));
+            return;
+        }
+        // Nobody has waited for a laptop that was away, so what comes of its work is a transaction of its own.
+        boolean isDetached = link.isLaptop && withheld == null && carrier.origin() != link.id && !link.outbox.awaits(new Wave(carrier, message.depth() - 1));
+        Stamp under = isDetached ? escort.drawRepair() : carrier;
+        Exchange.Result result = exchange.receive(under, link.id, message.inventory(), deliveries);
+        if (isDetached) {
+            visibility.add(under, result.arrivals(), List.of());
+            commit(under, result);
+        } else {
+            spread(carrier, message.depth() + 1, result);
+        }
+        for (Stamp need : withheld == null ? List.<Stamp>of() : message.needs()) {
+            visibility.add(need, result.arrivals(), List.of());
+        }
+        taken(link, connection, message, !isDetached);
+    }
+
+    private boolean taken(Link link, Link.Connection connection, Message message, boolean awaitsWave) {
+        link.take(message);
+        Runnable acknowledge = () -> {
+            connection.owed--;
+            connection.acknowledgements.add(new Frame.Acknowledgement(message.carrier().origin(), message.number()));
+        };
+        if (awaitsWave && !parts.marks().isStable(message.carrier())) {
+            debts.whenPaid(message.wave().next(), () -> finish(message.carrier(), acknowledge));
+        } else {
+            acknowledge.run();
+        }
+        claims.follow(board.claim(message.carrier(), link.id, self, message.number()));
+        return true;
+    }
+
+    private void finish(Stamp carrier, Runnable acknowledge) {
+        if (mayFinish(carrier)) {
+            acknowledge.run();
+        } else {
+            requireNonNull(withheld).computeIfAbsent(carrier, _ -> new ArrayList<>()).add(acknowledge);
+        }
+    }
+
+    /** A recovery may have done some of a transaction's work, and may yet take back what that could not find. */
+    private boolean mayFinish(Stamp carrier) {
+        if (withheld == null && swept.clock() != 0) {
+            order(carrier, carrier.isRepair() ? resent : swept);
+        }
+        return withheld == null;
+    }
+
+    private void publish(Stamp carrier, Exchange.Result result) {
+        changed();
+        if (carrier.origin() == self && !carrier.isRepair()) {
+            mayFinish(carrier);
+        }
+        Map<Stamp, List<RowId>> rows = new LinkedHashMap<>();
+        result.reliances().forEach(each -> rows.computeIfAbsent(each.on(), _ -> new ArrayList<>()).add(each.row()));
+        rows.forEach((on, about) -> {
+            List<Part> named = about.size() > MOST_PARTS ? List.of() : about.stream().map(row -> Part.of(row, false, List.of(), exchange.sightings())).toList();
+            board.add(new Notice.After(carrier, on, self, named), null);
+        });
+    }
+
+    private List<Launcher.Letter> letters(Stamp carrier, int depth, Map<Integer, List<Delivery>> outgoing) {
+        List<Launcher.Letter> letters = new ArrayList<>(outgoing.size());
+        for (Map.Entry<Integer, List<Delivery>> each : outgoing.entrySet()) {
+            Link link = links.get(each.getKey());
+            for (List<Delivery> some : link == null ? List.<List<Delivery>>of() : Lists.partition(each.getValue(), limits.rowsPerMessage())) {
+                letters.add(new Launcher.Letter(each.getKey(), Message.of(carrier, depth, requireNonNull(link).inventory(), some, parts.marks())));
+            }
+        }
+        return letters;
+    }
+
+    private long post(Launcher.Letter letter) {
+        long number = parts.batch().count(LAST_NUMBER, 1);
+        Link link = links.get(letter.neighbour());
+        if (link != null) {
+            link.outbox.add(letter.message().numbered(number), nowMs);
+        }
+        changed();
+        return number;
+    }
+
+    private Frame frame(Link link, Link.Connection connection, boolean sends, Escort escort) {
+        Frame frame = new Frame();
+        if (sends) {
+            link.outbox.send(nowMs, frame.messages::add);
+        }
+        long lastOwn = 0;
+        for (Message message : frame.messages) {
+            connection.gossip.await(message.carrier());
+            message.needs().forEach(connection.gossip::await);
+            if (message.carrier().origin() == self && !message.carrier().isRepair()) {
+                escort.accompany(link.name, message.carrier());
+                lastOwn = Math.max(lastOwn, message.carrier().clock());
+            }
+        }
+        if (!link.isLaptop) {
+            launcher.bequeath(connection, lastOwn, links, frame);
+        }
+        connection.gossip.addInterests(frame);
+        if (link.mayHearBoard()) {
+            connection.gossip.addNews(frame);
+        }
+        frame.acknowledgements.addAll(connection.acknowledgements);
+        connection.acknowledgements.clear();
+        frame.taken = connection.taken;
+        frame.backlog = link.outbox.size() + launcher.queued();
+        frame.hasUnsent = link.outbox.hasUnsent();
+        connection.untoldBytes = 0;
+        connection.toldAtMs = nowMs;
+        return frame;
+    }
+
+    private boolean mayLaunch() {
+        return launcher.mayLaunch(nowMs) && links.values().stream().anyMatch(link -> link.connection != null);
+    }
+
+    /** Marks go to every peer, so each origin's advances only now and then. */
+    private void mark() {
+        boolean isBehind = false;
+        boolean marksOthers = ++markRounds % MARKS_OF_OTHERS == 0;
+        for (Board.Page page : board.pages()) {
+            if (page.sealed > board.stable(page)) {
+                if (page.origin == self || (marksOthers && marksBefore[page.index] == board.stable(page) + 1)) {
+                    board.stabilise(page);
+                }
+                isBehind |= page.sealed > board.stable(page);
+                marksBefore[page.index] = marksOthers ? board.stable(page) + 1 : marksBefore[page.index];
+            }
+        }
+        markAtMs = isBehind ? nowMs + markEveryMs : Long.MAX_VALUE;
+    }
+
+    private void forEachGossip(Consumer<Gossip> action) {
+        for (Link link : links.values()) {
+            if (link.connection != null) {
+                action.accept(link.connection.gossip);
+            }
+        }
+    }
+
+    private void changed() {
+        activity++;
+        mustSync = true;
+    }
+
+    private final class News implements Board.Listener {
+        @Override
+        @SuppressWarnings("ReferenceEquality")
+        public void noticed(Notice notice, @Nullable Link from) {
+            activity++;
+            mustSync |= from == null;
+            boolean isForAll = notice instanceof Claim claim && claim.isOpen() && board.openClaims() <= limits.fewClaims();
+            for (Link link : links.values()) {
+                Link.Connection connection = link.connection;
+                if (connection != null) {
+                    if (isForAll) {
+                        connection.gossip.follow(notice.carrier().origin());
+                    }
+                    connection.gossip.noticed(notice, link == from);
+                }
+            }
+            if (notice instanceof Claim claim) {
+                claims.follow(claim);
+            }
+        }
+
+        @Override
+        @SuppressWarnings("ReferenceEquality")
+        public void sealed(Board.Page page, @Nullable Link from) {
+            activity += page.sealed > board.stable(page) ? 1 : 0;
+            markAtMs = Math.min(markAtMs, nowMs + markEveryMs);
+            for (Link link : links.values()) {
+                if (link.connection != null) {
+                    link.connection.gossip.sealed(page, link == from);
+                }
+                if (link.id == page.origin && !link.wills.isEmpty()) {
+                    link.wills.headMap(page.sealed, true).clear();
+                }
+            }
+        }
+
+        @Override
+        public void marked(Board.Page page) {}
+    }
+}

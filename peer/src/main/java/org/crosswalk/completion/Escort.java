@@ -1,0 +1,19 @@
+package org.crosswalk.completion;
+
+/** What recovery adds to the traffic. */
+public interface Escort {
+    /** Deposits this peer's log as far as is needed, and returns whether messages may follow. */
+    boolean clear(String neighbour);
+
+    /** A message of this own transaction is about to leave. */
+    void accompany(String neighbour, Stamp own);
+
+    /** A neighbour has sent something under an own transaction. Returns false if the log lacks that. */
+    boolean cameHome(Stamp own);
+
+    /** The stamp of a new repair. */
+    Stamp drawRepair();
+
+    /** Decodes and checks an errand. The result does some more of it each time, until it returns true. */
+    BooleanSupplier read(String neighbour, Stamp carrier, int depth, byte[] errand);
+}

@@ -1,0 +1,59 @@
+package org.crosswalk.completion;
+
+/** All that one turn has for one neighbour. */
+final class Frame {
+    record Acknowledgement(int origin, long number) {}
+
+    /** The claim on a message that a neighbour is to publish, should the origin vanish before it seals. */
+    record Will(Stamp carrier, int addressee, long number) {}
+
+    /** The sender's clock, which the receiver's stamps must follow. */
+    long clock;
+
+    /** How many messages the sender has taken on this connection. */
+    long taken;
+
+    /** How many it has for the receiver, these included. */
+    long backlog;
+
+    boolean hasUnsent;
+
+    /** The origins whose pages it asks for. */
+    List<Integer> interests = new ArrayList<>(0);
+
+    List<Stamp> marks = new ArrayList<>(0);
+    List<Notice> notices = new ArrayList<>(0);
+    List<Stamp> seals = new ArrayList<>(0);
+    List<Will> wills = new ArrayList<>(0);
+    List<Acknowledgement> acknowledgements = new ArrayList<>(0);
+    List<Message> messages = new ArrayList<>(0);
+
+    static Frame read(Decoder in) {
+        Frame frame = new Frame();
+        frame.clock = in.number();
+        frame.taken = in.number();
+        frame.backlog = in.number();
+        frame.hasUnsent = in.flag();
+        frame.interests = in.list(in::fixed32);
+        frame.marks = in.list(() -> Stamp.read(in));
+        frame.notices = in.list(() -> Notice.read(in));
+        frame.seals = in.list(() -> Stamp.read(in));
+        frame.wills = in.list(() -> new Will(Stamp.read(in), in.fixed32(), in.number()));
+        frame.acknowledgements = in.list(() -> new Acknowledgement(in.fixed32(), in.number()));
+        frame.messages = in.list(() -> Message.read(in));
+        return frame;
+    }
+
+    byte[] toBytes() {
+        int bytes = 256;
+        for (Message message : messages) {
+            bytes += message.body().length + 32;
+        }
+        Encoder out = new Encoder(bytes).number(clock).number(taken).number(backlog).flag(hasUnsent);
+        out.list(interests, out::fixed32).list(marks, mark -> mark.write(out));
+        out.list(notices, notice -> notice.write(out)).list(seals, seal -> seal.write(out));
+        out.list(wills, will -> will.carrier().write(out).fixed32(will.addressee()).number(will.number()));
+        out.list(acknowledgements, each -> out.fixed32(each.origin()).number(each.number()));
+        return out.list(messages, message -> message.write(out)).toBytes();
+    }
+}

@@ -1,0 +1,136 @@
+package org.crosswalk.completion;
+
+/**
+ * Sends own transactions on their way, and seals them in order. Only so much is unsealed at a time, and the rest waits on
+ * disk, so a backlog or a bulk import is ordinary traffic to everybody else.
+ */
+final class Launcher {
+    record Letter(int neighbour, Message message) {}
+
+    /** Numbers a letter and queues it on its link, and returns the number. */
+    interface Post {
+        long send(Letter letter);
+    }
+
+    private static final class Flight {
+        /** The last message for each addressee. */
+        final Map<Integer, Long> last = new LinkedHashMap<>(4);
+
+        int rows;
+        long launchedAtMs;
+
+        /** A repair that has yet to get all its messages. */
+        boolean isHeld;
+    }
+
+    /** Once a seal has taken this long, more in flight would only lengthen every queue. */
+    private static final long CONGESTED_MS = 2_000;
+
+    private static final int CONGESTED_SHRINKAGE = 5;
+    private static final String COMMITTED = "committed";
+    private static final String LAUNCHED = "launched";
+    private static final String QUEUED = "queued";
+
+    private final Batch batch;
+    private final int self;
+    private final Debts debts;
+    private final int window;
+    private final Post post;
+    private final NavigableMap<Long, Flight> flights = new TreeMap<>();
+    private int rows;
+
+    Launcher(Batch batch, int self, Debts debts, int window, Post post) {
+        this.batch = batch;
+        this.self = self;
+        this.debts = debts;
+        this.window = window;
+        this.post = post;
+    }
+
+    /** After a restart, takes note of a message of an own transaction that is still awaited. */
+    void resume(Message message, int neighbour) {
+        flights.computeIfAbsent(message.carrier().clock(), _ -> new Flight()).last.put(neighbour, message.number());
+    }
+
+    long queued() {
+        return batch.counter(QUEUED);
+    }
+
+    void commit(Stamp transaction, List<Letter> letters, boolean isConnected, long nowMs) {
+        batch.setCounter(COMMITTED, transaction.clock());
+        if (queued() == 0 && (letters.isEmpty() || (isConnected && hasRoom(nowMs)))) {
+            launch(transaction.clock(), letters, nowMs);
+        } else if (!letters.isEmpty()) {
+            Encoder out = new Encoder();
+            batch.put(Space.LAUNCH.key().fixed64(transaction.clock()), out.list(letters, letter -> letter.message().write(out.fixed32(letter.neighbour()))));
+            batch.count(QUEUED, 1);
+        }
+    }
+
+    /** Keeps a repair unsealed while its messages are made, or lets it be sealed. */
+    void hold(Stamp repair, boolean isHeld) {
+        batch.setCounter(COMMITTED, Math.max(batch.counter(COMMITTED), repair.clock()));
+        flights.computeIfAbsent(repair.clock(), _ -> new Flight()).isHeld = isHeld;
+    }
+
+    boolean mayLaunch(long nowMs) {
+        return queued() > 0 && hasRoom(nowMs);
+    }
+
+    void launchQueued(long nowMs) {
+        if (mayLaunch(nowMs)) {
+            batch.scan(Space.LAUNCH.key(), Space.LAUNCH.key().fixed64(batch.counter(LAUNCHED) + 1), (key, value) -> {
+                Decoder in = new Decoder(value);
+                launch(Decoder.ofKey(key).fixed64(), in.list(() -> new Letter(in.fixed32(), Message.read(in))), nowMs);
+                batch.delete(key);
+                return batch.count(QUEUED, -1) > 0 && hasRoom(nowMs);
+            });
+        }
+    }
+
+    /** The stamp up to which all own transactions are now sealed. */
+    Stamp seal() {
+        while (!flights.isEmpty() && !flights.firstEntry().getValue().isHeld && !debts.isOpen(new Wave(new Stamp(flights.firstKey(), self), 1))) {
+            rows -= flights.pollFirstEntry().getValue().rows;
+        }
+        return new Stamp(flights.isEmpty() ? batch.counter(queued() > 0 ? LAUNCHED : COMMITTED) : flights.firstKey() - 1, self);
+    }
+
+    /** Gives a neighbour the claims that would let it seal every transaction up to this one, if this peer vanished. */
+    void bequeath(Link.Connection heir, long upTo, Map<Integer, Link> links, Frame frame) {
+        if (upTo <= heir.willsTold) {
+            return;
+        }
+        for (Map.Entry<Long, Flight> flight : flights.subMap(heir.willsTold, false, upTo, true).entrySet()) {
+            Stamp carrier = new Stamp(flight.getKey(), self);
+            if (carrier.isRepair()) {
+                // Its messages are not known beforehand.
+                return;
+            }
+            for (Map.Entry<Integer, Long> last : flight.getValue().last.entrySet()) {
+                Link link = links.get(last.getKey());
+                if (link != null && !link.isLaptop && link.outbox.isUnclaimed(self, last.getValue())) {
+                    frame.wills.add(new Frame.Will(carrier, link.id, last.getValue()));
+                }
+            }
+            heir.willsTold = flight.getKey();
+        }
+    }
+
+    private boolean hasRoom(long nowMs) {
+        boolean isCongested = !flights.isEmpty() && nowMs - flights.firstEntry().getValue().launchedAtMs > CONGESTED_MS;
+        return (long) rows * (isCongested ? CONGESTED_SHRINKAGE : 1) < window;
+    }
+
+    private void launch(long clock, List<Letter> letters, long nowMs) {
+        Flight flight = new Flight();
+        flight.launchedAtMs = nowMs;
+        for (Letter letter : letters) {
+            flight.last.put(letter.neighbour(), post.send(letter));
+            flight.rows += letter.message().rows();
+        }
+        flights.put(clock, flight);
+        rows += flight.rows;
+        batch.setCounter(LAUNCHED, clock);
+    }
+}

@@ -1,0 +1,195 @@
+package org.crosswalk.completion;
+
+/** One peer's side of its dealings with one neighbour. Its time-outs decide when to claim, and nothing else. */
+public final class Link {
+    /** How long a lost connection has to come back before it counts as an absence. */
+    static final long GRACE_MS = 1_000;
+
+    /** How long a connected neighbour has to take a message, or to say anything while it owes an acknowledgement. */
+    private static final long PATIENCE_MS = 4_000;
+
+    private static final long LEISURE_MS = 1_000;
+
+    /** What lasts as long as one connection. */
+    static final class Connection {
+        final Gossip gossip;
+        final List<Frame.Acknowledgement> acknowledgements = new ArrayList<>();
+        final Queue<BooleanSupplier> errands = new ArrayDeque<>();
+        int owed;
+        long taken;
+        long untoldBytes;
+        long untoldSinceMs;
+        long toldAtMs;
+        long heardAtMs;
+        long willsTold;
+        long backlogThere;
+        boolean hasUnsentThere;
+
+        Connection(Gossip gossip, long nowMs) {
+            this.gossip = gossip;
+            toldAtMs = nowMs;
+            heardAtMs = nowMs;
+        }
+    }
+
+    final String name;
+    final int id;
+
+    /** It is a laptop with no other neighbour, so nobody waits for it. */
+    final boolean isLaptop;
+
+    final Outbox outbox;
+
+    /** The neighbour's wills, by which this peer seals for it if it vanishes. Losing them costs only time. */
+    final NavigableMap<Long, List<Frame.Will>> wills = new TreeMap<>();
+
+    /** This peer's claims at which the neighbour is working. */
+    final Set<Claim> taken = new LinkedHashSet<>();
+
+    @Nullable
+    Connection connection;
+
+    private final Batch batch;
+    private final int receiptBytes;
+    private final Map<Integer, String> takenCounters = new HashMap<>();
+    private final String inventoryCounter;
+    private final String seenCounter;
+    private boolean isGathering;
+
+    /** It has been stuck, and has taken nothing since. */
+    private boolean isGivenUp;
+
+    private long changedAtMs;
+    private long changedBeforeMs = Long.MIN_VALUE;
+    private long firstNumber;
+
+    Link(String name, boolean isLaptop, Batch batch, Limits limits, Debts debts) {
+        this.name = name;
+        this.isLaptop = isLaptop;
+        this.batch = batch;
+        id = Ids.of(name);
+        inventoryCounter = "inventory for " + id;
+        seenCounter = "inventory of " + id;
+        receiptBytes = limits.untakenBytes() / 4;
+        outbox = new Outbox(batch, id, limits.untakenBytes(), debts);
+        firstNumber = batch.counter("first number of " + id);
+    }
+
+    /** Whether there is room for more of a long job. */
+    public boolean isReady() {
+        return connection != null && !outbox.hasUnsent();
+    }
+
+    /** Whether it has acknowledged all that was sent for an origin. */
+    public boolean hasAcknowledged(int origin) {
+        return !outbox.hasAny(origin);
+    }
+
+    /** A neighbour that gathers its rows again acknowledges nothing meanwhile. */
+    public void setGathering(boolean gathering) {
+        isGathering = gathering;
+    }
+
+    /** Its messages with lower numbers may have been lost with a disk, though later ones have come. */
+    public void setFirstNumber(long number) {
+        firstNumber = number;
+        batch.setCounter("first number of " + id, number);
+    }
+
+    /** The latest inventory that this peer has begun for the neighbour. */
+    public int inventory() {
+        return (int) batch.counter(inventoryCounter);
+    }
+
+    public void setInventory(int inventory) {
+        batch.setCounter(inventoryCounter, inventory);
+    }
+
+    /** The latest that the neighbour has begun for this peer. */
+    public int inventorySeen() {
+        return (int) batch.counter(seenCounter);
+    }
+
+    void connect(@Nullable Connection next, long nowMs) {
+        connection = next;
+        changedBeforeMs = changedAtMs;
+        changedAtMs = nowMs;
+        outbox.rewind();
+    }
+
+    void hear(Frame frame, Connection current, long nowMs) {
+        current.heardAtMs = nowMs;
+        current.backlogThere = frame.backlog;
+        current.hasUnsentThere = frame.hasUnsent;
+        isGivenUp &= !outbox.taken(frame.taken) && outbox.oldestUntakenMs() != Long.MAX_VALUE;
+    }
+
+    /** Counts a message for the next receipt. */
+    void receive(Message message, Connection current, long nowMs) {
+        current.taken++;
+        current.owed++;
+        current.untoldSinceMs = current.untoldBytes == 0 ? nowMs : current.untoldSinceMs;
+        current.untoldBytes += 1 + message.body().length;
+        if (message.inventory() > 0) {
+            batch.setCounter(seenCounter, Math.max(inventorySeen(), message.inventory()));
+        }
+    }
+
+    void take(Message message) {
+        String counter = takenCounter(message.carrier().origin());
+        batch.setCounter(counter, Math.max(batch.counter(counter), message.number()));
+    }
+
+    boolean hasTaken(int origin, long number) {
+        return number >= firstNumber && number <= batch.counter(takenCounter(origin));
+    }
+
+    /** When its connection counts as lost for good; never if it has one. */
+    long absentAtMs() {
+        return connection == null ? changedAtMs + GRACE_MS : Long.MAX_VALUE;
+    }
+
+    /** When to stop waiting for its acknowledgements. One that takes messages and answers is waited for however long they queue. */
+    long stuckAtMs() {
+        if (!outbox.hasUnclaimed() && taken.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        Connection current = connection;
+        long oldestMs = outbox.oldestUnclaimedMs();
+        // A neighbour that keeps coming and going must not hold others up.
+        long flappingMs = oldestMs < changedBeforeMs ? oldestMs + PATIENCE_MS : Long.MAX_VALUE;
+        if (current == null) {
+            return Math.min(absentAtMs(), flappingMs);
+        }
+        long silentSinceMs = Math.max(current.heardAtMs, oldestMs == Long.MAX_VALUE ? 0 : oldestMs);
+        return isGathering || isGivenUp
+                ? 0
+                : Math.min(flappingMs, Math.min(outbox.oldestUntakenMs(), silentSinceMs) + PATIENCE_MS);
+    }
+
+    void giveUp() {
+        isGivenUp = connection != null && outbox.oldestUntakenMs() != Long.MAX_VALUE;
+    }
+
+    /** A laptop's claims are not published, so it may hear of a seal only after all that was queued for it. */
+    boolean mayHearBoard() {
+        return !isLaptop || !outbox.hasUnsent();
+    }
+
+    /** When it is to get a frame, even without a message. */
+    long dueAtMs(Connection current) {
+        boolean mayHear = mayHearBoard();
+        if (!current.acknowledgements.isEmpty()
+                || current.gossip.hasInterests()
+                || (mayHear && current.gossip.isUrgent())
+                || (current.untoldBytes > 0 && (current.hasUnsentThere || current.untoldBytes > receiptBytes))) {
+            return 0;
+        }
+        long dueMs = current.untoldBytes > 0 ? current.untoldSinceMs + GRACE_MS : Long.MAX_VALUE;
+        return current.owed > 0 || (mayHear && current.gossip.hasNews()) ? Math.min(dueMs, current.toldAtMs + LEISURE_MS) : dueMs;
+    }
+
+    private String takenCounter(int origin) {
+        return takenCounters.computeIfAbsent(origin, _ -> "taken " + id + " " + origin);
+    }
+}

@@ -1,0 +1,53 @@
+package org.crosswalk.completion;
+
+/**
+ * What one peer sends another for a transaction, its carrier.
+ *
+ * @param number rises along a link for each origin
+ * @param depth how many hops the wave has made
+ * @param inventory the sender's latest for this link, when it made the message
+ * @param needs the other transactions that its items need
+ * @param body its deliveries, or an errand of recovery
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Message(Stamp carrier, long number, int depth, int inventory, List<Stamp> needs, boolean isErrand, byte[] body) {
+    static Message of(Stamp carrier, int depth, int inventory, List<Delivery> deliveries, Marks marks) {
+        Encoder out = new Encoder(256 * deliveries.size());
+        Writer writer = new Writer(out, marks);
+        Set<Stamp> needs = new LinkedHashSet<>(2);
+        Consumer<Stamp> need = needs::add;
+        out.number(deliveries.size());
+        for (Delivery delivery : deliveries) {
+            writer.delivery(delivery);
+            delivery.forEachNeed(need);
+        }
+        needs.remove(carrier);
+        return new Message(carrier, 0, depth, inventory, List.copyOf(needs), false, out.toBytes());
+    }
+
+    Message numbered(long next) {
+        return new Message(carrier, next, depth, inventory, needs, isErrand, body);
+    }
+
+    List<Delivery> deliveries() {
+        Decoder in = new Decoder(body);
+        return isErrand ? List.of() : in.list(new Reader(in)::delivery);
+    }
+
+    int rows() {
+        return isErrand ? 1 : new Decoder(body).integer();
+    }
+
+    Wave wave() {
+        return new Wave(carrier, depth);
+    }
+
+    static Message read(Decoder in) {
+        return new Message(Stamp.read(in), in.number(), in.integer(), in.integer(), in.list(() -> Stamp.read(in)), in.flag(), in.bytes());
+    }
+
+    Encoder write(Encoder out) {
+        carrier.write(out).number(number).number(depth).number(inventory);
+        return out.list(needs, need -> need.write(out)).flag(isErrand).bytes(body);
+    }
+}

@@ -1,0 +1,35 @@
+package org.crosswalk.completion;
+
+/** What the board says about one transaction, its carrier, beside its seal. A notice names tables, tags and tokens, and no data. */
+sealed interface Notice permits Claim, Notice.After {
+    int CLAIM = 0;
+    int AFTER = 1;
+
+    Stamp carrier();
+
+    /** What tells it from the other notices of its carrier. */
+    Encoder writeId(Encoder out);
+
+    Encoder write(Encoder out);
+
+    static Notice read(Decoder in) {
+        return in.octet() == CLAIM ? Claim.read(in) : new After(Stamp.read(in), Stamp.read(in), in.fixed32(), in.list(() -> Part.read(in)));
+    }
+
+    /**
+     * A peer has relied on another transaction while it worked for the carrier, which therefore shows only with that.
+     *
+     * @param parts the rows of that peer for which it did; empty for any
+     */
+    record After(Stamp carrier, Stamp on, int peer, List<Part> parts) implements Notice {
+        @Override
+        public Encoder writeId(Encoder out) {
+            return out.octet(AFTER).fixed64(com.dynatrace.hash4j.hashing.Hashing.komihash5_0().hashBytesToLong(write(new Encoder()).toBytes()));
+        }
+
+        @Override
+        public Encoder write(Encoder out) {
+            return on.write(carrier.write(out.octet(AFTER))).fixed32(peer).list(parts, part -> part.write(out));
+        }
+    }
+}

@@ -1,0 +1,217 @@
+package org.crosswalk.completion;
+
+/**
+ * The messages for one neighbour that it has not acknowledged. Each origin has a lane, and the lanes take turns, so one origin's
+ * backlog delays no other. What has been claimed is on disk alone.
+ */
+final class Outbox {
+    private record Open(Message message, long queuedAtMs) {}
+
+    private record Sent(int bytes, long atMs) {}
+
+    private static final class Lane {
+        final int origin;
+        final NavigableMap<Long, Open> open = new TreeMap<>();
+        long claimedUpTo;
+        long sentUpTo;
+        long last;
+        long size;
+
+        Lane(int origin) {
+            this.origin = origin;
+        }
+    }
+
+    private final Batch batch;
+    private final int neighbour;
+    private final int window;
+    private final Debts debts;
+    private final Map<Integer, Lane> lanes = new HashMap<>();
+    private final Set<Lane> unsent = new LinkedHashSet<>();
+    private final Set<Lane> unclaimed = new LinkedHashSet<>();
+    private final Queue<Sent> untaken = new ArrayDeque<>();
+    private long untakenBytes;
+    private long takenOnConnection;
+    private long size;
+
+    Outbox(Batch batch, int neighbour, int window, Debts debts) {
+        this.batch = batch;
+        this.neighbour = neighbour;
+        this.window = window;
+        this.debts = debts;
+        batch.forEach(Space.OUTBOX.key().fixed32(neighbour), (_, value) -> list(Message.read(new Decoder(value)), 0));
+    }
+
+    long size() {
+        return size;
+    }
+
+    boolean hasAny(int origin) {
+        return lanes.containsKey(origin);
+    }
+
+    boolean has(int origin, long number) {
+        return hasAny(origin) && batch.get(key(origin, number)) != null;
+    }
+
+    boolean hasUnclaimed() {
+        return !unclaimed.isEmpty();
+    }
+
+    boolean hasUnsent() {
+        return !unsent.isEmpty();
+    }
+
+    boolean maySend() {
+        return hasUnsent() && untakenBytes < window;
+    }
+
+    boolean isUnclaimed(int origin, long number) {
+        Lane lane = lanes.get(origin);
+        return lane != null && lane.open.containsKey(number);
+    }
+
+    boolean awaits(Wave wave) {
+        Lane lane = lanes.get(wave.carrier().origin());
+        return lane != null && lane.open.values().stream().anyMatch(open -> open.message().wave().equals(wave));
+    }
+
+    Stream<Message> unclaimed(int origin) {
+        Lane lane = lanes.get(origin);
+        return lane == null ? Stream.of() : lane.open.values().stream().map(Open::message);
+    }
+
+    long oldestUnclaimedMs() {
+        long oldest = Long.MAX_VALUE;
+        for (Lane lane : unclaimed) {
+            oldest = Math.min(oldest, lane.open.firstEntry().getValue().queuedAtMs());
+        }
+        return oldest;
+    }
+
+    long oldestUntakenMs() {
+        return untaken.isEmpty() ? Long.MAX_VALUE : untaken.element().atMs();
+    }
+
+    void add(Message message, long nowMs) {
+        batch.put(key(message.carrier().origin(), message.number()), message.write(new Encoder(message.body().length + 64)));
+        list(message, nowMs);
+    }
+
+    /** Hands over each message that is claimed now: all, or those that queue behind a claimed backlog. */
+    void claim(boolean all, Consumer<Message> claim) {
+        for (Lane lane : unclaimed.isEmpty() ? List.<Lane>of() : List.copyOf(unclaimed)) {
+            if (all || lane.sentUpTo < lane.claimedUpTo) {
+                List<Open> claimed = List.copyOf(lane.open.values());
+                lane.claimedUpTo = lane.open.lastKey();
+                batch.setCounter(claimedCounter(lane.origin), lane.claimedUpTo);
+                lane.open.clear();
+                unclaimed.remove(lane);
+                claimed.forEach(open -> claim.accept(open.message()));
+                claimed.forEach(open -> debts.pay(open.message().wave()));
+            }
+        }
+    }
+
+    /** Hands over the message, unless it had been acknowledged before. */
+    void acknowledge(int origin, long number, Consumer<Message> beforePaying) {
+        Lane lane = lanes.get(origin);
+        Open open = lane == null ? null : lane.open.remove(number);
+        byte[] stored = lane == null || open != null ? null : batch.get(key(origin, number));
+        if (lane == null || (open == null && stored == null)) {
+            return;
+        }
+        batch.delete(key(origin, number));
+        size--;
+        if (lane.open.isEmpty()) {
+            unclaimed.remove(lane);
+        }
+        if (--lane.size == 0) {
+            lanes.remove(origin);
+            unsent.remove(lane);
+        }
+        beforePaying.accept(open != null ? open.message() : Message.read(new Decoder(requireNonNull(stored))));
+        if (open != null) {
+            debts.pay(open.message().wave());
+        }
+    }
+
+    /** Takes the next messages, as far as the window allows. */
+    void send(long nowMs, Consumer<Message> frame) {
+        while (maySend()) {
+            Lane lane = unsent.iterator().next();
+            unsent.remove(lane);
+            Message next = next(lane);
+            lane.sentUpTo = next == null ? lane.last : next.number();
+            if (next != null) {
+                untaken.add(new Sent(next.body().length, nowMs));
+                untakenBytes += next.body().length;
+                frame.accept(next);
+            }
+            if (lane.sentUpTo < lane.last) {
+                unsent.add(lane);
+            }
+        }
+    }
+
+    /** The neighbour has taken so many messages on this connection. Returns whether that is more than before. */
+    boolean taken(long count) {
+        boolean isMore = count > takenOnConnection;
+        for (; takenOnConnection < count && !untaken.isEmpty(); takenOnConnection++) {
+            untakenBytes -= untaken.remove().bytes();
+        }
+        return isMore;
+    }
+
+    /** Begins again for a new connection. */
+    void rewind() {
+        untaken.clear();
+        untakenBytes = 0;
+        takenOnConnection = 0;
+        for (Lane lane : lanes.values()) {
+            lane.sentUpTo = 0;
+            unsent.add(lane);
+        }
+    }
+
+    private @Nullable Message next(Lane lane) {
+        if (lane.sentUpTo >= lane.claimedUpTo) {
+            Map.Entry<Long, Open> next = lane.open.higherEntry(lane.sentUpTo);
+            return next == null ? null : next.getValue().message();
+        }
+        List<Message> found = new ArrayList<>(1);
+        batch.scan(
+                Space.OUTBOX.key().fixed32(neighbour).fixed32(lane.origin),
+                key(lane.origin, lane.sentUpTo + 1),
+                (_, value) -> !found.add(Message.read(new Decoder(value))));
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    private void list(Message message, long nowMs) {
+        int origin = message.carrier().origin();
+        Lane lane = lanes.get(origin);
+        if (lane == null) {
+            lane = new Lane(origin);
+            lane.sentUpTo = message.number() - 1;
+            lane.claimedUpTo = nowMs == 0 ? batch.counter(claimedCounter(origin)) : 0;
+            lanes.put(origin, lane);
+        }
+        lane.last = message.number();
+        lane.size++;
+        size++;
+        unsent.add(lane);
+        if (message.number() > lane.claimedUpTo) {
+            lane.open.put(message.number(), new Open(message, nowMs));
+            unclaimed.add(lane);
+            debts.add(message.wave());
+        }
+    }
+
+    private String claimedCounter(int origin) {
+        return "claimed " + neighbour + " " + origin;
+    }
+
+    private Encoder key(int origin, long number) {
+        return Space.OUTBOX.key().fixed32(neighbour).fixed32(origin).fixed64(number);
+    }
+}

@@ -1,0 +1,70 @@
+package org.crosswalk.completion;
+
+/**
+ * One row that a notice is about.
+ *
+ * @param table its id, or {@link Inlets#ALIASES}
+ * @param key the {@linkplain Names#tag tags} of its key
+ * @param isRestated whether it is a parent of which a child only says again what others have said
+ * @param effects what a stuck message has for it
+ */
+record Part(int table, List<Integer> key, boolean isRestated, List<Effect> effects) {
+    /** In place of a column: the effect is an end. */
+    static final int END = -2;
+
+    /** {@code edit} is the token of the carrier's edit that it rests on, or else of the entry or the end itself. */
+    record Effect(int column, long edit) {}
+
+    static Part of(RowId row, boolean isRestated, Collection<Effect> effects, Sightings tags) {
+        List<Integer> key = row.isOfTable() ? row.key().stream().map(tags::tag).toList() : List.of();
+        return new Part(row.owner(), key, isRestated, List.copyOf(effects));
+    }
+
+    static List<Part> of(Stamp carrier, List<Delivery> deliveries, Sightings tags) {
+        Map<RowId, Set<Effect>> effects = new LinkedHashMap<>();
+        Set<RowId> stated = new HashSet<>();
+        for (Delivery delivery : deliveries) {
+            for (Derivation next : delivery.derivations()) {
+                RowId row = Objects.requireNonNullElse(next.parent(), delivery.row());
+                for (long edit : editsOf(carrier, next)) {
+                    effects.computeIfAbsent(row, _ -> new LinkedHashSet<>()).add(new Effect(next.fact().column(), edit));
+                }
+                if (next.parent() == null || next.fact().source().equals(carrier)) {
+                    stated.add(row);
+                }
+            }
+            for (RowId row : Iterables.concat(List.of(delivery.row()), delivery.parents())) {
+                for (End end : row.kind() == RowId.Kind.HOLDER ? List.<End>of() : delivery.ends()) {
+                    effects.computeIfAbsent(row, _ -> new LinkedHashSet<>()).add(new Effect(END, editOf(carrier, end.edit())));
+                    if (row.equals(delivery.row())) {
+                        stated.add(row);
+                    }
+                }
+            }
+        }
+        List<Part> parts = new ArrayList<>();
+        effects.forEach((row, ofRow) -> parts.add(of(row, !stated.contains(row), ofRow, tags)));
+        return parts;
+    }
+
+    /** The carrier's edits for whose sake a derivation travels. All cells of one write count as one edit. */
+    private static List<Long> editsOf(Stamp carrier, Derivation derivation) {
+        List<Long> edits = Tokens.isEditOf(carrier, derivation.root())
+                ? List.of()
+                : Arrays.stream(derivation.witness()).filter(token -> Tokens.isEditOf(carrier, token)).map(Tokens::writeOf).boxed().toList();
+        return edits.isEmpty() ? List.of(editOf(carrier, derivation.root())) : edits;
+    }
+
+    static long editOf(Stamp carrier, long token) {
+        return Tokens.isEditOf(carrier, token) ? Tokens.writeOf(token) : token;
+    }
+
+    static Part read(Decoder in) {
+        return new Part(in.fixed32(), in.list(in::fixed32), in.flag(), in.list(() -> new Effect(in.integer() + END, in.fixed64())));
+    }
+
+    void write(Encoder out) {
+        out.fixed32(table).list(key, out::fixed32).flag(isRestated);
+        out.list(effects, effect -> out.number(effect.column() - END).fixed64(effect.edit()));
+    }
+}

@@ -1,0 +1,112 @@
+package org.crosswalk.completion;
+
+/** A transaction that has not had its turn at this peer, or has parts here that came after it. */
+final class Pending {
+    /**
+     * A transaction begins in flight. It leaves this list when it is shown: handed to admission, which may still hold it.
+     *
+     * <pre>
+     * IN_FLIGHT -> shown     it is sealed, nothing of it that may come is stuck unexcused, and all that it is after shows
+     * IN_FLIGHT -> WAITING   something is stuck; or it is after one that waits, or that has been in flight too long
+     * WAITING   -> shown     none of that holds any more
+     * shown     -> LATE      more of it has come, from a peer that was away or round a cycle
+     * LATE      -> shown     the waves that bring that have ended
+     * </pre>
+     */
+    enum State {
+        IN_FLIGHT,
+        WAITING,
+        LATE
+    }
+
+    final Stamp stamp;
+    State state;
+
+    /** The earlier transactions of its origin that its items here need. */
+    final Set<Stamp> earlier = new LinkedHashSet<>(1);
+
+    /** The waiting transactions that are after it. */
+    final Set<Pending> dependents = new LinkedHashSet<>(1);
+
+    /** Whether {@link #obstacle} and {@link #after} are up to date. */
+    boolean isJudged;
+
+    Relevance.@Nullable Obstacle obstacle;
+
+    /** Whether a wave is bringing more of it now. */
+    boolean isArriving;
+
+    List<Stamp> after = List.of();
+
+    /** Why it waits, as its hold says. */
+    String cause = "";
+
+    long sealedAtMs = Long.MAX_VALUE;
+
+    /** Its rows, or null if they are on disk alone. */
+    private @Nullable List<RowId> rows = new ArrayList<>();
+
+    private int saved;
+    private int records;
+    private boolean isDirty;
+
+    Pending(Stamp stamp, State state) {
+        this.stamp = stamp;
+        this.state = state;
+    }
+
+    /** Takes note of a record that was found on opening. */
+    void load(byte[] record) {
+        Decoder in = new Decoder(record);
+        earlier.addAll(in.list(() -> Stamp.read(in)));
+        records++;
+        rows = null;
+    }
+
+    /** Returns whether it had nothing to save before. */
+    boolean add(Collection<RowId> more, Collection<Stamp> needed, Batch batch) {
+        rows = rows(batch);
+        rows.addAll(more);
+        earlier.addAll(needed);
+        isJudged = false;
+        boolean wasClean = !isDirty;
+        isDirty = true;
+        return wasClean;
+    }
+
+    List<RowId> rows(Batch batch) {
+        if (rows != null) {
+            return rows;
+        }
+        List<RowId> all = new ArrayList<>();
+        for (int record = 0; record < records; record++) {
+            Decoder in = new Decoder(requireNonNull(batch.get(key(record))));
+            in.list(() -> Stamp.read(in));
+            all.addAll(in.list(() -> RowId.read(in)));
+        }
+        saved = all.size();
+        return all;
+    }
+
+    void save(Batch batch) {
+        if (isDirty && rows != null) {
+            Encoder out = new Encoder();
+            out.list(earlier, stamp -> stamp.write(out)).list(rows.subList(saved, rows.size()), row -> row.write(out));
+            batch.put(key(records++), out);
+            saved = rows.size();
+        }
+        isDirty = false;
+        rows = state == State.WAITING ? null : rows;
+    }
+
+    void delete(Batch batch) {
+        for (int record = 0; record < records; record++) {
+            batch.delete(key(record));
+        }
+        isDirty = false;
+    }
+
+    private Encoder key(int record) {
+        return stamp.writeByOrigin(Space.PENDING.key()).fixed32(record);
+    }
+}

@@ -1,0 +1,143 @@
+package org.crosswalk.completion;
+
+/**
+ * Which notices matter at this peer. It is the one approximation in the core: whatever a notice leaves unsaid counts against it.
+ * It goes by the mappings, and by the subjects that scouts have come for.
+ */
+final class Relevance {
+    /** What a stuck message may still bring to a table here. */
+    record Obstacle(Claim claim, Relation table) {}
+
+    private record Start(int sender, int table) {}
+
+    /** In place of a sender: the peer's own rows. */
+    private static final int ITSELF = 0;
+
+    private final Catalogue catalogue;
+    private final int self;
+    private final Sightings sightings;
+    private final Supplier<Ways> ways;
+    private final Supplier<CellFlows> flows;
+    private final Map<Start, List<Way>> starts = new HashMap<>();
+    private final Map<Value, Integer> tagsOfConstants = new HashMap<>();
+
+    Relevance(Catalogue catalogue, String name, Sightings sightings, Supplier<CellFlows> flows) {
+        this.catalogue = catalogue;
+        this.sightings = sightings;
+        this.flows = flows;
+        self = Ids.of(name);
+        ways = Suppliers.memoize(() -> new Ways(catalogue, name));
+    }
+
+    /** Whether what a peer has left out can come here. */
+    boolean matters(Notice.After after) {
+        if (after.peer() == self || after.parts().isEmpty()) {
+            return after.peer() == self || anyTarget(ITSELF, after.peer()) != null;
+        }
+        for (Part part : after.parts()) {
+            if (!catalogue.hasRelation(part.table()) ? anyTarget(ITSELF, after.peer()) != null : !targets(ITSELF, part).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** What keeps a claim's transaction from showing; null if nothing of the message may come, or all of that is excused. */
+    @Nullable
+    Obstacle obstacle(Claim claim, Supplier<Excuses> excuses) {
+        if (claim.parts.isEmpty()) {
+            Relation any = anyTarget(claim.carrier().isRepair() ? ITSELF : claim.sender, claim.addressee);
+            return any == null ? null : new Obstacle(claim, any);
+        }
+        for (Part part : claim.parts) {
+            if (!catalogue.hasRelation(part.table())) {
+                Relation any = part.effects().isEmpty() ? null : anyTarget(ITSELF, claim.addressee);
+                if (any != null && !part.effects().stream().allMatch(effect -> excuses.get().hasAny(Inlets.ALIASES, effect))) {
+                    return new Obstacle(claim, any);
+                }
+                continue;
+            }
+            Relation table = catalogue.relation(part.table());
+            for (Relation target : targets(claim.sender, part)) {
+                if (!part.effects().stream().allMatch(effect -> isExcused(table, effect, target, excuses))) {
+                    return new Obstacle(claim, target);
+                }
+            }
+        }
+        return null;
+    }
+
+    /** A stuck routing row that is meant for this peer will open the way for its subject, so it serves as a scout. */
+    void noteRouting(Claim claim) {
+        for (Part part : claim.parts) {
+            for (Way way : catalogue.hasRelation(part.table()) ? waysOf(claim.sender, part.table()) : List.<Way>of()) {
+                Relation table = catalogue.relation(part.table());
+                if (!way.constants().isEmpty() && namesRow(table, part) && mayHave(table, part, way.constants())) {
+                    table.table().key().stream()
+                            .filter(column -> !way.constants().containsKey(column))
+                            .forEach(column -> sightings.noteScout(part.key().get(table.keyPosition(column))));
+                }
+            }
+        }
+    }
+
+    /** An edit that has reached a column by a live route counts as arrived in that column. */
+    private boolean isExcused(Relation table, Part.Effect effect, Relation target, Supplier<Excuses> excuses) {
+        if (effect.column() == Part.END) {
+            return excuses.get().hasAny(target.id(), effect);
+        }
+        CellFlows.Cell cell = new CellFlows.Cell(table, effect.column());
+        return (!flows.get().decides(cell, target) || excuses.get().hasAny(target.id(), effect))
+                && CellFlows.cellsOf(target)
+                        .noneMatch(to -> flows.get().carries(cell, to) && !excuses.get().has(target.id(), to.column(), effect.edit()));
+    }
+
+    /** The tables here that a change of the row may affect. */
+    private Set<Relation> targets(int sender, Part part) {
+        Relation table = catalogue.relation(part.table());
+        Set<Relation> targets = new LinkedHashSet<>();
+        for (Way way : waysOf(sender, part.table())) {
+            Subject subject = way.subject();
+            if (!targets.contains(way.target())
+                    && (way.isIndirect()
+                            ? !part.isRestated()
+                            : !namesRow(table, part) || (subject == null ? mayHave(table, part, way.constants()) : isScouted(table, part, subject)))) {
+                targets.add(way.target());
+            }
+        }
+        return targets;
+    }
+
+    private @Nullable Relation anyTarget(int sender, int peer) {
+        return !catalogue.hasPeer(peer)
+                ? null
+                : catalogue.relationsOf(catalogue.peer(peer)).stream()
+                        .flatMap(table -> waysOf(sender, table.id()).stream())
+                        .map(Way::target)
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    private static boolean namesRow(Relation table, Part part) {
+        return part.key().size() == table.table().key().size();
+    }
+
+    private boolean isScouted(Relation table, Part part, Subject subject) {
+        int tag = part.key().get(table.keyPosition(subject.column()));
+        return tag == Names.NO_TAG || Names.tagsId(tag) != (subject.role() != 0) || sightings.hasScout(tag);
+    }
+
+    /** A placeholder may turn out to be anything. */
+    private boolean mayHave(Relation table, Part part, Map<Integer, Value> constants) {
+        return constants.entrySet().stream().allMatch(constant -> {
+            int tag = part.key().get(table.keyPosition(constant.getKey()));
+            return tag == Names.NO_TAG || Names.tagsId(tag) || tag == tagsOfConstants.computeIfAbsent(constant.getValue(), sightings::tag);
+        });
+    }
+
+    private List<Way> waysOf(int sender, int table) {
+        return starts.computeIfAbsent(
+                new Start(sender, table),
+                _ -> sender == ITSELF ? ways.get().fromEditOf(catalogue.relation(table)) : ways.get().from(catalogue.peer(sender), catalogue.relation(table)));
+    }
+}

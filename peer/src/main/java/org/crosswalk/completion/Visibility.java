@@ -1,0 +1,333 @@
+package org.crosswalk.completion;
+
+/**
+ * Decides from the board which transactions this peer shows. It looks at no data but for excuses: the transactions that it shows
+ * have sent just what they would have sent had the others never been made.
+ */
+public final class Visibility implements Opening.Shown {
+    private final Exchange.Parts parts;
+    private final Batch batch;
+    private final Board board;
+    private final Relevance relevance;
+    private final Waiting waiting;
+    private final Function<Stamp, List<RowId>> shownRows;
+    private final Consumer<Board.Page> ask;
+    private final List<NavigableMap<Long, Pending>> pending = new ArrayList<>();
+    private final List<Pending> unsaved = new ArrayList<>();
+
+    /** The origins that have sealed transactions which are not decided. */
+    private final BitSet undecided = new BitSet();
+
+    /** The waiting and late transactions to look at again. */
+    private final Set<Pending> reopened = new LinkedHashSet<>();
+
+    /** Those that are after a transaction which will soon be decided, or may never be sealed. */
+    private final Set<Pending> polled = new LinkedHashSet<>();
+
+    private boolean hasNews = true;
+    private boolean isPaused;
+    private long wakeAtMs = Long.MAX_VALUE;
+
+    Visibility(
+            Exchange.Parts parts, Board board, Relevance relevance, Holds holds, Function<Stamp, List<RowId>> shownRows, Consumer<Board.Page> ask) {
+        this.parts = parts;
+        this.board = board;
+        this.relevance = relevance;
+        this.shownRows = shownRows;
+        this.ask = ask;
+        batch = parts.batch();
+        waiting = new Waiting(parts, holds);
+        board.pages().forEach(_ -> pending.add(new TreeMap<>()));
+        waiting.forEach(stamp -> {
+            Pending found = pending(stamp);
+            found.state = Pending.State.WAITING;
+            reopened.add(found);
+        });
+        batch.forEach(Space.PENDING.key(), (key, value) -> pending(Stamp.readByOrigin(Decoder.ofKey(key))).load(value));
+        undecided.set(0, pending.size());
+        board.listen(new News());
+    }
+
+    /** While a peer gathers its rows again, it decides nothing. */
+    public void setPaused(boolean paused) {
+        isPaused = paused;
+        hasNews = true;
+    }
+
+    /** Notes the rows in which a transaction has hidden items. */
+    public void add(Stamp carrier, Collection<RowId> rows, Collection<Stamp> earlier) {
+        if (!rows.isEmpty()) {
+            Pending found = pending(carrier);
+            if (found.add(rows, earlier, batch)) {
+                unsaved.add(found);
+            }
+            if (found.state != Pending.State.IN_FLIGHT) {
+                reopened.add(found);
+            }
+            hasNews |= board.isSealed(carrier);
+        }
+    }
+
+    @Override
+    public boolean isComplete(Stamp transaction) {
+        Board.Page page = board.page(transaction.origin());
+        return page == null || (transaction.clock() <= page.decided && find(transaction) == null);
+    }
+
+    @Override
+    public void await(Stamp transaction, RowId row) {
+        // An own edit may yet be refused, and then nothing must have changed here.
+        batch.onKeep(() -> add(transaction, List.of(row), List.of()));
+    }
+
+    /** Whether a transaction has had its turn: it shows, or a constraint holds it. */
+    public boolean hasShown(Stamp transaction) {
+        Board.Page page = board.page(transaction.origin());
+        Pending found = find(transaction);
+        return (page == null || transaction.clock() <= page.decided) && (found == null || found.state != Pending.State.WAITING);
+    }
+
+    /** Whether all that shows is complete, so that the tables are just its meaning. */
+    public boolean isExact() {
+        return pending.stream().flatMap(each -> each.values().stream()).noneMatch(each -> each.state == Pending.State.LATE || parts.policy().isOwn(each.stamp))
+                && board.allOpenClaims().stream().noneMatch(claim -> (hasShown(claim.carrier()) || parts.policy().isOwn(claim.carrier())) && isAwaited(claim));
+    }
+
+    public boolean isDue(long nowMs) {
+        return !isPaused && (hasNews || nowMs >= wakeAtMs);
+    }
+
+    /** The origins of which it waits to hear. */
+    boolean awaits(Board.Page page) {
+        return !pending.get(page.index).isEmpty() || page.sealed > board.stable(page);
+    }
+
+    long wakeAtMs() {
+        return isPaused ? Long.MAX_VALUE : hasNews ? 0 : wakeAtMs;
+    }
+
+    /** Returns the transactions whose turn has come, with their rows. They are to show in one step. */
+    public Map<Stamp, List<RowId>> decide(long nowMs) {
+        hasNews = false;
+        wakeAtMs = Long.MAX_VALUE;
+        NavigableMap<Stamp, Pending> members = members(nowMs);
+        Decision decision = new Decision(members, new Outside(), nowMs);
+        Map<Stamp, List<RowId>> shown = new LinkedHashMap<>();
+        Map<Integer, Long> keptBack = new HashMap<>();
+        for (Pending next : members.values()) {
+            Decision.Outcome outcome = decision.of(next.stamp);
+            if (outcome == Decision.Outcome.SHOWS) {
+                shown.put(next.stamp, next.rows(batch));
+            } else if (outcome == Decision.Outcome.WAITS || next.state != Pending.State.IN_FLIGHT) {
+                putOff(next, decision);
+            } else {
+                keptBack.putIfAbsent(next.stamp.origin(), next.stamp.clock());
+                wakeAtMs = decision.blocker(next.stamp) == null ? wakeAtMs : Math.min(wakeAtMs, next.sealedAtMs + Decision.PATIENCE_MS);
+            }
+        }
+        shown.keySet().forEach(stamp -> remove(requireNonNull(members.get(stamp))));
+        for (int index = undecided.nextSetBit(0); index >= 0; index = undecided.nextSetBit(index + 1)) {
+            Board.Page page = board.pages().get(index);
+            Long first = keptBack.get(page.origin);
+            board.decide(page, first == null ? page.sealed : first - 1);
+            undecided.set(index, first != null);
+        }
+        hasNews |= !polled.isEmpty() && !shown.isEmpty();
+        return shown;
+    }
+
+    void save() {
+        unsaved.forEach(each -> each.save(batch));
+        unsaved.clear();
+    }
+
+    private NavigableMap<Stamp, Pending> members(long nowMs) {
+        Deque<Pending> open = new ArrayDeque<>(reopened);
+        open.addAll(polled);
+        reopened.clear();
+        polled.clear();
+        for (int index = undecided.nextSetBit(0); index >= 0; index = undecided.nextSetBit(index + 1)) {
+            Board.Page page = board.pages().get(index);
+            if (!page.notices.isEmpty()) {
+                page.notices.subMap(page.decided, false, page.sealed, true).keySet().forEach(clock -> pending(new Stamp(clock, page.origin)));
+            }
+            open.addAll(pending.get(index).subMap(page.decided, false, page.sealed, true).values());
+        }
+        NavigableMap<Stamp, Pending> members = new TreeMap<>();
+        for (Pending next = open.poll(); next != null; next = open.poll()) {
+            if (next.equals(find(next.stamp)) && members.put(next.stamp, next) == null) {
+                next.sealedAtMs = Math.min(next.sealedAtMs, nowMs);
+                judge(next);
+                if (next.obstacle == null) {
+                    // They may be after each other, and then show together or not at all.
+                    open.addAll(next.dependents);
+                    next.dependents.clear();
+                }
+            }
+        }
+        return members;
+    }
+
+    private void judge(Pending next) {
+        if (!next.isJudged) {
+            next.isJudged = true;
+            next.obstacle = null;
+            next.isArriving = false;
+            List<Notice> notices = board.of(next.stamp);
+            next.after = notices.isEmpty() && next.earlier.isEmpty() ? List.of() : judge(next, notices);
+        }
+        if (parts.policy().isStrict(next.stamp) && next.state != Pending.State.LATE && !next.stamp.isRepair()) {
+            Pending before = pending.get(board.marks.indexOf(next.stamp.origin())).headMap(next.stamp.clock(), false).descendingMap().values().stream()
+                    .filter(each -> each.state != Pending.State.LATE && !each.stamp.isRepair())
+                    .findFirst()
+                    .orElse(null);
+            if (before != null && !next.after.contains(before.stamp)) {
+                next.after = Stream.concat(next.after.stream(), Stream.of(before.stamp)).toList();
+            }
+        }
+    }
+
+    /** Finds its obstacle, and returns what it is after. */
+    private List<Stamp> judge(Pending next, List<Notice> notices) {
+        Set<Stamp> after = new LinkedHashSet<>(next.earlier);
+        Supplier<Excuses> excuses = Suppliers.memoize(() -> new Excuses(
+                next.stamp,
+                Stream.concat(next.rows(batch).stream(), parts.policy().isOwn(next.stamp) ? shownRows.apply(next.stamp).stream() : Stream.of())
+                        .distinct()
+                        .map(parts.rows()::get)));
+        for (Notice notice : notices) {
+            switch (notice) {
+                case Notice.After reliance -> {
+                    if (!after.contains(reliance.on()) && !board.marks.isStable(reliance.on()) && relevance.matters(reliance)) {
+                        after.add(reliance.on());
+                    }
+                }
+                case Claim claim when next.state == Pending.State.LATE -> next.isArriving |= claim.isTaken();
+                case Claim claim -> {
+                    if (claim.isOpen() && next.obstacle == null) {
+                        // A peer that is back may add to what has come by other routes, so nothing is excused meanwhile.
+                        next.obstacle = relevance.obstacle(claim, claim.isTaken() ? () -> new Excuses(next.stamp, Stream.of()) : excuses);
+                    }
+                }
+            }
+        }
+        return List.copyOf(after);
+    }
+
+    private void putOff(Pending next, Decision decision) {
+        Stamp blocker = decision.blocker(next.stamp);
+        Pending before = blocker == null ? null : find(blocker);
+        if (next.state != Pending.State.LATE && (next.obstacle != null || blocker != null)) {
+            waiting.list(next, blocker, before);
+            next.state = Pending.State.WAITING;
+            unsaved.add(next);
+        }
+        if (next.obstacle == null && !next.isArriving) {
+            if (before != null && decision.of(before.stamp) == Decision.Outcome.WAITS) {
+                before.dependents.add(next);
+            } else {
+                polled.add(next);
+            }
+        }
+        for (Stamp stamp : blocker == null ? List.of(next.stamp) : List.of(next.stamp, blocker)) {
+            Board.Page page = board.page(stamp.origin());
+            if (page != null && next.state == Pending.State.WAITING) {
+                ask.accept(page);
+            }
+        }
+    }
+
+    private void remove(Pending done) {
+        pending.get(board.marks.indexOf(done.stamp.origin())).remove(done.stamp.clock());
+        done.delete(batch);
+        if (done.state == Pending.State.WAITING) {
+            waiting.remove(done.stamp);
+        }
+    }
+
+    private @Nullable Pending find(Stamp transaction) {
+        int index = board.marks.indexOf(transaction.origin());
+        return index < 0 || pending.get(index).isEmpty() ? null : pending.get(index).get(transaction.clock());
+    }
+
+    /** What comes under a retired origin's transaction is as late as can be. */
+    private Pending pending(Stamp transaction) {
+        Board.Page page = board.page(transaction.origin());
+        if (page == null) {
+            return pending(Stamp.sealedRepair(parts.policy().self()));
+        }
+        Pending found = pending.get(page.index).get(transaction.clock());
+        if (found == null) {
+            found = new Pending(transaction, transaction.clock() <= page.decided ? Pending.State.LATE : Pending.State.IN_FLIGHT);
+            pending.get(page.index).put(transaction.clock(), found);
+            if (found.state == Pending.State.LATE) {
+                reopened.add(found);
+            }
+        }
+        return found;
+    }
+
+    private boolean isAwaited(Claim claim) {
+        return relevance.obstacle(claim, () -> new Excuses(claim.carrier(), Stream.of())) != null;
+    }
+
+    private final class Outside implements Decision.Context {
+        @Override
+        public Decision.Outcome outcome(Stamp transaction) {
+            if (!board.isSealed(transaction)) {
+                return Decision.Outcome.KEPT_BACK;
+            }
+            Pending found = find(transaction);
+            if (found != null && !(parts.policy().isOwn(transaction) && !transaction.isRepair())) {
+                return found.state == Pending.State.WAITING ? Decision.Outcome.WAITS : Decision.Outcome.KEPT_BACK;
+            }
+            for (Notice notice : board.of(transaction)) {
+                if (notice instanceof Claim claim && claim.isTaken() && isAwaited(claim)) {
+                    return Decision.Outcome.KEPT_BACK;
+                }
+            }
+            return Decision.Outcome.SHOWS;
+        }
+
+        @Override
+        public boolean isInLine(Pending next) {
+            return next.stamp.clock() > requireNonNull(board.page(next.stamp.origin())).decided;
+        }
+    }
+
+    private final class News implements Board.Listener {
+        @Override
+        public void noticed(Notice notice, @Nullable Link from) {
+            if (notice instanceof Claim claim) {
+                relevance.noteRouting(claim);
+            }
+            Pending found = find(notice.carrier());
+            if (found != null) {
+                reopen(found);
+            }
+            hasNews = true;
+        }
+
+        @Override
+        public void sealed(Board.Page page, @Nullable Link from) {
+            undecided.set(page.index);
+            hasNews = true;
+        }
+
+        @Override
+        public void marked(Board.Page page) {
+            NavigableMap<Long, Pending> ofOrigin = pending.get(page.index);
+            if (!ofOrigin.isEmpty()) {
+                ofOrigin.headMap(board.stable(page), true).values().forEach(this::reopen);
+            }
+            hasNews |= !reopened.isEmpty() || !polled.isEmpty() || !undecided.isEmpty();
+        }
+
+        private void reopen(Pending found) {
+            found.isJudged = false;
+            if (found.state != Pending.State.IN_FLIGHT) {
+                reopened.add(found);
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package org.crosswalk.completion;
+
+/** The transactions that wait for a peer, and how they are listed among the holds. An own one and a repair are not. */
+record Waiting(Exchange.Parts parts, Holds holds) {
+    void forEach(Consumer<Stamp> action) {
+        parts.batch().forEach(Space.WAITING.key(), (key, _) -> {
+            Stamp stamp = Stamp.read(Decoder.ofKey(key));
+            if (parts.marks().indexOf(stamp.origin()) < 0) {
+                remove(stamp);
+            } else {
+                action.accept(stamp);
+            }
+        });
+    }
+
+    /** It is stuck, or else after the blocker, which may be pending too. */
+    void list(Pending next, @Nullable Stamp blocker, @Nullable Pending before) {
+        Catalogue catalogue = parts.catalogue();
+        Relevance.Obstacle obstacle = next.obstacle;
+        String cause = obstacle != null
+                ? "a part of it is stuck between %s and %s".formatted(catalogue.peer(obstacle.claim().sender), catalogue.peer(obstacle.claim().addressee))
+                : before != null && !before.cause.isEmpty() ? before.cause : catalogue.peer(requireNonNull(blocker).origin()) + " has not completed it";
+        if (cause.equals(next.cause)) {
+            return;
+        }
+        next.cause = cause;
+        parts.batch().put(key(next.stamp), Batch.NOTHING);
+        List<Relation> tables = catalogue.relationsOf(catalogue.peer(parts.policy().self()));
+        if (next.stamp.isRepair() || parts.policy().isOwn(next.stamp) || tables.isEmpty()) {
+            return;
+        }
+        List<RowId> rows = next.rows(parts.batch()).stream().filter(RowId::isOfTable).toList();
+        if (obstacle != null) {
+            holds.putWhole(next.stamp, Holds.WAITING, cause, RowId.of(obstacle.table(), List.of()));
+            return;
+        }
+        Set<RowId> inserted = before == null ? Set.of() : new HashSet<>(before.rows(parts.batch()));
+        RowId edited = rows.stream().filter(row -> inserted.contains(row) && parts.rows().get(row).shown() == null).findFirst().orElse(null);
+        String other = requireNonNull(blocker).isRepair() ? "the recovery of " + catalogue.peer(blocker.origin()) : blocker.name(catalogue);
+        holds.putWhole(
+                next.stamp,
+                edited == null ? Holds.WAITING : Violation.Reason.ROW_HELD.code(),
+                "it shows only with " + other + ", which waits: " + cause,
+                edited != null ? edited : rows.isEmpty() ? RowId.of(tables.getFirst(), List.of()) : rows.getFirst());
+    }
+
+    void remove(Stamp transaction) {
+        parts.batch().delete(key(transaction));
+        if (!parts.policy().isOwn(transaction)) {
+            holds.remove(transaction);
+        }
+    }
+
+    private static Encoder key(Stamp transaction) {
+        return transaction.write(Space.WAITING.key());
+    }
+}

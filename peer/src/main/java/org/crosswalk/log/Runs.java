@@ -1,0 +1,73 @@
+package org.crosswalk.log;
+
+/**
+ * Says since when this peer has stated a value that mappings gather. Ten thousand exams that each state their course's credits are
+ * then one source where the course is a row, and not ten thousand that would each be joined with all the others.
+ */
+public final class Runs {
+    /** The first and the last row that have stated a value. The run goes on while one of them still shows it. */
+    private record Run(Value value, Stamp since, RowId first, RowId last) {}
+
+    private record Group(int table, int column, List<Value> values) {}
+
+    private final Batch batch;
+    private final Admission admission;
+    private final Supplier<Map<CellFlows.Cell, Set<Integer>>> gatherings;
+    private final Map<Group, Run> stated = new LinkedHashMap<>();
+
+    public Runs(Batch batch, Admission admission, Supplier<CellFlows> flows, String self) {
+        this.batch = batch;
+        this.admission = admission;
+        gatherings = Suppliers.memoize(() -> Map.copyOf(Maps.filterKeys(flows.get().gatherings(), cell -> cell.table().peer().equals(self))));
+    }
+
+    void begin() {
+        stated.clear();
+    }
+
+    /** Since when the value that a transaction writes in a cell of this row has been said. */
+    Stamp since(Relation table, int column, RowId row, List<Value> values, boolean overrides, Stamp transaction) {
+        Set<Integer> columns = gatherings.get().get(new CellFlows.Cell(table, column));
+        if (columns == null) {
+            return transaction;
+        }
+        Group group = new Group(table.id(), column, Relation.project(values, List.copyOf(columns)));
+        Value value = column == Relation.EXISTS ? Entry.TRUE : values.get(column);
+        Run run = stated.get(group);
+        run = run == null ? standing(group) : run;
+        run = run == null || overrides || !run.value().equals(value)
+                ? new Run(value, transaction, row, row)
+                : new Run(value, run.since(), run.first(), row);
+        stated.put(group, run);
+        return run.since();
+    }
+
+    /** Keeps what the transaction has stated. */
+    void keep() {
+        stated.forEach((group, run) -> batch.put(key(group), run.last().write(run.first().write(run.since().write(new Encoder().value(run.value()))))));
+    }
+
+    private @Nullable Run standing(Group group) {
+        byte[] bytes = batch.get(key(group));
+        if (bytes == null) {
+            return null;
+        }
+        Decoder in = new Decoder(bytes);
+        Run run = new Run(in.value(), Stamp.read(in), RowId.read(in), RowId.read(in));
+        return shows(run.first(), group.column(), run)
+                ? run
+                : shows(run.last(), group.column(), run) ? new Run(run.value(), run.since(), run.last(), run.last()) : null;
+    }
+
+    private boolean shows(RowId row, int column, Run run) {
+        Inspection inspection = admission.inspect(row);
+        Spell shown = inspection.shown(column);
+        return shown != null
+                && shown.value().equals(run.value())
+                && inspection.seen().stream().anyMatch(spell -> spell.column() == column && spell.isEnteredHere() && spell.fact().reference().equals(run.since()));
+    }
+
+    private static Encoder key(Group group) {
+        return Space.RUN.key().fixed32(group.table()).number(group.column() + 1).tuple(group.values());
+    }
+}

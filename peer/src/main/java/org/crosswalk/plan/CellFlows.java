@@ -1,0 +1,145 @@
+package org.crosswalk.plan;
+
+/** How the rules of the whole network make each cell from others. */
+public final class CellFlows {
+    /** A column of a table, or its existence. */
+    public record Cell(Relation table, int column) {}
+
+    private record Making(Rule rule, Rule.Cell cell, Head head) {
+        Cell read(Rule.Read read) {
+            return new Cell(rule.body().atoms().get(read.atom()).relation(), read.column());
+        }
+    }
+
+    private final Catalogue catalogue;
+    private final Flows flows;
+    private final Map<Cell, List<Making>> makings = new LinkedHashMap<>();
+    private final Map<Cell, Set<Cell>> carried = new HashMap<>();
+    private final Map<Relation, Set<Cell>> deciding = new HashMap<>();
+
+    public CellFlows(Catalogue catalogue) {
+        this.catalogue = catalogue;
+        Map<Body, List<Head>> drafts = new LinkedHashMap<>();
+        for (Mapping mapping : catalogue.network().mappings()) {
+            Body body = Body.of(mapping, catalogue);
+            drafts.computeIfAbsent(body, _ -> new ArrayList<>()).addAll(Heads.of(mapping, body, catalogue, Inventor.Key::term));
+        }
+        flows = new Flows(drafts);
+        drafts.forEach((body, heads) -> heads.stream().filter(head -> flows.fires(body, head)).forEach(head -> {
+            Rule rule = Rules.compile(0, 0, body, head, Toll.NONE, Set.of());
+            for (Rule.Cell cell : rule.cells()) {
+                makings.computeIfAbsent(new Cell(head.relation(), cell.column()), _ -> new ArrayList<>())
+                        .add(new Making(rule, cell, head));
+            }
+        }));
+    }
+
+    /**
+     * The cells whose values some chain of mappings gathers, as many exams state one course's credits. With each come the columns
+     * of its table in which all the rows of a gathering agree.
+     */
+    public Map<Cell, Set<Integer>> gatherings() {
+        Map<Cell, Set<Integer>> groups = new HashMap<>();
+        Deque<Cell> changed = new ArrayDeque<>();
+        makings.values().stream()
+                .flatMap(List::stream)
+                .filter(making -> making.cell().sharing() == Rule.Sharing.ANY_SOURCE)
+                .forEach(making -> narrow(making, making.head().relation().table().key(), groups, changed));
+        for (Cell cell = changed.poll(); cell != null; cell = changed.poll()) {
+            List<Integer> group = List.copyOf(requireNonNull(groups.get(cell)));
+            makingsOf(cell).forEach(making -> narrow(making, group, groups, changed));
+        }
+        return groups;
+    }
+
+    /** Whether a chain of mappings carries the values of one cell into another. */
+    public boolean carries(Cell from, Cell to) {
+        return carried.computeIfAbsent(to, _ -> closure(List.of(to), this::carriers)).contains(from);
+    }
+
+    /** Whether a cell can decide what comes to a table, other than by being carried there. */
+    public boolean decides(Cell from, Relation to) {
+        return deciding.computeIfAbsent(to, _ -> {
+                    Set<Cell> all = closure(cellsOf(to).toList(), this::premises);
+                    return closure(all.stream().flatMap(this::tests).toList(), this::premises);
+                })
+                .contains(from);
+    }
+
+    public static Stream<Cell> cellsOf(Relation table) {
+        return IntStream.range(Relation.EXISTS, table.table().columns().size())
+                .filter(column -> column == Relation.EXISTS || table.keyPosition(column) < 0)
+                .mapToObj(column -> new Cell(table, column));
+    }
+
+    private void narrow(Making making, List<Integer> headColumns, Map<Cell, Set<Integer>> groups, Deque<Cell> changed) {
+        Body body = making.rule().body();
+        BitSet known = body.closure(headColumns.stream()
+                .flatMap(column -> recoverable(making.head().terms().get(column)))
+                .toList());
+        Body.Atom atom = body.atoms().get(making.cell().carrier().atom());
+        Cell carrier = making.read(making.cell().carrier());
+        Set<Integer> group = atom.slots()
+                .filter(known::get)
+                .map(atom::columnOf)
+                .filter(column -> column != carrier.column())
+                .collect(Collectors.toCollection(TreeSet::new));
+        Set<Integer> before = groups.putIfAbsent(carrier, group);
+        if (before == null || before.retainAll(group)) {
+            changed.add(carrier);
+        }
+    }
+
+    /** The slots that are equal wherever the term's values are. */
+    private static Stream<Integer> recoverable(@Nullable Term term) {
+        return switch (term) {
+            case null -> Stream.of();
+            case Term.Invented invented -> invented.arguments().stream().flatMap(CellFlows::recoverable);
+            default -> term.converts() ? Stream.of() : term.slots().stream();
+        };
+    }
+
+    private List<Making> makingsOf(Cell cell) {
+        return makings.getOrDefault(cell, List.of());
+    }
+
+    private Stream<Cell> carriers(Cell cell) {
+        return makingsOf(cell).stream().map(making -> making.read(making.cell().carrier()));
+    }
+
+    private Stream<Cell> premises(Cell cell) {
+        return Stream.concat(carriers(cell), tests(cell));
+    }
+
+    private Stream<Cell> tests(Cell cell) {
+        Stream<Cell> ofRules = makingsOf(cell).stream().flatMap(making -> making.cell().reads().stream()
+                .filter(read -> !read.equals(making.cell().carrier()) || (read.slot() >= 0 && making.rule().structural().get(read.slot())))
+                .map(making::read));
+        return cell.column() == Relation.EXISTS ? Stream.concat(ofRules, evidence(cell.table())) : ofRules;
+    }
+
+    /** The cells at a table's peer that can bind a placeholder in it. */
+    private Stream<Cell> evidence(Relation table) {
+        return bindable(table).findAny().isEmpty()
+                ? Stream.of()
+                : catalogue.relationsOf(table.peer()).stream().flatMap(other -> bindable(other).flatMap(column -> {
+                    if (other.keyPosition(column) < 0) {
+                        return Stream.of(new Cell(other, column));
+                    }
+                    Stream<Integer> unique = other.table().uniques().stream().flatMap(List::stream);
+                    return other.table().uniques().isEmpty()
+                            ? Stream.of()
+                            : Stream.concat(Stream.of(Relation.EXISTS), unique).map(each -> new Cell(other, each));
+                }));
+    }
+
+    private Stream<Integer> bindable(Relation table) {
+        return IntStream.range(0, table.table().columns().size())
+                .filter(column -> flows.mayBeBindable(table, column))
+                .boxed();
+    }
+
+    private static Set<Cell> closure(List<Cell> start, Function<Cell, Stream<Cell>> before) {
+        return Sets.newHashSet(com.google.common.graph.Traverser.<Cell>forGraph(cell -> before.apply(cell).toList()).breadthFirst(start));
+    }
+}

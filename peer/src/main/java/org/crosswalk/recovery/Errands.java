@@ -1,0 +1,83 @@
+package org.crosswalk.recovery;
+
+/** The things that recovery sends as messages, so that they are durable and keep their place among the others. */
+final class Errands {
+    private static final int RETURN = 1;
+    private static final int SUPPLIED = 2;
+    private static final int GIVEN = 3;
+    private static final int SWEEP = 4;
+
+    private final Recovery.Parts parts;
+    private final Vault vault;
+    private final Depositor depositor;
+    private final Rebuild rebuild;
+
+    Errands(Recovery.Parts parts, Vault vault, Depositor depositor, Rebuild rebuild) {
+        this.parts = parts;
+        this.vault = vault;
+        this.depositor = depositor;
+        this.rebuild = rebuild;
+    }
+
+    /** Gives deposits back to their owner. */
+    static Encoder giveBack(List<Deposit> deposits) {
+        Encoder out = new Encoder().octet(RETURN);
+        return out.list(deposits, deposit -> out.bytes(deposit.sealed()));
+    }
+
+    /** Ends the supply for a recovery. A fellow gathers too, and gives its rows later. */
+    static Encoder supplied(long life, boolean isFellow) {
+        return new Encoder().octet(SUPPLIED).fixed64(life).flag(isFellow);
+    }
+
+    /** Ends the inventory that its carrier has brought. */
+    static Encoder given() {
+        return new Encoder().octet(GIVEN);
+    }
+
+    /** Has the neighbour end all that this peer has sent it before this inventory, and not since. */
+    static Encoder sweep(int inventory) {
+        return new Encoder().octet(SWEEP).number(inventory);
+    }
+
+    BooleanSupplier read(Neighbour sender, Stamp carrier, int depth, Decoder in) {
+        int kind = in.octet();
+        checkArgument(carrier.isRepair() && carrier.origin() == sender.id);
+        return switch (kind) {
+            case RETURN -> {
+                List<byte[]> pages = in.list(() -> vault.open(in.bytes()));
+                yield atOnce(() -> pages.forEach(this::adopt));
+            }
+            case SUPPLIED -> {
+                long life = in.fixed64();
+                boolean isFellow = in.flag();
+                yield atOnce(() -> rebuild.supplied(sender, life, isFellow));
+            }
+            case GIVEN -> atOnce(() -> sender.set(Neighbour.Fact.GIVEN, carrier.clock()));
+            case SWEEP -> sweeping(Inventory.leftOver(sender.id, in.integer()), carrier, depth);
+            default -> throw new IllegalArgumentException("there is no errand of kind " + kind);
+        };
+    }
+
+    private void adopt(byte[] page) {
+        Transaction transaction = parts.log().adopt(page);
+        if (transaction != null) {
+            depositor.returned(transaction.stamp().clock());
+        }
+    }
+
+    private BooleanSupplier sweeping(Predicate<Derivation> isLeftOver, Stamp carrier, int depth) {
+        RowWalk walk = new RowWalk(parts.shared());
+        return () -> {
+            parts.completion().spread(carrier, depth + 1, parts.exchange().inventory().withdraw(walk.next(), isLeftOver, carrier));
+            return walk.isDone();
+        };
+    }
+
+    private static BooleanSupplier atOnce(Runnable errand) {
+        return () -> {
+            errand.run();
+            return true;
+        };
+    }
+}

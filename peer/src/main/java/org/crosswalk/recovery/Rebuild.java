@@ -1,0 +1,201 @@
+package org.crosswalk.recovery;
+
+/**
+ * This peer's own recovery, through each {@link Stage} in turn. It sends everything again under one repair, which its neighbours
+ * mostly know already, so nobody further on notices. Under a second they end what it has not sent. A restart begins the stage again.
+ */
+final class Rebuild {
+    private static final String LIFE = "life";
+    private static final String STAGE = "recovery stage";
+    private static final String RESENT = "resent";
+    private static final String SWEPT = "swept";
+    private static final String FIRST_NUMBER = "first number";
+    private static final int ROWS_AT_A_TIME = 1_000;
+
+    /** Counts that must not repeat go on from a multiple of the clock, which leaves a million for each millisecond. */
+    private static final long COUNTS_PER_CLOCK = 1024;
+
+    private final Recovery.Parts parts;
+    private final Batch batch;
+    private final Completion completion;
+    private final Collection<Neighbour> neighbours;
+    private final int self;
+    private RowWalk walk;
+    private long replayedUpTo;
+
+    /** Whether it has sent the errands of this stage. */
+    private boolean hasPosted;
+
+    /** Whether its first repair may be sealed, or its reader may begin. */
+    private boolean hasReleased;
+
+    Rebuild(Recovery.Parts parts, Collection<Neighbour> neighbours) {
+        this.parts = parts;
+        this.neighbours = neighbours;
+        batch = parts.shared().batch();
+        completion = parts.completion();
+        self = parts.shared().policy().self();
+        walk = new RowWalk(parts.shared());
+        enter(stage());
+    }
+
+    static void begin(Batch batch, long nonce) {
+        batch.setCounter(LIFE, nonce | 1);
+        batch.setCounter(STAGE, Stage.GATHERING.code());
+    }
+
+    static Stage stage(Batch batch) {
+        return Stage.of(batch.counter(STAGE));
+    }
+
+    Stage stage() {
+        return stage(batch);
+    }
+
+    Hello.Progress progress() {
+        return new Hello.Progress(batch.counter(LIFE), stage(), batch.counter(FIRST_NUMBER));
+    }
+
+    /** Takes what a neighbour knows of the lost disk, before anything is counted on this one. */
+    void greeted(Neighbour neighbour, Hello hello) {
+        neighbour.link.setInventory(hello.inventorySeen() + 1);
+        long beyond = parts.log().clock() * COUNTS_PER_CLOCK;
+        if (batch.counter(FIRST_NUMBER) == 0) {
+            batch.setCounter(FIRST_NUMBER, beyond + 1);
+            batch.setCounter(Completion.LAST_NUMBER, beyond + 1);
+            batch.setCounter(Verdicts.VERSION, beyond);
+        }
+    }
+
+    void supplied(Neighbour neighbour, long life, boolean isFellow) {
+        if (life == batch.counter(LIFE) && stage() == Stage.GATHERING) {
+            neighbour.set(Neighbour.Fact.HAS_SUPPLIED, 1);
+            neighbour.set(Neighbour.Fact.IS_FELLOW, isFellow ? 1 : 0);
+        }
+    }
+
+    List<String> waitingFor() {
+        return neighbours.stream().filter(this::isAwaited).map(neighbour -> neighbour.name).toList();
+    }
+
+    /** Whether there is work that waits for no neighbour. */
+    boolean isDue() {
+        if (stage() == Stage.READY || !waitingFor().isEmpty()) {
+            return false;
+        }
+        return stage() == Stage.GATHERING
+                || (stage() == Stage.SENDING ? !hasReleased || completion.hasLanded(repair(RESENT)) : !hasPosted || completion.hasLanded(repair(SWEPT)));
+    }
+
+    void work(long wallMs) {
+        switch (stage()) {
+            case GATHERING -> replay(wallMs);
+            case SENDING -> send();
+            case SWEEPING -> sweep();
+            case READY -> {}
+        }
+    }
+
+    /** The next rows for the reader to open, once it has decided what shows. */
+    List<Row> rowsToShow() {
+        if (stage() != Stage.SWEEPING || !hasReleased) {
+            return List.of();
+        }
+        List<Row> rows = walk.next();
+        if (rows.isEmpty()) {
+            enter(Stage.READY);
+        }
+        return rows;
+    }
+
+    private void replay(long wallMs) {
+        Log log = parts.log();
+        int[] rows = {0};
+        log.scan(replayedUpTo, page -> {
+            Transaction transaction = log.read(page);
+            Exchange.Result result = parts.exchange().commit(transaction, Stamp.sealedRepair(self));
+            if (!parts.shared().marks().isStable(transaction.stamp())) {
+                completion.visibility().add(transaction.stamp(), result.arrivals(), List.of());
+            }
+            replayedUpTo = page.clock();
+            rows[0] += transaction.writes().size() + 1;
+            return rows[0] < ROWS_AT_A_TIME;
+        });
+        if (replayedUpTo >= log.last()) {
+            batch.setCounter(RESENT, log.drawRepair(wallMs).clock());
+            batch.setCounter(SWEPT, log.drawRepair(wallMs).clock());
+            // The lost disk may not have sent all of those that it had not sealed.
+            log.scan(completion.sealed(), page -> {
+                completion.order(new Stamp(page.clock(), self), repair(SWEPT));
+                return true;
+            });
+            completion.order(repair(SWEPT), repair(RESENT));
+            enter(Stage.SENDING);
+        }
+    }
+
+    private void send() {
+        Stamp repair = repair(RESENT);
+        if (!walk.isDone()) {
+            completion.spread(repair, 1, parts.exchange().inventory().give(walk.next(), peer -> peer != self, repair));
+        } else if (!hasPosted) {
+            neighbours.forEach(neighbour -> completion.post(neighbour.link, repair, Errands.given()));
+            hasPosted = true;
+        } else if (!hasReleased) {
+            neighbours.stream()
+                    .filter(neighbour -> neighbour.is(Neighbour.Fact.IS_FELLOW))
+                    .forEach(fellow -> completion.order(repair, new Stamp(fellow.get(Neighbour.Fact.GIVEN), fellow.id)));
+            completion.hold(repair, false);
+            hasReleased = true;
+        } else {
+            enter(Stage.SWEEPING);
+        }
+    }
+
+    private void sweep() {
+        if (!hasPosted) {
+            neighbours.forEach(neighbour -> completion.post(neighbour.link, repair(SWEPT), Errands.sweep(neighbour.link.inventory())));
+            completion.hold(repair(SWEPT), false);
+            hasPosted = true;
+        } else if (!hasReleased) {
+            completion.visibility().setPaused(false);
+            hasReleased = true;
+        }
+    }
+
+    private boolean isAwaited(Neighbour neighbour) {
+        return switch (stage()) {
+            case READY -> false;
+            case GATHERING -> !neighbour.is(Neighbour.Fact.HAS_SUPPLIED);
+            case SENDING ->
+                !hasPosted
+                        ? !neighbour.link.isReady()
+                        : !neighbour.link.hasAcknowledged(self) || (neighbour.is(Neighbour.Fact.IS_FELLOW) && !neighbour.is(Neighbour.Fact.GIVEN));
+            case SWEEPING -> hasPosted && !hasReleased && !neighbour.link.hasAcknowledged(self);
+        };
+    }
+
+    private void enter(Stage stage) {
+        batch.setCounter(STAGE, stage.code());
+        walk = new RowWalk(parts.shared());
+        hasPosted = false;
+        hasReleased = false;
+        parts.exchange().setMuted(stage == Stage.GATHERING);
+        completion.visibility().setPaused(stage != Stage.READY);
+        if (stage == Stage.GATHERING) {
+            completion.beginGathering();
+            return;
+        }
+        if (stage == Stage.SENDING) {
+            completion.hold(repair(RESENT), true);
+        }
+        if (stage != Stage.READY) {
+            completion.hold(repair(SWEPT), true);
+        }
+        completion.recovered(repair(RESENT), repair(SWEPT));
+    }
+
+    private Stamp repair(String counter) {
+        return new Stamp(batch.counter(counter), self);
+    }
+}

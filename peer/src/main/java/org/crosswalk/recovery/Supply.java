@@ -1,0 +1,62 @@
+package org.crosswalk.recovery;
+
+/** Serves a neighbour that has started over: first its deposits, and then all that the rules give it, as fast as it takes them. */
+final class Supply {
+    /** A restart begins it again, which does no harm. */
+    private static final class Job {
+        long returnedUpTo;
+
+        @Nullable
+        RowWalk walk;
+    }
+
+    private final Recovery.Parts parts;
+    private final Depositor depositor;
+    private final BooleanSupplier isGathering;
+
+    /** Its items say themselves what they need, so their carrier is one that has always been stable. */
+    private final Stamp carrier;
+
+    private final Map<Neighbour, Job> jobs = new HashMap<>();
+
+    Supply(Recovery.Parts parts, Depositor depositor, BooleanSupplier isGathering) {
+        this.parts = parts;
+        this.depositor = depositor;
+        this.isGathering = isGathering;
+        carrier = Stamp.sealedRepair(parts.shared().policy().self());
+    }
+
+    void begin(Neighbour neighbour, long life) {
+        neighbour.set(Neighbour.Fact.LIFE, life);
+        neighbour.set(Neighbour.Fact.IS_OWED_SUPPLY, 1);
+        neighbour.set(Neighbour.Fact.GIVEN, 0);
+        jobs.remove(neighbour);
+        depositor.refill(neighbour);
+    }
+
+    boolean isDue(Neighbour neighbour) {
+        return neighbour.is(Neighbour.Fact.IS_OWED_SUPPLY) && neighbour.open() != null && neighbour.link.isReady();
+    }
+
+    void next(Neighbour neighbour) {
+        Job job = jobs.computeIfAbsent(neighbour, _ -> new Job());
+        RowWalk walk = job.walk;
+        Completion completion = parts.completion();
+        if (walk == null) {
+            List<Deposit> deposits = depositor.keptFor(neighbour, job.returnedUpTo);
+            if (deposits.isEmpty()) {
+                job.walk = new RowWalk(parts.shared());
+            } else {
+                job.returnedUpTo = deposits.getLast().clock();
+                completion.post(neighbour.link, carrier, Errands.giveBack(deposits));
+            }
+        } else if (!walk.isDone() && !isGathering.getAsBoolean()) {
+            completion.spread(carrier, 1, parts.exchange().inventory().give(walk.next(), peer -> peer == neighbour.id, carrier));
+        } else {
+            completion.spread(carrier, 1, parts.exchange().inventory().renamed(neighbour.id));
+            completion.post(neighbour.link, carrier, Errands.supplied(neighbour.get(Neighbour.Fact.LIFE), isGathering.getAsBoolean()));
+            neighbour.set(Neighbour.Fact.IS_OWED_SUPPLY, 0);
+            jobs.remove(neighbour);
+        }
+    }
+}
