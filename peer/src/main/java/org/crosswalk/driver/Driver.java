@@ -1,18 +1,24 @@
 package org.crosswalk.driver;
 
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Job;
 import org.crosswalk.engine.Ready;
 import org.crosswalk.link.Links;
+import org.crosswalk.link.Loop;
 import org.crosswalk.link.Receiver;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
@@ -22,55 +28,71 @@ import org.crosswalk.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one engine on one thread: it hands it all the inputs that have come, takes a turn, and passes the result on. The
- * engine's jobs have another.
+ * Runs one engine on the event loop of its sockets: it hands it all the inputs that have come, takes a turn, syncs, and
+ * sends. Then it rests for what is left of the {@link Tick}. Any thread may call it; its state belongs to the loop.
  */
 final class Driver implements Receiver {
-    /** Frames wait this long for others, so that they share a turn, a sync and the frames that they cause. */
-    private static final long FRAME_PATIENCE_MS = Long.getLong("crosswalk.framePatienceMs", 4);
+    /** What a turn has made durable, and may now be let out. */
+    private record Turn(Ready ready, Status status, List<Runnable> answers) {}
 
     private final Engine engine;
+    private final Store store;
     private final Links links;
+    private final Loop loop;
     private final Steps steps;
     private final Meters meters;
-    private final Syncer syncer;
     private final Requests requests = new Requests();
-    private final Inbox<Runnable> inbox = new Inbox<>();
-    private final BlockingQueue<Job> jobs = new LinkedBlockingQueue<>();
-    private final List<Thread> threads = new ArrayList<>();
+    private final Tick tick = new Tick(Tick.SCHEDULER);
+    private final ExecutorService jobs = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("jobs").daemon().factory());
+
+    /** Held for a whole turn, so that {@link #stop} can wait for its end. */
+    private final Lock turning = new ReentrantLock();
+
+    private List<Runnable> inputs = new ArrayList<>();
 
     /** Reads that wait for this turn. Each looks at the engine, and returns the giving of its answer. */
     private final List<Function<Engine, Runnable>> reads = new ArrayList<>();
 
-    private volatile Status status;
+    private Consumer<Throwable> onFailure = _ -> {};
+    private @Nullable Future<?> nextTurn;
 
-    private interface Loop {
-        void run() throws InterruptedException;
-    }
+    /** When the next turn is planned. Before the start and during a turn, none can be. */
+    private long nextTurnAtMs = Long.MIN_VALUE;
+
+    /** How long the inputs that have come may wait. */
+    private long inputsDueAtMs = Long.MAX_VALUE;
+
+    private boolean hasFrames;
+    private volatile boolean isStopped;
+    private volatile Status status;
 
     Driver(Engine engine, Store store, Links links, Steps steps, Meters meters) {
         this.engine = engine;
+        this.store = store;
         this.links = links;
+        this.loop = links.loop();
         this.steps = steps;
         this.meters = meters;
-        this.syncer = new Syncer(store::sync, meters);
         this.status = engine.status();
     }
 
     /** After a failure the driver takes no more turns, and has to be stopped. */
     void start(Consumer<Throwable> onFailure) {
-        threads.add(thread("engine", this::takeTurns, onFailure));
-        threads.add(thread("sync", syncer::run, onFailure));
-        threads.add(thread("jobs", this::runJobs, onFailure));
+        loop.execute(() -> {
+            this.onFailure = onFailure;
+            planTurn(0);
+        });
     }
 
     /** Fails the requests that are open and all later ones. Once it returns, the store is not touched again. */
     void stop(UnavailableException why) throws InterruptedException {
         requests.failAll(why);
-        threads.forEach(Thread::interrupt);
-        for (Thread thread : threads) {
-            thread.join();
-        }
+        isStopped = true;
+        turning.lock();
+        turning.unlock();
+        jobs.shutdownNow();
+        jobs.awaitTermination(1, DAYS);
     }
 
     /** As of the last turn whose effects were released. */
@@ -79,17 +101,17 @@ final class Driver implements Receiver {
     }
 
     CompletableFuture<Outcome> submit(@Nullable String id, List<Edit> edits) {
-        return requests.openCommit(edits.size(), request -> inbox.add(() -> engine.submit(request, id, edits), 0));
+        return requests.openCommit(edits.size(), request -> add(() -> engine.submit(request, id, edits), 0));
     }
 
     /** Tells the engine something before its next turn. */
     void tell(Consumer<Engine> input, long patienceMs) {
-        inbox.add(() -> input.accept(engine), patienceMs);
+        add(() -> input.accept(engine), patienceMs);
     }
 
     /** Asks the engine something after its next turn, and answers once all that the engine knew then is on disk. */
     <T> CompletableFuture<T> read(Function<Engine, T> question) {
-        return requests.openRead(answer -> inbox.add(() -> reads.add(_ -> ask(question, answer)), 0));
+        return requests.openRead(answer -> add(() -> reads.add(_ -> ask(question, answer)), 0));
     }
 
     private <T> Runnable ask(Function<Engine, T> question, CompletableFuture<T> answer) {
@@ -106,67 +128,124 @@ final class Driver implements Receiver {
 
     @Override
     public void connected(String neighbour, long connection) {
-        inbox.add(() -> engine.connected(neighbour, connection), 0);
+        add(() -> engine.connected(neighbour, connection), 0);
     }
 
     @Override
     public void received(String neighbour, long connection, byte[] frame) {
         meters.framesIn.increment();
         meters.bytesIn.add(frame.length);
-        inbox.add(
+        hasFrames = true;
+        add(
                 () -> {
                     if (!engine.receive(neighbour, connection, frame)) {
                         links.hangUp(neighbour, connection, "it sent a malformed frame");
                     }
                 },
-                FRAME_PATIENCE_MS);
+                0);
     }
 
     @Override
     public void disconnected(String neighbour, long connection) {
-        inbox.add(() -> engine.disconnected(neighbour, connection), 0);
+        add(() -> engine.disconnected(neighbour, connection), 0);
     }
 
-    private void takeTurns() throws InterruptedException {
-        long wakeAtMs = 0;
-        while (true) {
-            wakeAtMs = takeTurn(inbox.take(wakeAtMs));
+    private void add(Runnable input, long patienceMs) {
+        if (isStopped) {
+            return;
+        }
+        if (!loop.inEventLoop()) {
+            loop.execute(() -> add(input, patienceMs));
+        } else {
+            inputs.add(input);
+            inputsDueAtMs = Math.min(inputsDueAtMs, Clock.nowMs() + patienceMs);
+            if (inputsDueAtMs < nextTurnAtMs) {
+                planTurn(inputsDueAtMs);
+            }
         }
     }
 
-    private void runJobs() throws InterruptedException {
-        while (true) {
-            run(jobs.take());
+    /** Even a turn that is due at once comes after the sockets have been read. */
+    private void planTurn(long atMs) {
+        if (nextTurn != null) {
+            nextTurn.cancel(false);
+        }
+        nextTurnAtMs = atMs;
+        nextTurn = loop.schedule(this::takeTurnUnlessStopped, atMs - Clock.nowMs(), MILLISECONDS);
+    }
+
+    private void takeTurnUnlessStopped() {
+        nextTurn = null;
+        nextTurnAtMs = Long.MIN_VALUE;
+        turning.lock();
+        try {
+            if (!isStopped) {
+                takeTurn();
+            }
+        } catch (RuntimeException | Error problem) {
+            isStopped = true;
+            onFailure.accept(problem);
+        } finally {
+            turning.unlock();
         }
     }
 
-    private void run(Job job) {
-        job.run();
-        tell(_ -> engine.finished(job), 0);
-    }
-
-    private long takeTurn(List<Runnable> inputs) throws InterruptedException {
+    private void takeTurn() {
         long startNs = System.nanoTime();
-        inputs.forEach(Runnable::run);
+        List<Runnable> taken = inputs;
+        // A client that waits for each answer gains nothing by a tick, so only frames start one.
+        long tickNs = hasFrames ? tick.lengthNs(startNs) : 0;
+        inputs = new ArrayList<>();
+        inputsDueAtMs = Long.MAX_VALUE;
+        hasFrames = false;
+
+        Turn turn = loop.aside(() -> work(taken));
+
+        status = turn.status();
+        if (engine.stepSeries() != steps.series()) {
+            throw new StartedOverException();
+        }
+        carryOut(turn.ready());
+        turn.answers().forEach(Runnable::run);
+        if (tickNs > 0 && turn.ready().wakeAtMs() > Clock.nowMs()) {
+            loop.restUntil(startNs + tickNs);
+        }
+        planTurn(Math.min(inputsDueAtMs, turn.ready().wakeAtMs()));
+    }
+
+    private Turn work(List<Runnable> taken) {
+        long startNs = System.nanoTime();
+        taken.forEach(Runnable::run);
         Ready ready = engine.turn(Clock.nowMs(), System.currentTimeMillis());
         if (ready.job() != null) {
-            jobs.add(ready.job());
+            start(ready.job());
         }
         Status after = engine.status();
-        List<Runnable> answers = reads.stream().map(read -> read.apply(engine)).toList();
+        List<Runnable> answers = new ArrayList<>();
+        reads.forEach(read -> answers.add(read.apply(engine)));
         reads.clear();
-        boolean hasStartedOver = engine.stepSeries() != steps.series();
-        engine.took(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
+        engine.took(NANOSECONDS.toMillis(System.nanoTime() - startNs));
         meters.turns.addSince(startNs);
-        syncer.release(ready.mustSync() || !answers.isEmpty(), () -> {
-            status = after;
-            if (hasStartedOver) {
-                throw new StartedOverException();
-            }
-            carryOut(ready);
-            answers.forEach(Runnable::run);
-        });
-        return ready.wakeAtMs();
+        if (ready.mustSync() || !answers.isEmpty()) {
+            long syncStartNs = System.nanoTime();
+            store.sync();
+            meters.syncs.addSince(syncStartNs);
+        }
+        return new Turn(ready, after, answers);
+    }
+
+    private void start(Job job) {
+        var _ = CompletableFuture.runAsync(job, jobs)
+                .whenComplete((_, problem) -> tell(
+                        _ -> {
+                            if (problem != null) {
+                                throw problem.getCause() instanceof StoreException ofStore
+                                        ? ofStore
+                                        : new IllegalStateException(problem);
+                            }
+                            engine.finished(job);
+                        },
+                        0));
     }
 
     private void carryOut(Ready ready) {
@@ -179,19 +258,5 @@ final class Driver implements Receiver {
             meters.framesOut.add(ready.frames().size());
             ready.frames().forEach(frame -> meters.bytesOut.add(frame.bytes().length));
         }
-    }
-
-    private static Thread thread(String name, Loop loop, Consumer<Throwable> onFailure) {
-        return Thread.ofPlatform()
-                .name(name)
-                .daemon()
-                .uncaughtExceptionHandler((_, problem) -> onFailure.accept(problem))
-                .start(() -> {
-                    try {
-                        loop.run();
-                    } catch (InterruptedException | CancellationException _) {
-                        // This is how the driver is stopped.
-                    }
-                });
     }
 }

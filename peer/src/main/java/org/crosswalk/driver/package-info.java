@@ -1,4 +1,4 @@
-/** The threads that run the engine: they feed it inputs, sync its store and carry out its turns. */
+/** Runs the engine on the peer's one thread: feeds it inputs, syncs its store and carries out its turns. */
 @NullMarked
 package org.crosswalk.driver;
 

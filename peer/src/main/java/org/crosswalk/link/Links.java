@@ -60,6 +60,11 @@ public final class Links {
         return links;
     }
 
+    /** On which the receiver is called. */
+    public Loop loop() {
+        return sockets.loop();
+    }
+
     /** Replaces the neighbours. The links must be shut. */
     public void define(Network network, String name) {
         sockets.run(() -> {

@@ -8,10 +8,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
@@ -25,19 +21,17 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.crosswalk.network.Peer;
 
-/** The one event loop on which a peer's links and its API run. */
+/** The sockets of a peer's links and of its API, all on one event loop. */
 public final class Sockets implements AutoCloseable {
     /** After a cut, a new attempt connects sooner than the kernel's next retry of an old one would. */
     private static final int CONNECT_TIMEOUT_MS = 2500;
 
-    private final EventLoopGroup group =
-            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("sockets", true), NioIoHandler.newFactory());
-    private final EventLoop loop = group.next();
+    private final Loop loop = new Loop();
 
     /** Looking up a name blocks, so it stays off the event loop. */
     private final ExecutorService resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
-    public EventLoop loop() {
+    public Loop loop() {
         return loop;
     }
 
@@ -52,7 +46,7 @@ public final class Sockets implements AutoCloseable {
 
     public void listen(Peer.Address address, Consumer<Channel> accepted) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
-                .group(group)
+                .group(loop)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -80,7 +74,7 @@ public final class Sockets implements AutoCloseable {
 
     private void connect(InetSocketAddress remote, Consumer<Channel> connected, Runnable ended) {
         ChannelFuture attempt = new Bootstrap()
-                .group(group)
+                .group(loop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .handler(initializer(_ -> {}))
@@ -106,7 +100,7 @@ public final class Sockets implements AutoCloseable {
 
     @Override
     public void close() {
-        group.shutdownGracefully(0, 2, SECONDS).awaitUninterruptibly();
+        loop.shutdownGracefully(0, 2, SECONDS).awaitUninterruptibly();
         resolver.shutdownNow();
     }
 }
