@@ -10,8 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosswalk.engine.Engine;
@@ -47,7 +45,7 @@ final class Driver implements Receiver {
             Thread.ofPlatform().name("jobs").daemon().factory());
 
     /** Held for a whole turn, so that {@link #stop} can wait for its end. */
-    private final Lock turning = new ReentrantLock();
+    private final Object turning = new Object();
 
     private List<Runnable> inputs = new ArrayList<>();
 
@@ -89,9 +87,9 @@ final class Driver implements Receiver {
     void stop(UnavailableException why) throws InterruptedException {
         requests.failAll(why);
         isStopped = true;
-        turning.lock();
-        turning.unlock();
-        jobs.shutdownNow();
+        synchronized (turning) {
+            jobs.shutdownNow();
+        }
         jobs.awaitTermination(1, DAYS);
     }
 
@@ -177,16 +175,15 @@ final class Driver implements Receiver {
     private void takeTurnUnlessStopped() {
         nextTurn = null;
         nextTurnAtMs = Long.MIN_VALUE;
-        turning.lock();
         try {
-            if (!isStopped) {
-                takeTurn();
+            synchronized (turning) {
+                if (!isStopped) {
+                    takeTurn();
+                }
             }
         } catch (RuntimeException | Error problem) {
             isStopped = true;
             onFailure.accept(problem);
-        } finally {
-            turning.unlock();
         }
     }
 

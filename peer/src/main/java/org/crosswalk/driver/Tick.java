@@ -17,7 +17,7 @@ final class Tick {
     static final Path SCHEDULER = Path.of("/proc/thread-self/schedstat");
 
     private static final long READ_EVERY_NS = MILLISECONDS.toNanos(500);
-    private static final double MEMORY_NS = 4e9;
+    private static final double MEMORY_NS = 2e9;
 
     /** So that one bad wait does not slow down a peer that has next to nothing to do. */
     private static final double LEAST_RUN_NS = 20e6;

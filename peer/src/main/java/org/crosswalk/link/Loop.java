@@ -82,7 +82,9 @@ public final class Loop extends SingleThreadIoEventLoop {
             return super.runIo();
         }
         mustRest = false;
-        LockSupport.parkNanos(restUntilNs - System.nanoTime());
+        for (long leftNs = restUntilNs - System.nanoTime(); leftNs > 0; leftNs = restUntilNs - System.nanoTime()) {
+            LockSupport.parkNanos(leftNs);
+        }
         int handled = 0;
         isPolling = true;
         for (int polls = 0, more = 1; more > 0 && polls < MAX_POLLS_AFTER_REST; polls++) {

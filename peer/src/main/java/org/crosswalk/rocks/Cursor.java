@@ -16,6 +16,9 @@ import org.rocksdb.Snapshot;
  * that follow its range.
  */
 final class Cursor implements AutoCloseable {
+    /** The empty key before it is {@link PackedBatch#NUMBER_KEY}. */
+    private static final byte[] FIRST_KEY = {0};
+
     private final ByteBuffer boundBytes;
     private final DirectSlice bound;
     private final ReadOptions options;
@@ -40,7 +43,7 @@ final class Cursor implements AutoCloseable {
     void scan(byte[] from, byte[] to, Store.Visitor visitor) throws RocksDBException {
         boundBytes.put(0, to);
         bound.setLength(to.length);
-        for (iterator.seek(from); iterator.isValid(); iterator.next()) {
+        for (iterator.seek(from.length == 0 ? FIRST_KEY : from); iterator.isValid(); iterator.next()) {
             if (!visitor.visit(iterator.key(), iterator.value())) {
                 return;
             }

@@ -114,19 +114,22 @@ public final class DataFolder implements AutoCloseable {
 
     /**
      * Ties the store to these keys, or fails if it was written with others. Under another network key its placeholders
-     * would get new names, and under another peer key the log that its neighbours keep could not be read.
+     * would get new names, and under another peer key the log that its neighbours keep could not be read. It
+     * also brings the label to today's format, so call it before the store is opened.
      */
     public void tieTo(Credentials credentials) throws IOException {
         Label label = Label.of(path);
         String keys = credentials.fingerprint();
-        if (label.keys().equals(keys)) {
+        Label tied = new Label(label.peer(), keys);
+        if (label.equals(tied)) {
             return;
         }
-        boolean mayBeItsKeys = label.keys().isEmpty() && !credentials.tieAllTheirStores();
+        boolean mayBeItsKeys =
+                label.keys().equals(keys) || (label.keys().isEmpty() && !credentials.tieAllTheirStores());
         if (Files.exists(store()) && !mayBeItsKeys) {
             throw wrongKeys(path, credentials.folder() + " has others");
         }
-        new Label(label.peer(), keys).writeTo(path);
+        tied.writeTo(path);
     }
 
     public Path path() {

@@ -12,9 +12,16 @@ import org.crosswalk.credentials.PrivateFiles;
  *
  * @param keys the fingerprint of the keys that the store was written with; empty until it has been tied to any
  */
-record Label(String peer, String keys) {
+record Label(int format, String peer, String keys) {
     static final String FILE = "crosswalk-data";
-    static final int FORMAT = 4;
+    static final int FORMAT = 5;
+
+    /** It differs in keeping its latest writes in RocksDB's own log, which opening the store still replays. */
+    private static final int EARLIER_FORMAT = 4;
+
+    Label(String peer, String keys) {
+        this(FORMAT, peer, keys);
+    }
 
     static Label of(Path folder) throws IOException {
         try (InputStream in = Files.newInputStream(folder.resolve(FILE))) {
@@ -27,13 +34,14 @@ record Label(String peer, String keys) {
         Properties fields = new Properties();
         fields.load(in);
         String format = fields.getProperty("format", "unknown");
-        if (!format.equals(Integer.toString(FORMAT))) {
-            throw new IOException(
-                    source + " has data format " + format + ", and this version of Crosswalk reads format " + FORMAT);
+        if (!format.equals(Integer.toString(FORMAT)) && !format.equals(Integer.toString(EARLIER_FORMAT))) {
+            throw new IOException("%s has data format %s, and this version of Crosswalk reads formats %d and %d"
+                    .formatted(source, format, EARLIER_FORMAT, FORMAT));
         }
-        return new Label(fields.getProperty("peer", ""), fields.getProperty("keys", ""));
+        return new Label(Integer.parseInt(format), fields.getProperty("peer", ""), fields.getProperty("keys", ""));
     }
 
+    /** Writes it with today's format. An earlier release then refuses the folder, whose log it would not replay. */
     void writeTo(Path folder) throws IOException {
         PrivateFiles.write(folder.resolve(FILE), "format=" + FORMAT + "\npeer=" + peer + "\nkeys=" + keys + "\n");
     }

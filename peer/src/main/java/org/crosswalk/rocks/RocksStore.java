@@ -11,17 +11,22 @@ import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.store.Store;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
-/** The store on RocksDB. One thread reads and writes it; others may sync it or copy it. Failures are {@link StoreException}s. */
+/**
+ * The store on RocksDB, which keeps no log of its own: a {@link BatchLog} holds what it has not flushed. One thread at a
+ * time reads, writes and syncs it; others may copy it. Failures are {@link StoreException}s.
+ */
 public final class RocksStore implements Store, AutoCloseable {
+    /** Format 4 used RocksDB's log, and this mark of a sequence number in it. */
+    private static final String MARK_OF_FORMAT_4 = "synced-v1";
+
     private final Tuning tuning;
     private final RocksDB db;
-    private final SyncMark mark;
-    private final WriteOptions unsynced = new WriteOptions();
+    private final BatchLog log;
 
     /** Cursors that have served a scan since the last write. Scans nest, so there may be several. */
     private final Deque<Cursor> current = new ArrayDeque<>();
@@ -30,40 +35,62 @@ public final class RocksStore implements Store, AutoCloseable {
     private final Deque<Cursor> stale = new ArrayDeque<>();
 
     private long writeCount;
-    private long syncedSequence = -1;
 
-    private RocksStore(Tuning tuning, RocksDB db, SyncMark mark) {
+    private RocksStore(Tuning tuning, RocksDB db, BatchLog log) {
         this.tuning = tuning;
         this.db = db;
-        this.mark = mark;
+        this.log = log;
     }
 
     public static RocksStore open(Path folder) throws IOException {
         RocksDB.loadLibrary();
-        SyncMark mark = new SyncMark(PrivateFiles.restrict(PrivateFiles.createFolder(folder)));
+        PrivateFiles.restrict(PrivateFiles.createFolder(folder));
         Tuning tuning = new Tuning();
+        RocksDB db = null;
         try {
-            requireSynced(mark.read(), tuning, folder);
-            return new RocksStore(tuning, RocksDB.open(tuning.options, folder.toString()), mark);
-        } catch (RocksDBException | IOException e) {
+            List<byte[]> unflushed = readUnflushed(tuning, folder);
+            db = RocksDB.open(tuning.options, folder.toString());
+            for (byte[] batch : unflushed) {
+                apply(db, tuning, batch);
+            }
+            try (FlushOptions waiting = new FlushOptions().setWaitForFlush(true)) {
+                db.flush(waiting);
+            }
+            Files.deleteIfExists(folder.resolve(MARK_OF_FORMAT_4));
+            return new RocksStore(tuning, db, new BatchLog(folder, lastFlushed(db, tuning)));
+        } catch (RocksDBException | IOException | StoreException e) {
+            if (db != null) {
+                db.close();
+            }
             tuning.close();
-            mark.close();
-            throw e instanceof RocksDBException ofRocks ? StoreException.of(ofRocks) : StoreException.damaged(e);
+            throw StoreException.of(e);
         }
     }
 
-    /** It only reads: opening for writing would delete a damaged log, with the whole records behind the damage. */
-    private static void requireSynced(long synced, Tuning tuning, Path folder) throws RocksDBException, IOException {
-        if (synced == 0) {
-            return;
-        }
+    /** It only reads: opening for writing would delete the files that a damaged store no longer lists. */
+    private static List<byte[]> readUnflushed(Tuning tuning, Path folder) throws RocksDBException, IOException {
+        long sequence = SyncMark.read(folder.resolve(MARK_OF_FORMAT_4));
         if (!Files.exists(folder.resolve("CURRENT"))) {
-            throw new IOException("its file CURRENT is missing");
+            if (sequence == 0 && !BatchLog.isIn(folder)) {
+                return List.of();
+            }
+            throw StoreException.damaged(new IOException("its file CURRENT is missing"));
         }
         try (RocksDB found = RocksDB.openReadOnly(tuning.options, folder.toString())) {
-            if (found.getLatestSequenceNumber() < synced) {
-                throw new IOException("its log has lost writes that were synced");
+            if (found.getLatestSequenceNumber() < sequence) {
+                throw StoreException.lostWrites();
             }
+            return BatchLog.readAfter(folder, lastFlushed(found, tuning));
+        }
+    }
+
+    private static long lastFlushed(RocksDB db, Tuning tuning) throws RocksDBException {
+        return PackedBatch.number(db.get(tuning.flushedOnly, PackedBatch.NUMBER_KEY));
+    }
+
+    private static void apply(RocksDB db, Tuning tuning, byte[] packed) throws RocksDBException {
+        try (WriteBatch batch = new WriteBatch(packed)) {
+            db.write(tuning.unlogged, batch);
         }
     }
 
@@ -116,17 +143,14 @@ public final class RocksStore implements Store, AutoCloseable {
             return;
         }
         retireCursors();
-        try (WriteBatch batch = new WriteBatch()) {
-            for (Write write : writes) {
-                byte[] value = write.value();
-                if (value == null) {
-                    batch.delete(write.key());
-                } else {
-                    batch.put(write.key(), value);
-                }
+        byte[] batch = PackedBatch.of(log.nextNumber(), writes);
+        try {
+            log.append(batch);
+            apply(db, tuning, batch);
+            if (log.isSegmentFull()) {
+                log.roll(lastFlushed(db, tuning));
             }
-            db.write(unsynced, batch);
-        } catch (RocksDBException e) {
+        } catch (RocksDBException | IOException e) {
             throw StoreException.of(e);
         }
     }
@@ -141,23 +165,18 @@ public final class RocksStore implements Store, AutoCloseable {
 
     /** It costs nothing if nothing was written since the last time. */
     @Override
-    public synchronized void sync() {
-        long sequence = db.getLatestSequenceNumber();
-        if (sequence == syncedSequence) {
-            return;
-        }
+    public void sync() {
         try {
-            db.syncWal();
-            mark.write(sequence);
-        } catch (RocksDBException e) {
-            throw StoreException.of(e);
+            log.sync();
         } catch (IOException e) {
-            throw new StoreException("the store failed: " + e.getMessage(), e);
+            throw StoreException.of(e);
         }
-        syncedSequence = sequence;
     }
 
-    /** Makes a store in a new folder that holds this one as it is now. It links files where it can, so it is quick. */
+    /**
+     * Makes a store in a new folder that holds this one as it is now. It flushes, so the copy needs no log, and it links
+     * files where it can, so it is quick.
+     */
     public void copyTo(Path folder) {
         try (Checkpoint checkpoint = Checkpoint.create(db)) {
             checkpoint.createCheckpoint(folder.toString());
@@ -181,8 +200,7 @@ public final class RocksStore implements Store, AutoCloseable {
         current.forEach(Cursor::close);
         stale.forEach(Cursor::close);
         db.close();
-        unsynced.close();
         tuning.close();
-        mark.close();
+        log.close();
     }
 }

@@ -1,5 +1,6 @@
 package org.crosswalk.rocks;
 
+import java.io.IOException;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -8,10 +9,6 @@ public final class StoreException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final boolean isDamage;
-
-    StoreException(String message, Exception cause) {
-        this(message, cause, false);
-    }
 
     private StoreException(String message, Exception cause, boolean isDamage) {
         super(message, cause);
@@ -23,11 +20,18 @@ public final class StoreException extends RuntimeException {
         return isDamage;
     }
 
-    static StoreException of(RocksDBException cause) {
-        Status status = cause.getStatus();
+    static StoreException of(Exception cause) {
+        if (cause instanceof StoreException known) {
+            return known;
+        }
+        Status status = cause instanceof RocksDBException ofRocks ? ofRocks.getStatus() : null;
         return status != null && status.getCode() == Status.Code.Corruption
                 ? damaged(cause)
-                : new StoreException("the store failed: " + cause.getMessage(), cause);
+                : new StoreException("the store failed: " + cause.getMessage(), cause, false);
+    }
+
+    static StoreException lostWrites() {
+        return damaged(new IOException("its log has lost writes that were synced"));
     }
 
     static StoreException damaged(Exception cause) {

@@ -1,16 +1,16 @@
 package org.crosswalk.rocks;
 
-import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
-import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
-import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteOptions;
 
 /** RocksDB's options, for a peer that shares its machine with a hundred others. Memory is taken only as it is used. */
 final class Tuning implements AutoCloseable {
@@ -21,9 +21,18 @@ final class Tuning implements AutoCloseable {
     private final Cache cache = new LRUCache(CACHE_BYTES, 1);
     private final BloomFilter filter = new BloomFilter(10);
 
-    final Options options = noticingLostLogs()
+    final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+
+    /** After writes without RocksDB's log, this skips the memtables. */
+    final ReadOptions flushedOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
+
+    final Options options = new Options()
             .setCreateIfMissing(true)
             .setParanoidChecks(true)
+            // Without its log, RocksDB promises a prefix of the batches after a crash only with this.
+            .setAtomicFlush(true)
+            .setAvoidFlushDuringShutdown(true)
+            // For the log in a folder of format 4.
             .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMaxWriteBufferNumber(3)
@@ -37,7 +46,7 @@ final class Tuning implements AutoCloseable {
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setMaxBackgroundJobs(2)
             .setMaxFileOpeningThreads(1)
-            // Space reserved ahead for each log would add up to gigabytes on a machine full of peers.
+            // Space reserved ahead for each file would add up to gigabytes on a machine full of peers.
             .setAllowFAllocate(false)
             .setMaxManifestFileSize(8 * MIB)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -49,21 +58,10 @@ final class Tuning implements AutoCloseable {
             .setTableFormatConfig(
                     new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
 
-    /**
-     * Each log names the one before it. Otherwise a manifest that has lost its end would pass for a whole one, and the
-     * table files that it no longer lists would be deleted. Java has no setter for this option.
-     */
-    private static Options noticingLostLogs() {
-        Properties settings = new Properties();
-        settings.setProperty("track_and_verify_wals", "true");
-        try (DBOptions database = DBOptions.getDBOptionsFromProps(settings);
-                ColumnFamilyOptions family = new ColumnFamilyOptions()) {
-            return new Options(database, family);
-        }
-    }
-
     @Override
     public void close() {
+        unlogged.close();
+        flushedOnly.close();
         options.close();
         filter.close();
         cache.close();

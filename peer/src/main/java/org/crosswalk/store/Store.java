@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A power cut keeps a prefix of the writes, and at least those before the last sync. */
 public interface Store extends Contents {
-    /** A null value deletes the key. */
+    /** The key is not empty. A null value deletes it. */
     @SuppressWarnings("ArrayRecordComponent")
     record Write(byte[] key, byte @Nullable [] value) {}
 
@@ -24,6 +24,6 @@ public interface Store extends Contents {
     /** Applies all the writes, in order, or none. Reads see them at once. */
     void write(List<Write> writes);
 
-    /** Makes all earlier writes durable. It may be called from another thread than the one that writes. */
+    /** Makes all earlier writes durable. */
     void sync();
 }

@@ -67,6 +67,8 @@ class EarlierReleaseTest {
     void dataFoldersShowWhatTheyHadAndGoOn() throws Exception {
         site.up();
         site.settle();
+        // That release reads format 4 alone, and would miss what is in today's log.
+        assertThat(site.data().resolve("north/crosswalk-data")).content().doesNotContain("format=4");
         assertRows("north", EXAMS, NORTH_BEFORE);
         assertNorthsOwn();
         assertOverridesHoldsAndPlaceholders();

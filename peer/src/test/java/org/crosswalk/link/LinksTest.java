@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.logging.Logger;
 import org.crosswalk.credentials.Credentials;
@@ -73,6 +74,38 @@ class LinksTest {
         for (byte[] frame : sent) {
             assertThat(Arrays.equals(south.frames.take(), frame)).isTrue();
         }
+    }
+
+    @Test
+    void longWorkOnTheLoopCostsNoLinkAndHoldsUpNoFrame() throws Exception {
+        End north = end("north").open();
+        End south = end("south").open();
+        awaitSteady(north, south);
+        int connects = south.connects.get();
+        Semaphore work = new Semaphore(0);
+        Loop loop = north.sockets.loop();
+        Future<Thread> worker = loop.submit(() -> loop.aside(() -> {
+            work.acquireUninterruptibly();
+            return Thread.currentThread();
+        }));
+        Thread.sleep(7000);
+        south.send("north", new byte[] {1});
+        assertThat(north.frames.take()).containsExactly(1);
+        work.release();
+        assertThat(worker.get()).isSameAs(loop.submit(Thread::currentThread).get());
+        assertThat(south.connects).hasValue(connects);
+    }
+
+    @Test
+    void framesWaitForTheEndOfARest() throws Exception {
+        End north = end("north").open();
+        End south = end("south").open();
+        awaitSteady(north, south);
+        long endNs = System.nanoTime() + 700_000_000;
+        north.sockets.loop().submit(() -> north.sockets.loop().restUntil(endNs)).get();
+        south.send("north", new byte[] {1});
+        assertThat(north.frames.take()).containsExactly(1);
+        assertThat(System.nanoTime() - endNs).isPositive();
     }
 
     @Test

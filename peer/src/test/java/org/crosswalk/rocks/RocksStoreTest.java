@@ -103,8 +103,8 @@ class RocksStoreTest {
     @Test
     void dropsATornTailAndKeepsWhatWasSynced() throws IOException {
         writeSyncedThenUnsynced();
-        try (RandomAccessFile log = new RandomAccessFile(fileEndingIn(".log").toFile(), "rw")) {
-            log.setLength(log.length() - 100);
+        try (RandomAccessFile log = new RandomAccessFile(firstSegment().toFile(), "rw")) {
+            log.setLength(2000);
         }
         assertOnlySyncedSurvives();
     }
@@ -112,14 +112,14 @@ class RocksStoreTest {
     @Test
     void dropsAnUnsyncedTailThatHasAHole() throws IOException {
         writeSyncedThenUnsynced();
-        flipByte(fileEndingIn(".log"), 1500);
+        flipByte(firstSegment(), 1500);
         assertOnlySyncedSurvives();
     }
 
     @Test
     void refusesALogWhoseSyncedPartIsDamaged() throws IOException {
         writeSyncedThenUnsynced();
-        flipByte(fileEndingIn(".log"), 500);
+        flipByte(firstSegment(), 500);
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThatThrownBy(() -> RocksStore.open(folder)).hasMessageContaining("lost writes that were synced");
         }
@@ -128,9 +128,9 @@ class RocksStoreTest {
     @Test
     void leavesADamagedStoreAsItWasSoThatItCanBeMended() throws IOException {
         writeSyncedThenUnsynced();
-        flipByte(fileEndingIn(".log"), 500);
+        flipByte(firstSegment(), 500);
         assertThatThrownBy(() -> RocksStore.open(folder)).hasMessageContaining("the store is damaged");
-        flipByte(fileEndingIn(".log"), 500);
+        flipByte(firstSegment(), 500);
 
         Path current = Files.move(folder.resolve("CURRENT"), folder.resolve("mislaid"));
         assertThatThrownBy(() -> RocksStore.open(folder)).hasMessageContaining("the store is damaged");
@@ -150,7 +150,10 @@ class RocksStoreTest {
             lengthBefore = Files.size(manifest);
             // A copy moves the log into a table file, which the manifest then lists.
             store.copyTo(other.resolve("copy"));
-            store.write(List.of(new Write(new byte[] {2}, new byte[] {2})));
+            // These fill segments, and so the one with the first write is dropped.
+            store.write(List.of(new Write(new byte[] {2}, new byte[BatchLog.SEGMENT_BYTES])));
+            store.copyTo(other.resolve("second copy"));
+            store.write(List.of(new Write(new byte[] {2}, new byte[BatchLog.SEGMENT_BYTES])));
             store.sync();
         }
         byte[] whole = Files.readAllBytes(manifest);
@@ -190,6 +193,10 @@ class RocksStoreTest {
             assertThat(store.get("synced".getBytes(UTF_8))).hasSize(1000);
             assertThat(store.get("unsynced".getBytes(UTF_8))).isNull();
         }
+    }
+
+    private Path firstSegment() {
+        return folder.resolve("batches-v1-1.log");
     }
 
     private Path fileEndingIn(String suffix) throws IOException {

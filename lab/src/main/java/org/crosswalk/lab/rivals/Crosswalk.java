@@ -21,8 +21,7 @@ import org.crosswalk.network.Network;
 /** A chain of Crosswalk peers, which talk to each other directly and are used through the HTTP API. */
 final class Crosswalk implements Chain.Severable {
     /** The defaults suit a hundred peers on one machine. These suit a few, with the heap that SymmetricDS gets. */
-    static final String OPTIONS =
-            "-Xms2g -XX:-UseSerialGC -XX:+UseParallelGC -Dcrosswalk.cacheMiB=1024 -Dcrosswalk.framePatienceMs=0";
+    static final String OPTIONS = "-Xms2g -XX:-UseSerialGC -XX:+UseParallelGC -Dcrosswalk.cacheMiB=1024";
 
     private static final int RETRY_MS = 10;
 
