@@ -59,6 +59,7 @@ class ConsoleAcrossPeersTest extends WithConsortium {
             browser.awaitText(".entry", "Entered at laptop");
             assertThat(browser.texts(".entry .fate")).contains("grade 5 lost", "grade 9 shown");
             assertThat(browser.texts("li.lost > .way span")).containsExactly("laptop_to_north");
+            browser.awaitMatch(".waiting .summary", "1 row entered twice with different values, see Conflicts$");
             browser.screenshot("lost");
 
             browser.signIn(registry, "west");
