@@ -8,6 +8,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The event loop of a peer's sockets, on whose thread the engine runs too. It adds two things to Netty's: it can rest
@@ -29,6 +30,7 @@ public final class Loop extends SingleThreadIoEventLoop {
     private volatile long awaySinceNs;
     private volatile boolean isStoodIn;
 
+    private volatile @Nullable Thread resting;
     private boolean mustRest;
     private long restUntilNs;
     private boolean isPolling;
@@ -37,7 +39,10 @@ public final class Loop extends SingleThreadIoEventLoop {
         super(null, new DefaultThreadFactory("peer", true), NioIoHandler.newFactory());
     }
 
-    /** Once the tasks in hand are done, sleeps until this {@link System#nanoTime}. What arrives meanwhile wakes nobody. */
+    /**
+     * Once the tasks in hand are done, leaves the sockets and the scheduled tasks alone until this {@link System#nanoTime}.
+     * Only a task from another thread wakes it meanwhile, such as the answer to a query or a piece of a backup.
+     */
     public void restUntil(long timeNs) {
         mustRest = true;
         restUntilNs = timeNs;
@@ -82,9 +87,7 @@ public final class Loop extends SingleThreadIoEventLoop {
             return super.runIo();
         }
         mustRest = false;
-        for (long leftNs = restUntilNs - System.nanoTime(); leftNs > 0; leftNs = restUntilNs - System.nanoTime()) {
-            LockSupport.parkNanos(leftNs);
-        }
+        rest();
         int handled = 0;
         isPolling = true;
         for (int polls = 0, more = 1; more > 0 && polls < MAX_POLLS_AFTER_REST; polls++) {
@@ -99,6 +102,28 @@ public final class Loop extends SingleThreadIoEventLoop {
     @Override
     protected boolean hasTasks() {
         return isPolling || super.hasTasks();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        super.execute(task);
+        Thread sleeper = resting;
+        if (sleeper != null) {
+            LockSupport.unpark(sleeper);
+        }
+    }
+
+    private void rest() {
+        resting = Thread.currentThread();
+        for (long leftNs = restUntilNs - System.nanoTime(); leftNs > 0; leftNs = restUntilNs - System.nanoTime()) {
+            Runnable task = pollTask();
+            if (task == null) {
+                LockSupport.parkNanos(leftNs);
+            } else {
+                safeExecute(task);
+            }
+        }
+        resting = null;
     }
 
     private void watch() {

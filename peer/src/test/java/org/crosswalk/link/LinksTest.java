@@ -97,13 +97,17 @@ class LinksTest {
     }
 
     @Test
-    void framesWaitForTheEndOfARest() throws Exception {
+    void framesWaitForTheEndOfARestAndTasksDoNot() throws Exception {
         End north = end("north").open();
         End south = end("south").open();
         awaitSteady(north, south);
-        long endNs = System.nanoTime() + 700_000_000;
+        long endNs = System.nanoTime() + 2_000_000_000;
         north.sockets.loop().submit(() -> north.sockets.loop().restUntil(endNs)).get();
         south.send("north", new byte[] {1});
+        Thread.sleep(100);
+        north.send("south", new byte[] {2});
+        assertThat(south.frames.take()).containsExactly(2);
+        assertThat(System.nanoTime() - endNs).isNegative();
         assertThat(north.frames.take()).containsExactly(1);
         assertThat(System.nanoTime() - endNs).isPositive();
     }

@@ -1,0 +1,126 @@
+package org.crosswalk.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.process.TestNetwork.await;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.crosswalk.completion.Limits;
+import org.crosswalk.credentials.Credentials;
+import org.crosswalk.credentials.Issuer;
+import org.crosswalk.credentials.Keyring;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.engine.Identity;
+import org.crosswalk.link.Links;
+import org.crosswalk.link.Sockets;
+import org.crosswalk.network.Network;
+import org.crosswalk.process.NativeLibraries;
+import org.crosswalk.process.TestNetwork;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.rocks.RocksStore;
+import org.crosswalk.store.Store;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real engine, on a disk that syncs only when the test lets it. */
+@Timeout(60)
+class DriverTest {
+    private final Sockets sockets = new Sockets();
+    private final Semaphore syncs = new Semaphore(1);
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final Meters meters = new Meters();
+    private volatile boolean isDiskBroken;
+    private Network network;
+    private RocksStore store;
+    private Steps steps;
+    private Driver driver;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws Exception {
+        NativeLibraries.load();
+        network = new TestNetwork(folder).campus("north").read();
+        new Issuer(folder, network).ensure(List.of("north"));
+        store = RocksStore.open(folder.resolve("store"));
+        Store disk = (Store) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("sync")) {
+                        syncs.acquire();
+                        if (isDiskBroken) {
+                            throw new IllegalStateException("the disk is broken");
+                        }
+                    }
+                    return method.invoke(store, arguments);
+                });
+        Engine engine =
+                new Engine(network, new Identity("north", new byte[32], new byte[32], false, 1), store, Limits.USUAL);
+        Links links = Links.start(network, "north", new Keyring(Credentials.of(folder, "north")), sockets);
+        steps = new Steps(engine.stepSeries(), engine.lastStep(), _ -> {}, meters);
+        driver = new Driver(engine, disk, links, steps, meters);
+        CompletableFuture<?> firstTurn = driver.read(Engine::status);
+        driver.start(failure::complete);
+        firstTurn.get();
+    }
+
+    @AfterEach
+    void stop() throws InterruptedException, IOException {
+        syncs.release(100);
+        driver.stop(new UnavailableException("stopping", "the test is over"));
+        sockets.close();
+        store.close();
+    }
+
+    @Test
+    void nothingLeavesBeforeItsSyncAndWhatCameMeanwhileSharesTheNext() throws Exception {
+        CompletableFuture<Outcome> first = insert(1);
+        await("the sync has begun", syncs::hasQueuedThreads);
+        List<CompletableFuture<?>> later = List.of(insert(2), insert(3), driver.read(Engine::lastStep));
+        assertThat(sockets.loop().submit(() -> "served").get()).isEqualTo("served");
+        assertThat(first).isNotDone();
+        assertThat(steps.last()).isZero();
+
+        syncs.release();
+        assertThat(first.get()).isInstanceOf(Outcome.Committed.class);
+        assertThat(steps.last()).isEqualTo(1);
+        await("the next sync has begun", syncs::hasQueuedThreads);
+        assertThat(later).noneMatch(CompletableFuture::isDone);
+
+        syncs.release();
+        CompletableFuture.allOf(later.toArray(CompletableFuture[]::new)).get();
+        assertThat(later.getLast().get()).isEqualTo(steps.last());
+    }
+
+    @Test
+    void afterAFailedSyncNothingIsAcknowledgedAndNoTurnIsTaken() throws Exception {
+        isDiskBroken = true;
+        syncs.release(100);
+        CompletableFuture<Outcome> first = insert(1);
+        assertThat(failure.get()).hasMessage("the disk is broken");
+        isDiskBroken = false;
+        long turns = meters.turns.count.sum();
+        CompletableFuture<Outcome> second = insert(2);
+        Thread.sleep(200);
+        assertThat(meters.turns.count.sum()).isEqualTo(turns);
+
+        driver.stop(new UnavailableException("store_failed", "the store failed"));
+        for (CompletableFuture<Outcome> commit : List.of(first, second)) {
+            assertThat(commit.exceptionNow()).hasMessageContaining("may or may not be committed");
+        }
+        assertThat(steps.last()).isZero();
+    }
+
+    private CompletableFuture<Outcome> insert(int id) {
+        Map<Integer, Value> cells = Map.of(0, new Value.Int(id), 1, new Value.Text("student " + id));
+        return driver.submit(
+                null, List.of(new Edit.Insert(network.peer("north").tables().get("student"), cells)));
+    }
+}
