@@ -306,6 +306,16 @@ paths:
           description: A file for crosswalk restore.
           content: {application/zip: {}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/revocations:
+    get:
+      operationId: revocations
+      summary: List the revoked certificates
+      security: []
+      responses:
+        "200":
+          description: An X.509 revocation list, signed by the network's authority.
+          content: {application/x-pem-file: {}}
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       operationId: metrics

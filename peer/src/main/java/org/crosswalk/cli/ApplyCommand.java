@@ -3,6 +3,7 @@ package org.crosswalk.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import org.crosswalk.credentials.Issuer;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
 import org.crosswalk.process.Applied;
@@ -55,6 +56,11 @@ final class ApplyCommand implements Callable<Integer> {
         }
         if (!dropsRows) {
             Applied.requireNoneRetired(change);
+        }
+        Issuer issuer = new Issuer(network.folder, next);
+        if (issuer.renewIfDue()) {
+            out.println("Renewed the certificates.");
+            Delivery.toAll(issuer, change.before(), out);
         }
         applied.update(sources);
         return Uptake.await(applied, change.staying(), out) ? 0 : 1;

@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             LaptopCommand.class,
             BundleCommand.class,
             RevokeCommand.class,
+            RenewCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -1,9 +1,16 @@
 package org.crosswalk.cli;
 
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.crosswalk.client.Sweep;
+import org.crosswalk.credentials.Credentials;
+import org.crosswalk.credentials.Term;
 import org.crosswalk.protocol.Status;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,7 +27,7 @@ final class StatusCommand implements Callable<Integer> {
     private NetworkArgument network;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         Sweep sweep = Sweep.of(network.folder, network.read());
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of("peer", "state", "links", "backlog", "held", "placeholders", "on one disk", "notes"));
@@ -32,10 +39,32 @@ final class StatusCommand implements Callable<Integer> {
                     status != null ? row(status, problem, sweep) : List.of(peer, silence, "", "", "", "", "", problem));
         }
         Columns.print(rows, spec.commandLine().getOut());
-        boolean allReady = sweep.problems().isEmpty()
+        boolean allReady = reportCertificates()
+                && sweep.problems().isEmpty()
                 && sweep.statuses().values().stream()
                         .allMatch(status -> status.state().equals("ready"));
         return allReady ? 0 : 1;
+    }
+
+    /** Returns false if one is revoked. They are renewed together, so one warning of their end does for all. */
+    private boolean reportCertificates() throws IOException {
+        PrintWriter err = spec.commandLine().getErr();
+        boolean isNoneRevoked = true;
+        Optional<String> warning = Optional.empty();
+        for (String peer : network.read().peers().keySet()) {
+            Credentials own = Credentials.of(network.folder, peer);
+            if (own.hasCertificate()) {
+                X509Certificate certificate = own.certificate();
+                if (own.revoked().contains(certificate)) {
+                    err.println("the certificate of " + peer + " is revoked");
+                    isNoneRevoked = false;
+                } else if (warning.isEmpty()) {
+                    warning = Term.PEER.warning(certificate, Instant.now());
+                }
+            }
+        }
+        warning.ifPresent(err::println);
+        return isNoneRevoked;
     }
 
     private static List<String> row(Status status, String problem, Sweep sweep) {

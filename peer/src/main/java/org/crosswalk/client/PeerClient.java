@@ -8,13 +8,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
@@ -23,10 +23,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 import org.crosswalk.credentials.Credentials;
-import org.crosswalk.credentials.Tls;
 import org.crosswalk.json.Json;
 import org.crosswalk.network.Peer;
 import org.crosswalk.protocol.Status;
@@ -42,17 +40,17 @@ public final class PeerClient {
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
 
-    /** An HTTP client has threads of its own, so all the peers of a network share one. */
-    private static final Map<Path, HttpClient> SHARED = new ConcurrentHashMap<>();
-
-    private final HttpClient http;
+    private final Connections connections;
+    private final Credentials credentials;
     private final String peer;
     private final URI base;
     private final String token;
     private final Duration timeout;
 
-    private PeerClient(HttpClient http, String peer, URI base, String token, Duration timeout) {
-        this.http = http;
+    private PeerClient(
+            Connections connections, Credentials credentials, String peer, URI base, String token, Duration timeout) {
+        this.connections = connections;
+        this.credentials = credentials;
         this.peer = peer;
         this.base = base;
         this.token = token;
@@ -65,18 +63,13 @@ public final class PeerClient {
             throw new IOException(peer.name() + " has no credentials in " + credentials.folder()
                     + ": it has never been started, or this is another peer's bundle");
         }
-        HttpClient http = SHARED.get(networkFolder);
-        if (http == null) {
-            SSLContext tls = Tls.forClient(credentials);
-            http = SHARED.computeIfAbsent(
-                    networkFolder,
-                    _ -> HttpClient.newBuilder()
-                            .version(HttpClient.Version.HTTP_1_1)
-                            .proxy(HttpClient.Builder.NO_PROXY)
-                            .sslContext(tls)
-                            .build());
-        }
-        return new PeerClient(http, peer.name(), Addresses.apiUri(peer), token(credentials), Duration.ofMinutes(10));
+        return new PeerClient(
+                Connections.of(networkFolder),
+                credentials,
+                peer.name(),
+                Addresses.apiUri(peer),
+                token(credentials),
+                Duration.ofMinutes(10));
     }
 
     /** A registrar may have been given no more than the read-only token of another campus. */
@@ -104,7 +97,7 @@ public final class PeerClient {
 
     /** The same client, giving up on an answer after this long. */
     public PeerClient withTimeout(Duration limit) {
-        return new PeerClient(http, peer, base, token, limit);
+        return new PeerClient(connections, credentials, peer, base, token, limit);
     }
 
     /** Whether the peer's process responds and knows the token, whatever its state and however busy its engine. */
@@ -221,9 +214,14 @@ public final class PeerClient {
     private HttpResponse<InputStream> respond(HttpRequest.Builder request) throws IOException {
         HttpResponse<InputStream> response;
         try {
-            response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+            response = connections.send(credentials, request.build());
         } catch (ConnectException | HttpTimeoutException e) {
             throw new IOException(peer + " does not answer at " + base, e);
+        } catch (SSLHandshakeException e) {
+            throw new IOException(
+                    "no secure connection to " + peer + ": "
+                            + Throwables.getRootCause(e).getMessage(),
+                    e);
         } catch (IOException e) {
             throw new IOException(
                     "the connection to " + peer + " broke before it answered (" + e.getMessage() + ")", e);

@@ -3,96 +3,58 @@ package org.crosswalk.credentials;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.security.PrivateKey;
-import java.security.PublicKey;
 import java.security.SecureRandom;
-import java.security.spec.AlgorithmParameterSpec;
-import java.security.spec.ECGenParameterSpec;
-import java.security.spec.RSAKeyGenParameterSpec;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Base64;
-import java.util.Date;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
-import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x509.BasicConstraints;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+import org.bouncycastle.asn1.DEROctetString;
 import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.asn1.x509.KeyUsage;
-import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.util.IPAddress;
+import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
+import org.jspecify.annotations.Nullable;
 
-/** The network's certificate authority. Its folder stays on the machine where the credentials were made. */
+/** The network's certificate authority, opened for one change. Its folder stays on the machine where it was made. */
 final class Authority {
     private static final String KEY = "ca.key";
-    private static final X500Name NAME = new X500Name("CN=Crosswalk network authority");
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    // A wrong clock must not cut a peer off, so certificates end by being revoked and never by their dates.
-    private static final Date NOT_BEFORE = Date.from(Instant.EPOCH);
-    private static final Date NOT_AFTER = Date.from(Instant.parse("9999-12-31T23:59:59Z"));
-
     private final Path folder;
-    private final PrivateKey key;
-    private final PublicKey publicKey;
+    private final Signer signer;
+    private final Register register;
+    private X509Certificate certificate;
+    private Revoked revoked;
 
-    Authority(Path folder) throws IOException, GeneralSecurityException {
+    Authority(Path folder, Instant now) throws IOException, GeneralSecurityException {
         this.folder = folder;
-        key = Tls.privateKey(folder.resolve(KEY), "RSA");
-        publicKey = Tls.certificate(folder.resolve(Credentials.AUTHORITY_CERTIFICATE))
-                .getPublicKey();
+        certificate = Pem.certificate(folder.resolve(Credentials.AUTHORITY_CERTIFICATE));
+        signer = new Signer(new KeyPair(certificate.getPublicKey(), Pem.privateKey(folder.resolve(KEY), "RSA")), now);
+        register = new Register(folder.resolve("issued"));
+        revoked = Revoked.in(folder);
     }
 
-    static void create(Path folder) throws IOException, GeneralSecurityException {
-        // Peers check the authority's signatures in Java, where RSA's are far cheaper than a curve's.
-        KeyPair keys = newKeys("RSA", new RSAKeyGenParameterSpec(2048, RSAKeyGenParameterSpec.F4));
-        X509v3CertificateBuilder certificate = draft(NAME, keys.getPublic(), keys.getPublic())
-                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    static void create(Path folder, Network network, Instant now) throws IOException, GeneralSecurityException {
+        KeyPair keys = Signer.newAuthorityKeys();
         PrivateFiles.writeFolder(
                 folder,
                 Map.of(
                         KEY,
-                        pem("PRIVATE KEY", keys.getPrivate().getEncoded()),
+                        Pem.of(keys.getPrivate()),
                         Credentials.AUTHORITY_CERTIFICATE,
-                        sign(certificate, keys.getPrivate()),
+                        Pem.of(new Signer(keys, now).authority(Hosts.only(network))),
                         Credentials.NETWORK_KEY,
                         newSecret(),
                         Credentials.REVOKED,
                         ""));
-    }
-
-    /** One of the files that every peer has a copy of. */
-    String shared(String file) throws IOException {
-        return Files.readString(folder.resolve(file));
-    }
-
-    /** The files of a peer's folder that can be replaced: its tokens, and a key with a certificate for its name. */
-    Map<String, String> issue(Peer peer) throws IOException, GeneralSecurityException {
-        KeyPair keys = newKeys("EC", new ECGenParameterSpec("secp256r1"));
-        String host = peer.api().host().replaceAll("[\\[\\]]", "");
-        GeneralName api = new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
-        X509v3CertificateBuilder certificate = draft(new X500Name("CN=" + peer.name()), keys.getPublic(), publicKey)
-                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(api));
-        return Map.of(
-                Credentials.TOKEN, newSecret().strip(),
-                Credentials.READ_TOKEN, newSecret().strip(),
-                Credentials.TLS_KEY, pem("PRIVATE KEY", keys.getPrivate().getEncoded()),
-                Credentials.TLS_CERTIFICATE, sign(certificate, key));
     }
 
     static String newSecret() {
@@ -101,37 +63,114 @@ final class Authority {
         return HexFormat.of().formatHex(bytes) + "\n";
     }
 
-    private static KeyPair newKeys(String algorithm, AlgorithmParameterSpec size) throws GeneralSecurityException {
-        KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
-        generator.initialize(size);
-        return generator.generateKeyPair();
+    /** One of the files that every peer has a copy of. */
+    String shared(String file) throws IOException {
+        return Files.readString(folder.resolve(file));
     }
 
-    private static X509v3CertificateBuilder draft(X500Name subject, PublicKey subjectKey, PublicKey signerKey)
-            throws IOException, GeneralSecurityException {
-        JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
-        return new JcaX509v3CertificateBuilder(
-                        NAME, new BigInteger(127, RANDOM), NOT_BEFORE, NOT_AFTER, subject, subjectKey)
-                .addExtension(Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(subjectKey))
-                .addExtension(
-                        Extension.authorityKeyIdentifier, false, identifiers.createAuthorityKeyIdentifier(signerKey));
+    boolean hasIssuedTo(String peer) {
+        return register.newest(peer) != null;
     }
 
-    private static String sign(X509v3CertificateBuilder certificate, PrivateKey key)
-            throws IOException, GeneralSecurityException {
-        try {
-            return pem(
-                    "CERTIFICATE",
-                    certificate
-                            .build(new JcaContentSignerBuilder("SHA256withRSA").build(key))
-                            .getEncoded());
-        } catch (OperatorCreationException e) {
-            throw new GeneralSecurityException(e);
+    /** Enters the certificate in a peer's folder if the register has none, as when it is older than the register. */
+    void enter(String peer, Credentials credentials) throws IOException, GeneralSecurityException {
+        if (!hasIssuedTo(peer) && credentials.hasCertificate()) {
+            X509Certificate found = credentials.certificate();
+            found.verify(certificate.getPublicKey());
+            register.add(found);
         }
     }
 
-    private static String pem(String label, byte[] bytes) {
-        String text = Base64.getMimeEncoder(64, "\n".getBytes(US_ASCII)).encodeToString(bytes);
-        return "-----BEGIN " + label + "-----\n" + text + "\n-----END " + label + "-----\n";
+    boolean isDue(Peer peer) throws IOException {
+        X509Certificate newest = register.newest(peer.name());
+        return newest != null && isDue(newest, peer, revoked, signer.now());
+    }
+
+    /** Whether a peer's certificate is to be renewed. */
+    static boolean isDue(X509Certificate certificate, Peer peer, Revoked revoked, Instant now) throws IOException {
+        return !revoked.contains(certificate)
+                && (Term.PEER.isDue(certificate, now) || !Hosts.isNamedIn(certificate, peer));
+    }
+
+    /** The files of a peer's folder that can be replaced: its tokens, and a key with a certificate for its name. */
+    Map<String, String> issue(Peer peer) throws IOException, GeneralSecurityException {
+        KeyPair keys = Signer.newPeerKeys();
+        X509Certificate issued =
+                signer.certificate(peer.name(), keys.getPublic(), Signer.newLine(), Hosts.nameOf(peer));
+        register.add(issued);
+        return Map.of(
+                Credentials.TOKEN, newSecret().strip(),
+                Credentials.READ_TOKEN, newSecret().strip(),
+                Credentials.TLS_KEY, Pem.of(keys.getPrivate()),
+                Credentials.TLS_CERTIFICATE, Pem.of(issued));
+    }
+
+    /** A renewal is for the same key, so nothing secret has to travel. */
+    void renew(Peer peer) throws IOException, GeneralSecurityException {
+        X509Certificate last = register.newest(peer.name());
+        if (last != null && !revoked.contains(last)) {
+            register.add(
+                    signer.certificate(peer.name(), last.getPublicKey(), Revoked.lineOf(last), Hosts.nameOf(peer)));
+        }
+    }
+
+    /** Lists each of the peer's certificates, since other programs do not know of lines. */
+    void revoke(String peer) throws IOException {
+        revoked = revoked.plus(new Revoked(register.all(peer).stream()
+                .map(X509Certificate::getSerialNumber)
+                .collect(Collectors.toSet())));
+        PrivateFiles.writeForFoldersOwner(folder.resolve(Credentials.REVOKED), revoked.text());
+    }
+
+    /** Whether its own certificate is fresh, and is for just this network's hosts. */
+    boolean fits(Network network) throws IOException {
+        return !Term.AUTHORITY.isDue(certificate, signer.now())
+                && Arrays.equals(
+                        certificate.getExtensionValue(Extension.nameConstraints.getId()),
+                        new DEROctetString(Hosts.only(network)).getEncoded());
+    }
+
+    @Nullable
+    Roster roster() throws IOException {
+        return Roster.in(folder);
+    }
+
+    Roster publish(Network network) throws IOException, GeneralSecurityException {
+        saveRegister();
+        if (!fits(network)) {
+            certificate = signer.authority(Hosts.only(network));
+        }
+        List<X509Certificate> peers = new ArrayList<>();
+        for (String peer : network.peers().keySet()) {
+            X509Certificate newest = register.newest(peer);
+            if (newest != null) {
+                peers.add(newest);
+            }
+        }
+        // By the clock, so that an authority which is put back from a copy still outranks what it had said since.
+        long number = Math.max(Roster.numberOf(roster()) + 1, signer.now().toEpochMilli());
+        Roster roster = Roster.sign(
+                number,
+                signer.now(),
+                certificate,
+                signer.revocations(number, revoked),
+                peers,
+                signer.keys().getPrivate());
+        PrivateFiles.writeForFoldersOwner(folder.resolve(Credentials.ROSTER), new String(roster.bytes(), US_ASCII));
+        PrivateFiles.writeForFoldersOwner(folder.resolve(Credentials.AUTHORITY_CERTIFICATE), Pem.of(certificate));
+        return roster;
+    }
+
+    void saveRegister() throws IOException, GeneralSecurityException {
+        register.save(signer.now());
+    }
+
+    /** TLS under the authority's own name, with a key that is never written down. */
+    SSLContext courier() throws IOException, GeneralSecurityException {
+        KeyPair keys = Signer.newPeerKeys();
+        return Tls.forCourier(
+                keys.getPrivate(),
+                signer.certificate(Issuer.AUTHORITY, keys.getPublic(), Signer.newLine()),
+                certificate);
     }
 }

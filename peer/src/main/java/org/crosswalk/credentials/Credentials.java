@@ -1,11 +1,21 @@
 package org.crosswalk.credentials;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** One peer's own folder under {@code NETWORK/secrets}. It holds all that the peer needs, and nothing of another's. */
 public record Credentials(Path folder) {
@@ -15,6 +25,8 @@ public record Credentials(Path folder) {
     static final String TLS_CERTIFICATE = "tls.crt";
     static final String AUTHORITY_CERTIFICATE = "ca.crt";
     static final String REVOKED = "revoked";
+    static final String ROSTER = "roster";
+    static final String REVOCATION_LIST = "crl.pem";
     static final String NETWORK_KEY = "network.key";
     static final String PEER_KEY = "peer.key";
     static final String TIES_STORES = "ties-stores";
@@ -63,6 +75,101 @@ public record Credentials(Path folder) {
     /** From now on, an empty disk means that this peer has lost its data. */
     public void markAsRun() throws IOException {
         PrivateFiles.write(folder.resolve(HAS_RUN), "This peer has run. On an empty disk it recovers its data.\n");
+    }
+
+    public boolean hasCertificate() {
+        return Files.exists(folder.resolve(TLS_CERTIFICATE));
+    }
+
+    public X509Certificate certificate() throws IOException {
+        return certificateIn(TLS_CERTIFICATE);
+    }
+
+    X509Certificate authority() throws IOException {
+        return certificateIn(AUTHORITY_CERTIFICATE);
+    }
+
+    public Revoked revoked() throws IOException {
+        return Revoked.in(folder);
+    }
+
+    /** All that is known in the folders under {@code secrets/} that this user can read. */
+    public static Revoked revokedAnywhereIn(Path network) throws IOException {
+        Revoked all = Revoked.NONE;
+        try (DirectoryStream<Path> folders = Files.newDirectoryStream(network.resolve("secrets"), "[!.]*")) {
+            for (Path folder : folders) {
+                all = all.plus(Revoked.in(folder));
+            }
+        }
+        return all;
+    }
+
+    /** Reads a revocation list, which the authority must have signed, and keeps what is new if the folder may be written. */
+    public Revoked learnRevocations(byte[] list) throws IOException {
+        Revoked listed;
+        try {
+            X509CRL signed = Pem.revocationList(list);
+            signed.verify(authority().getPublicKey());
+            listed = Revoked.listedIn(signed);
+        } catch (GeneralSecurityException e) {
+            throw new IOException("its revocation list is not from this network's authority", e);
+        }
+        if (!revoked().serials().containsAll(listed.serials()) && Files.isWritable(folder)) {
+            PrivateFiles.underLock(folder, () -> addRevoked(listed));
+        }
+        return listed;
+    }
+
+    /** Keeps a roster, with the revocations and the renewal in it, unless a later one is here. */
+    void take(Roster roster) throws IOException {
+        PrivateFiles.underLock(folder, () -> {
+            addRevoked(Revoked.listedIn(roster.revocations()));
+            if (Roster.numberOf(roster) < Roster.numberOf(Roster.in(folder))) {
+                return false;
+            }
+            Map<String, String> files = filesOf(roster);
+            if (hasCertificate()) {
+                files.put(TLS_CERTIFICATE, Pem.of(roster.newest(certificate())));
+            }
+            return writeChanged(files);
+        });
+    }
+
+    void write(Map<String, String> files) throws IOException {
+        PrivateFiles.underLock(folder, () -> writeChanged(files));
+    }
+
+    /** The roster comes first: all else can be read from it, should a crash come between. */
+    static Map<String, String> filesOf(Roster roster) throws GeneralSecurityException {
+        Map<String, String> files = new LinkedHashMap<>();
+        files.put(ROSTER, new String(roster.bytes(), US_ASCII));
+        files.put(AUTHORITY_CERTIFICATE, Pem.of(roster.authority()));
+        files.put(REVOCATION_LIST, Pem.of(roster.revocations()));
+        return files;
+    }
+
+    private boolean addRevoked(Revoked more) throws IOException {
+        return writeChanged(Map.of(REVOKED, revoked().plus(more).text()));
+    }
+
+    private boolean writeChanged(Map<String, String> files) throws IOException {
+        boolean hasWritten = false;
+        for (Map.Entry<String, String> file : files.entrySet()) {
+            Path path = folder.resolve(file.getKey());
+            if (!Files.exists(path) || !Files.readString(path, ISO_8859_1).equals(file.getValue())) {
+                PrivateFiles.writeForFoldersOwner(path, file.getValue());
+                hasWritten = true;
+            }
+        }
+        return hasWritten;
+    }
+
+    private X509Certificate certificateIn(String name) throws IOException {
+        try {
+            return Pem.certificate(folder.resolve(name));
+        } catch (CertificateException e) {
+            throw Tls.damaged(folder, e);
+        }
     }
 
     private String line(String name) throws IOException {

@@ -1,97 +1,137 @@
 package org.crosswalk.credentials;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.InstantSource;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 
-/** Makes, replaces and revokes the credentials under {@code NETWORK/secrets}, one process at a time. */
+/** Makes, renews, replaces and revokes the credentials under {@code NETWORK/secrets}, one process at a time. */
 public final class Issuer {
+    /** The name of the authority's folder, and its name on a link. No peer's name starts with an underscore. */
+    public static final String AUTHORITY = "_authority";
+
     private final Path networkFolder;
     private final Network network;
+    private final InstantSource clock;
+    private final Path secrets;
     private final Path authorityFolder;
 
-    private interface Change {
-        void make() throws IOException, GeneralSecurityException;
-    }
+    /** What it takes to bring the roster to peers on other machines. */
+    public record Dispatch(Roster roster, SSLContext tls) {}
 
     public Issuer(Path networkFolder, Network network) {
-        this.networkFolder = networkFolder;
-        this.network = network;
-        // No peer's name starts with an underscore.
-        this.authorityFolder = networkFolder.resolve("secrets").resolve("_authority");
+        this(networkFolder, network, InstantSource.system());
     }
 
-    /** If one of these peers has no credentials, makes them for every peer of the network that has none. */
+    public Issuer(Path networkFolder, Network network, InstantSource clock) {
+        this.networkFolder = networkFolder;
+        this.network = network;
+        this.clock = clock;
+        this.secrets = networkFolder.resolve("secrets");
+        this.authorityFolder = secrets.resolve(AUTHORITY);
+    }
+
+    /**
+     * If one of these peers has no credentials, makes them for every peer of the network that has never had any. It also
+     * does {@link #renewIfDue(Collection)}.
+     */
     public void ensure(Collection<String> needed) throws IOException {
         if (needed.stream().allMatch(this::hasCredentials)) {
+            renewIfDue(needed);
             return;
         }
-        underLock(() -> {
+        PrivateFiles.underLock(PrivateFiles.createFolder(secrets), () -> {
             if (!Files.exists(authorityFolder) && issued().isEmpty()) {
-                Authority.create(authorityFolder);
+                Authority.create(authorityFolder, network, clock.instant());
             }
             Authority authority = authority();
-            for (Peer peer : network.peers().values()) {
-                if (!hasCredentials(peer.name())) {
-                    Map<String, String> files = new HashMap<>(authority.issue(peer));
-                    files.put(Credentials.PEER_KEY, Authority.newSecret());
-                    files.put(Credentials.TIES_STORES, "A store that does not name these keys is not theirs.\n");
-                    for (String file :
-                            List.of(Credentials.AUTHORITY_CERTIFICATE, Credentials.NETWORK_KEY, Credentials.REVOKED)) {
-                        files.put(file, authority.shared(file));
-                    }
-                    PrivateFiles.writeFolder(folder(peer.name()), files);
+            for (String peer : needed) {
+                if (!hasCredentials(peer) && authority.hasIssuedTo(peer)) {
+                    throw new IOException(
+                            ("%s is missing, and new keys could not read the log that %s has left with its"
+                                            + " neighbours. Put it back from a copy or from its bundle, or retire %2$s and add"
+                                            + " the peer under a new name")
+                                    .formatted(credentials(peer).folder(), peer));
                 }
             }
+            Roster roster = authority.roster();
+            if (roster == null || isAnyDue(authority)) {
+                roster = renewAll(authority);
+            }
+            for (Peer peer : network.peers().values()) {
+                if (!hasCredentials(peer.name()) && !authority.hasIssuedTo(peer.name())) {
+                    create(authority, peer, roster);
+                }
+            }
+            authority.saveRegister();
+            return true;
         });
+    }
+
+    /**
+     * Renews all certificates if one of these peers' is old or names another host, and the authority is here to do it.
+     * Returns whether it did.
+     */
+    public boolean renewIfDue(Collection<String> peers) throws IOException {
+        return Files.isWritable(authorityFolder)
+                && isDue(peers)
+                && PrivateFiles.underLock(secrets, () -> {
+                    boolean isStillDue = isDue(peers);
+                    if (isStillDue) {
+                        renewAll(authority());
+                    }
+                    return isStillDue;
+                });
+    }
+
+    /** The same for all peers, and for the authority's own certificate. */
+    public boolean renewIfDue() throws IOException {
+        return Files.isWritable(authorityFolder)
+                && PrivateFiles.underLock(secrets, () -> {
+                    Authority authority = authority();
+                    boolean isDue = isAnyDue(authority);
+                    if (isDue) {
+                        renewAll(authority);
+                    }
+                    return isDue;
+                });
+    }
+
+    /** Renews the certificate of every peer that is in the network and is not revoked. */
+    public void renew() throws IOException {
+        withAuthority(() -> renewAll(authority()));
     }
 
     /** Revokes a peer's certificate, and gives it a new one and new tokens. It keeps the key of its stored log. */
     public void replace(String peer) throws IOException {
-        underLock(() -> {
-            Authority authority = authority();
-            addToRevoked(authority, peer);
-            for (Map.Entry<String, String> file :
-                    authority.issue(network.peer(peer)).entrySet()) {
-                PrivateFiles.write(folder(peer).resolve(file.getKey()), file.getValue());
-            }
+        Peer defined = network.peer(peer);
+        withAuthority(() -> {
+            Authority authority = revoking(peer);
+            PrivateFiles.createFolder(credentials(peer).folder());
+            credentials(peer).write(authority.issue(defined));
+            return renewAll(authority);
         });
     }
 
-    /** Lists a peer's certificate as revoked in the folder of every peer. */
+    /** The peer may be one that has been retired. */
     public void revoke(String peer) throws IOException {
-        underLock(() -> addToRevoked(authority(), peer));
+        withAuthority(() -> renewAll(revoking(peer)));
     }
 
-    private void addToRevoked(Authority authority, String peer) throws IOException, GeneralSecurityException {
-        String serial = Keyring.serial(Tls.certificate(folder(peer).resolve(Credentials.TLS_CERTIFICATE)));
-        String revoked = authority.shared(Credentials.REVOKED);
-        if (revoked.lines().noneMatch(serial::equals)) {
-            revoked += serial + "\n";
-        }
-        PrivateFiles.write(authorityFolder.resolve(Credentials.REVOKED), revoked);
-        for (String holder : issued()) {
-            PrivateFiles.write(folder(holder).resolve(Credentials.REVOKED), revoked);
-        }
-    }
-
-    private Authority authority() throws IOException, GeneralSecurityException {
-        if (!Files.exists(authorityFolder)) {
-            throw new IOException("credentials can be made only where " + authorityFolder.getFileName()
-                    + " is, and it is not in " + authorityFolder.getParent() + "; use 'crosswalk bundle' there");
-        }
-        return new Authority(authorityFolder);
+    public Dispatch dispatch() throws IOException {
+        return withAuthority(() -> {
+            Authority authority = authority();
+            Roster roster = authority.roster();
+            return new Dispatch(roster == null ? renewAll(authority) : roster, authority.courier());
+        });
     }
 
     /** The peers to start from this folder: all, unless it is one peer's bundle. */
@@ -106,24 +146,95 @@ public final class Issuer {
         return network.peers().keySet().stream().filter(this::hasCredentials).toList();
     }
 
-    private boolean hasCredentials(String peer) {
-        return Credentials.of(networkFolder, peer).exist();
+    private void create(Authority authority, Peer peer, Roster roster) throws IOException, GeneralSecurityException {
+        Map<String, String> files = new HashMap<>(authority.issue(peer));
+        files.putAll(Credentials.filesOf(roster));
+        files.put(Credentials.PEER_KEY, Authority.newSecret());
+        files.put(Credentials.TIES_STORES, "A store that does not name these keys is not theirs.\n");
+        for (String file : List.of(Credentials.NETWORK_KEY, Credentials.REVOKED)) {
+            files.put(file, authority.shared(file));
+        }
+        PrivateFiles.writeFolder(credentials(peer.name()).folder(), files);
     }
 
-    private Path folder(String peer) {
-        return Credentials.of(networkFolder, peer).folder();
+    private Authority revoking(String peer) throws IOException, GeneralSecurityException {
+        Authority authority = authority();
+        authority.enter(peer, credentials(peer));
+        if (!authority.hasIssuedTo(peer)) {
+            throw new IOException("no certificate has been issued to " + peer);
+        }
+        authority.revoke(peer);
+        return authority;
     }
 
-    private void underLock(Change change) throws IOException {
-        Path secrets = PrivateFiles.createFolder(networkFolder.resolve("secrets"));
-        // A file lock keeps other processes out, but not this one's other threads.
-        synchronized (Issuer.class) {
-            try (FileChannel lock = FileChannel.open(secrets.resolve(".lock"), CREATE, WRITE)) {
-                lock.lock();
-                change.make();
-            } catch (GeneralSecurityException e) {
-                throw Tls.damaged(secrets, e);
+    /** Every roster renews all who belong, so none of them has expired by the time at which it was signed. */
+    private Roster renewAll(Authority authority) throws IOException, GeneralSecurityException {
+        for (Peer peer : network.peers().values()) {
+            authority.renew(peer);
+        }
+        Roster roster = authority.publish(network);
+        IOException failure = null;
+        for (String holder : issued()) {
+            try {
+                credentials(holder).take(roster);
+            } catch (IOException e) {
+                // One peer's damaged file must not keep a revocation from the others.
+                failure = e;
             }
         }
+        if (failure != null) {
+            throw failure;
+        }
+        return roster;
+    }
+
+    private boolean isAnyDue(Authority authority) throws IOException {
+        for (Peer peer : network.peers().values()) {
+            if (authority.isDue(peer)) {
+                return true;
+            }
+        }
+        return !authority.fits(network) || isDue(issued());
+    }
+
+    /** It goes by the peers' own files, which is quick, and notices a renewal that was cut short. */
+    private boolean isDue(Collection<String> peers) throws IOException {
+        for (String peer : peers) {
+            Credentials own = credentials(peer);
+            if (own.hasCertificate()
+                    && Authority.isDue(own.certificate(), network.peer(peer), own.revoked(), clock.instant())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Authority authority() throws IOException, GeneralSecurityException {
+        requireAuthority();
+        Authority authority = new Authority(authorityFolder, clock.instant());
+        for (String peer : issued()) {
+            authority.enter(peer, credentials(peer));
+        }
+        return authority;
+    }
+
+    private <T> T withAuthority(PrivateFiles.Change<T> change) throws IOException {
+        requireAuthority();
+        return PrivateFiles.underLock(secrets, change);
+    }
+
+    private void requireAuthority() throws IOException {
+        if (!Files.exists(authorityFolder)) {
+            throw new IOException("credentials can be made, renewed or revoked only where " + AUTHORITY
+                    + " is, and it is not in " + secrets + "; use 'crosswalk bundle', 'renew' or 'revoke' there");
+        }
+    }
+
+    private boolean hasCredentials(String peer) {
+        return credentials(peer).exist();
+    }
+
+    private Credentials credentials(String peer) {
+        return Credentials.of(networkFolder, peer);
     }
 }

@@ -6,15 +6,20 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.logging.Logger;
 import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 
-/** The credentials that a running peer uses. They can be replaced under it. */
+/** The credentials that a running peer uses. They change under it, through its files or by a roster from a neighbour. */
 public final class Keyring {
     /** What a token allows. */
     public enum Access {
@@ -23,74 +28,205 @@ public final class Keyring {
         WRITE
     }
 
-    private record Loaded(
-            List<FileTime> changedAt,
-            String token,
-            String readToken,
-            SslContext client,
-            SslContext server,
-            Set<String> revoked) {}
+    private record Tokens(String write, String read) {}
 
+    private record Proof(X509Certificate certificate, PrivateKey key, SslContext client, SslContext server) {}
+
+    private static final Logger LOG = Logger.getLogger("peer");
     private static final List<String> REPLACEABLE = List.of(
             Credentials.TOKEN,
             Credentials.READ_TOKEN,
             Credentials.TLS_KEY,
             Credentials.TLS_CERTIFICATE,
-            Credentials.REVOKED);
+            Credentials.REVOKED,
+            Credentials.ROSTER);
 
     private final Credentials credentials;
-    private volatile Loaded loaded;
+    private final X509Certificate authority;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+    private List<FileTime> readAt;
+    private volatile @Nullable Roster roster;
+    private volatile Revoked revoked = Revoked.NONE;
+    private volatile Tokens tokens;
+    private volatile Proof proof;
+    private volatile boolean isReplaced;
 
     public Keyring(Credentials credentials) throws IOException {
         this.credentials = credentials;
-        this.loaded = load(credentials);
+        authority = credentials.authority();
+        readAt = changedAt();
+        try {
+            readRefusals();
+            tokens = new Tokens(credentials.token(), credentials.readToken());
+            proof = proofFor(credentials.certificate(), readKey());
+            noteIfReplaced();
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw Tls.damaged(credentials.folder(), e);
+        }
     }
 
-    /** Reads the files again if one has changed, and returns whether one had. */
-    public boolean refresh() throws IOException {
-        if (changedAt(credentials).equals(loaded.changedAt())) {
+    /** The listener must not block. */
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** Reads the files again if one has changed, and returns whether one had. A bad certificate delays no revocation. */
+    public synchronized boolean refresh() throws IOException {
+        List<FileTime> times = changedAt();
+        if (times.equals(readAt)) {
             return false;
         }
-        loaded = load(credentials);
+        try {
+            readRefusals();
+            tokens = new Tokens(credentials.token(), credentials.readToken());
+            proof = proofFor(credentials.certificate(), readKey());
+            noteIfReplaced();
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw Tls.damaged(credentials.folder(), e);
+        } finally {
+            listeners.forEach(Runnable::run);
+        }
+        readAt = times;
         return true;
+    }
+
+    /**
+     * Takes a roster if it is newer, and returns its number. It fails unless the authority signed it, and holds even if it
+     * cannot be saved.
+     */
+    public synchronized long learn(byte[] bytes) throws IOException, GeneralSecurityException {
+        Roster offered = Roster.read(bytes, authority.getPublicKey());
+        if (!adopt(offered)) {
+            return Roster.numberOf(offered);
+        }
+        try {
+            credentials.take(offered);
+            refresh();
+        } catch (IOException e) {
+            LOG.warning("the new roster holds, but is not saved: " + e);
+            proof = proofFor(proof.certificate(), proof.key());
+        }
+        noteIfReplaced();
+        listeners.forEach(Runnable::run);
+        return Roster.numberOf(offered);
+    }
+
+    public @Nullable Roster roster() {
+        return roster;
+    }
+
+    /** The revocations as a list that other programs read, or null if the authority has signed none. */
+    public @Nullable String revocationList() throws IOException {
+        Roster known = roster;
+        try {
+            return known == null ? null : Pem.of(known.revocations());
+        } catch (GeneralSecurityException e) {
+            throw Tls.damaged(credentials.folder(), e);
+        }
+    }
+
+    /** This peer's own. */
+    public X509Certificate certificate() {
+        return proof.certificate();
+    }
+
+    /** Whether the authority has given this peer other credentials, which have not been brought here. */
+    public boolean isReplaced() {
+        return isReplaced;
     }
 
     /** How long this takes does not depend on how much of the token is right. */
     public Access access(String token) {
-        Loaded now = loaded;
+        if (isReplaced) {
+            return Access.NONE;
+        }
+        Tokens now = tokens;
         byte[] given = token.getBytes(UTF_8);
-        if (MessageDigest.isEqual(given, now.token().getBytes(UTF_8))) {
+        if (MessageDigest.isEqual(given, now.write().getBytes(UTF_8))) {
             return Access.WRITE;
         }
-        return MessageDigest.isEqual(given, now.readToken().getBytes(UTF_8)) ? Access.READ : Access.NONE;
+        return MessageDigest.isEqual(given, now.read().getBytes(UTF_8)) ? Access.READ : Access.NONE;
     }
 
     public SSLEngine newTlsEngine(boolean asClient) {
-        return (asClient ? loaded.client() : loaded.server()).newEngine(ByteBufAllocator.DEFAULT);
+        return (asClient ? proof.client() : proof.server()).newEngine(ByteBufAllocator.DEFAULT);
     }
 
     public boolean isRevoked(X509Certificate certificate) {
-        return loaded.revoked().contains(serial(certificate));
+        return revoked.contains(certificate);
     }
 
-    static String serial(X509Certificate certificate) {
-        return certificate.getSerialNumber().toString(16);
+    /**
+     * Why a link must not rest on a certificate of the authority, or null if it may. Expiry goes by the authority's clock
+     * as of its last roster, so that neither a wrong clock here nor a late renewal cuts a peer off.
+     */
+    public @Nullable String objectionTo(X509Certificate certificate) {
+        Roster known = roster;
+        String subject = "the certificate of " + Tls.peerName(certificate);
+        if (isRevoked(certificate)) {
+            return subject + " is revoked";
+        }
+        try {
+            return known != null
+                            && known.newest(certificate)
+                                    .getNotAfter()
+                                    .toInstant()
+                                    .isBefore(known.time())
+                    ? subject + " has expired"
+                    : null;
+        } catch (GeneralSecurityException e) {
+            return subject + " cannot be checked: " + e.getMessage();
+        }
     }
 
-    private static Loaded load(Credentials credentials) throws IOException {
-        return new Loaded(
-                changedAt(credentials),
-                credentials.token(),
-                credentials.readToken(),
-                Tls.forPeer(credentials, true),
-                Tls.forPeer(credentials, false),
-                Set.copyOf(Files.readAllLines(credentials.folder().resolve(Credentials.REVOKED))));
+    private void readRefusals() throws IOException, GeneralSecurityException {
+        Roster saved = Roster.in(credentials.folder());
+        if (saved != null) {
+            adopt(saved);
+        }
+        revoked = revoked.plus(credentials.revoked());
     }
 
-    private static List<FileTime> changedAt(Credentials credentials) throws IOException {
+    /** Revocations only add up, so no later roster can take one back. */
+    private boolean adopt(Roster offered) throws GeneralSecurityException {
+        boolean isNewer = Roster.numberOf(offered) > Roster.numberOf(roster);
+        if (isNewer) {
+            revoked = revoked.plus(Revoked.listedIn(offered.revocations()));
+            roster = offered;
+        }
+        return isNewer;
+    }
+
+    /** Given the file instead, Netty would load all of BouncyCastle to read it. */
+    private PrivateKey readKey() throws IOException, GeneralSecurityException {
+        return Pem.privateKey(credentials.folder().resolve(Credentials.TLS_KEY), "EC");
+    }
+
+    private Proof proofFor(X509Certificate own, PrivateKey key) throws IOException, GeneralSecurityException {
+        if (!credentials.folder().endsWith(Tls.peerName(own))) {
+            // Neighbours would take this peer for the other one, and tell it that it had lost its data.
+            throw new IOException(
+                    "the certificate in %s was issued to %s".formatted(credentials.folder(), Tls.peerName(own)));
+        }
+        Roster known = roster;
+        X509Certificate newest = known == null ? own : known.newest(own);
+        return new Proof(
+                newest, key, Tls.forPeer(key, newest, authority, true), Tls.forPeer(key, newest, authority, false));
+    }
+
+    private void noteIfReplaced() throws GeneralSecurityException {
+        Roster known = roster;
+        X509Certificate own = certificate();
+        X509Certificate listed = known == null ? null : known.certificateOf(Tls.peerName(own));
+        isReplaced = isRevoked(own) && listed != null && !listed.getPublicKey().equals(own.getPublicKey());
+    }
+
+    private List<FileTime> changedAt() throws IOException {
         List<FileTime> times = new ArrayList<>();
-        for (String file : REPLACEABLE) {
-            times.add(Files.getLastModifiedTime(credentials.folder().resolve(file)));
+        for (String name : REPLACEABLE) {
+            Path file = credentials.folder().resolve(name);
+            times.add(Files.exists(file) ? Files.getLastModifiedTime(file) : FileTime.fromMillis(0));
         }
         return times;
     }

@@ -1,6 +1,9 @@
 package org.crosswalk.credentials;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
@@ -9,9 +12,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileOwnerAttributeView;
+import java.security.GeneralSecurityException;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Files that only their owner can read, and that a crash leaves whole or absent. */
@@ -19,6 +25,11 @@ public final class PrivateFiles {
     /** Writes into an empty file. */
     public interface Content {
         void fill(Path draft) throws IOException;
+    }
+
+    /** Work on credentials. */
+    interface Change<T> {
+        T make() throws IOException, GeneralSecurityException;
     }
 
     private PrivateFiles() {}
@@ -48,6 +59,31 @@ public final class PrivateFiles {
             publish(draft, file);
         } finally {
             Files.deleteIfExists(draft);
+        }
+    }
+
+    /** Root may renew what a service's user has to read. */
+    static void writeForFoldersOwner(Path file, String content) throws IOException {
+        write(file, draft -> giveToFoldersOwner(Files.writeString(draft, content)));
+    }
+
+    /** A file lock keeps other processes out, and the monitor this one's other threads. */
+    static synchronized <T> T underLock(Path folder, Change<T> change) throws IOException {
+        Path file = folder.resolve(".lock");
+        try (FileChannel lock =
+                FileChannel.open(file, Set.of(CREATE, WRITE), asFileAttribute(fromString("rw-------")))) {
+            giveToFoldersOwner(file);
+            lock.lock();
+            return change.make();
+        } catch (GeneralSecurityException e) {
+            throw Tls.damaged(folder, e);
+        }
+    }
+
+    private static void giveToFoldersOwner(Path file) throws IOException {
+        if ("root".equals(System.getProperty("user.name"))) {
+            Files.getFileAttributeView(file, FileOwnerAttributeView.class, NOFOLLOW_LINKS)
+                    .setOwner(Files.getOwner(parent(file)));
         }
     }
 

@@ -4,21 +4,24 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.Certificate;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.PKIXCertPathChecker;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
+import java.util.Collection;
+import java.util.Set;
+import javax.net.ssl.CertPathTrustManagerParameters;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 
 /** TLS that trusts the network's authority and no other. */
@@ -31,35 +34,48 @@ public final class Tls {
      * For one end of a peer's connections, which proves its name with its certificate. This is BoringSSL, because the
      * JDK's own TLS is slow until it has been compiled, and each peer would have to compile it anew.
      */
-    static SslContext forPeer(Credentials credentials, boolean asClient) throws IOException {
-        try {
-            // Given the files instead, Netty would load all of BouncyCastle to read them.
-            PrivateKey key = privateKey(credentials.folder().resolve(Credentials.TLS_KEY), "EC");
-            X509Certificate certificate = certificate(credentials.folder().resolve(Credentials.TLS_CERTIFICATE));
-            if (!credentials.folder().endsWith(peerName(certificate))) {
-                // Neighbours would take this peer for the other one, and tell it that it had lost its data.
-                throw new IOException("the certificate in %s was issued to %s"
-                        .formatted(credentials.folder(), peerName(certificate)));
-            }
-            return (asClient
-                            ? SslContextBuilder.forClient().keyManager(key, certificate)
-                            : SslContextBuilder.forServer(key, certificate))
-                    .sslProvider(SslProvider.OPENSSL)
-                    .protocols(PROTOCOL)
-                    .trustManager(trust(credentials))
-                    // A link checks the name in the certificate, whatever address the neighbour was reached at.
-                    .endpointIdentificationAlgorithm(null)
-                    .build();
-        } catch (GeneralSecurityException | IllegalArgumentException e) {
-            throw damaged(credentials.folder(), e);
-        }
+    static SslContext forPeer(PrivateKey key, X509Certificate certificate, X509Certificate authority, boolean asClient)
+            throws IOException {
+        return (asClient
+                        ? SslContextBuilder.forClient().keyManager(key, certificate)
+                        : SslContextBuilder.forServer(key, certificate))
+                .sslProvider(SslProvider.OPENSSL)
+                .protocols(PROTOCOL)
+                .trustManager(new LinkTrust(authority))
+                // A link checks the name in the certificate, whatever address the neighbour was reached at.
+                .endpointIdentificationAlgorithm(null)
+                .build();
+    }
+
+    /** For the authority's own calls at the peers' link addresses. */
+    static SSLContext forCourier(PrivateKey key, X509Certificate certificate, X509Certificate authority)
+            throws IOException, GeneralSecurityException {
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, null);
+        store.setKeyEntry("courier", key, new char[0], new Certificate[] {certificate});
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(store, new char[0]);
+        SSLContext context = SSLContext.getInstance(PROTOCOL);
+        context.init(keys.getKeyManagers(), new TrustManager[] {new LinkTrust(authority)}, null);
+        return context;
     }
 
     /** For a client of the API, which proves nothing. */
     public static SSLContext forClient(Credentials credentials) throws IOException {
+        return forClient(credentials, credentials.revoked());
+    }
+
+    public static SSLContext forClient(Credentials credentials, Revoked revoked) throws IOException {
         try {
+            PKIXBuilderParameters checks =
+                    new PKIXBuilderParameters(Set.of(new TrustAnchor(credentials.authority(), null)), null);
+            // The JDK's own check wants a list that is in date, and knows nothing of lines.
+            checks.setRevocationEnabled(false);
+            checks.addCertPathChecker(new NotRevoked(revoked));
+            TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+            trust.init(new CertPathTrustManagerParameters(checks));
             SSLContext context = SSLContext.getInstance(PROTOCOL);
-            context.init(null, trust(credentials).getTrustManagers(), null);
+            context.init(null, trust.getTrustManagers(), null);
             return context;
         } catch (GeneralSecurityException e) {
             throw damaged(credentials.folder(), e);
@@ -76,28 +92,35 @@ public final class Tls {
         return certificate.getSubjectX500Principal().getName().substring("CN=".length());
     }
 
-    static X509Certificate certificate(Path file) throws IOException, CertificateException {
-        try (InputStream in = Files.newInputStream(file)) {
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
-        }
-    }
-
-    static PrivateKey privateKey(Path file, String algorithm) throws IOException, GeneralSecurityException {
-        byte[] encoded = Base64.getMimeDecoder().decode(Files.readString(file).replaceAll("-----[A-Z ]+-----", ""));
-        return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded));
-    }
-
     static IOException damaged(Path folder, Exception cause) {
         return new IOException("the credentials in " + folder + " are damaged: " + cause.getMessage(), cause);
     }
 
-    private static TrustManagerFactory trust(Credentials credentials) throws IOException, GeneralSecurityException {
-        KeyStore trusted = KeyStore.getInstance("JKS");
-        trusted.load(null, null);
-        trusted.setCertificateEntry(
-                "authority", certificate(credentials.folder().resolve(Credentials.AUTHORITY_CERTIFICATE)));
-        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        trust.init(trusted);
-        return trust;
+    private static final class NotRevoked extends PKIXCertPathChecker {
+        private final Revoked revoked;
+
+        NotRevoked(Revoked revoked) {
+            this.revoked = revoked;
+        }
+
+        @Override
+        public void check(Certificate certificate, Collection<String> unresolved) throws CertPathValidatorException {
+            if (certificate instanceof X509Certificate shown && revoked.contains(shown)) {
+                throw new CertPathValidatorException("the certificate of " + peerName(shown) + " is revoked");
+            }
+        }
+
+        @Override
+        public void init(boolean forward) {}
+
+        @Override
+        public boolean isForwardCheckingSupported() {
+            return true;
+        }
+
+        @Override
+        public Set<String> getSupportedExtensions() {
+            return Set.of();
+        }
     }
 }

@@ -1,9 +1,11 @@
 package org.crosswalk.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.crosswalk.credentials.Keyring.Access.READ;
 import static org.crosswalk.credentials.Keyring.Access.WRITE;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -12,7 +14,10 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.crosswalk.client.Addresses;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.driver.Keeper;
@@ -33,11 +38,14 @@ public final class Api {
     private final Keyring keyring;
     private final boolean plain;
     private final Upload.Budget budget = new Upload.Budget();
+    private final Set<Channel> clients = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Lobby lobby;
 
     Api(Keyring keyring, boolean plain) {
         this.keyring = keyring;
         this.plain = plain;
+        keyring.onChange(
+                () -> clients.forEach(client -> client.pipeline().fireUserEventTriggered(TokenWatch.Event.CHANGED)));
     }
 
     private List<Route> routes(Network network, String name, Keeper keeper) {
@@ -62,9 +70,18 @@ public final class Api {
                 new Route("GET", "/v1/status", READ, _ -> state.status()),
                 Route.sharing("/v1/status"),
                 new Route("GET", "/v1/health", READ, _ -> state.health()),
-                new Route("GET", "/metrics", READ, _ -> completedFuture(MetricsEndpoint.answer(keeper))),
+                new Route("GET", "/metrics", READ, _ -> completedFuture(MetricsEndpoint.answer(keeper, keyring))),
+                new Route("GET", "/v1/revocations", Keyring.Access.NONE, _ -> completedFuture(revocations())),
                 new Route("GET", "/v1/backup", WRITE, state.whenReady(new BackupEndpoint(keeper))),
                 new Route("PUT", "/v1/offline", WRITE, state::offline));
+    }
+
+    private Reply revocations() throws IOException {
+        String list = keyring.revocationList();
+        if (list == null) {
+            throw new ApiError(404, "not_found", "the authority has not signed a list yet; run 'crosswalk renew'");
+        }
+        return new Reply.Body(200, "application/x-pem-file", Unpooled.copiedBuffer(list, US_ASCII), Map.of());
     }
 
     /** Takes the address. Clients are turned away until {@link #serve} is called. */
@@ -100,6 +117,8 @@ public final class Api {
             var _ = channel.close();
             return;
         }
+        clients.add(channel);
+        channel.closeFuture().addListener(_ -> clients.remove(channel));
         if (!plain) {
             channel.pipeline().addLast(new SslHandler(keyring.newTlsEngine(false)));
         }
@@ -107,6 +126,7 @@ public final class Api {
                 .addLast(
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
                         new HttpServerCodec(LIMITS),
+                        new TokenWatch(keyring, !plain),
                         new ClientConnection(ready, budget));
     }
 }

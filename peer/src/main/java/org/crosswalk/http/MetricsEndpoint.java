@@ -13,9 +13,12 @@ import io.prometheus.metrics.model.snapshots.SummarySnapshot;
 import io.prometheus.metrics.model.snapshots.SummarySnapshot.SummaryDataPointSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
+import org.crosswalk.credentials.Keyring;
 import org.crosswalk.driver.Keeper;
 import org.crosswalk.driver.Meters;
 import org.crosswalk.protocol.Status;
@@ -26,14 +29,14 @@ final class MetricsEndpoint {
 
     private MetricsEndpoint() {}
 
-    static Reply answer(Keeper keeper) throws IOException {
+    static Reply answer(Keeper keeper, Keyring keyring) throws IOException {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
-        PrometheusTextFormatWriter.create().write(text, snapshots(keeper));
+        PrometheusTextFormatWriter.create().write(text, snapshots(keeper, keyring));
         return new Reply.Body(
                 200, PrometheusTextFormatWriter.CONTENT_TYPE, Unpooled.wrappedBuffer(text.toByteArray()), Map.of());
     }
 
-    private static MetricSnapshots snapshots(Keeper keeper) throws IOException {
+    private static MetricSnapshots snapshots(Keeper keeper, Keyring keyring) throws IOException {
         Status status = keeper.instance().lastStatus();
         Meters meters = keeper.meters();
         Runtime jvm = Runtime.getRuntime();
@@ -56,6 +59,13 @@ final class MetricsEndpoint {
                         "disk_free_bytes",
                         "Room on the data folder's disk.",
                         keeper.data().freeBytes()),
+                gauge(
+                        "certificate_left_seconds",
+                        "Time until this peer's certificate expires.",
+                        Duration.between(
+                                        Instant.now(),
+                                        keyring.certificate().getNotAfter().toInstant())
+                                .toSeconds()),
                 gauge("heap_bytes", "The size of the JVM's heap.", jvm.totalMemory()),
                 ofLinks("link_connected", "1 if the neighbour is connected.", status, link -> link.connected() ? 1 : 0),
                 ofLinks("link_backlog", "What is queued for the neighbour.", status, Status.Link::backlog),

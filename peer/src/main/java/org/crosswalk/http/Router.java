@@ -27,10 +27,15 @@ record Router(List<Route> routes, Keyring keyring) {
 
     /** What the request's token allows. */
     static Access access(Keyring keyring, HttpHeaders headers) {
+        return keyring.access(tokenOf(headers));
+    }
+
+    /** Empty if the request has none. */
+    static String tokenOf(HttpHeaders headers) {
         String header = headers.get(HttpHeaderNames.AUTHORIZATION, "");
         return header.regionMatches(true, 0, BEARER, 0, BEARER.length())
-                ? keyring.access(header.substring(BEARER.length()).strip())
-                : Access.NONE;
+                ? header.substring(BEARER.length()).strip()
+                : "";
     }
 
     Route admit(HttpRequest request, String path) {
@@ -46,7 +51,12 @@ record Router(List<Route> routes, Keyring keyring) {
             return found;
         }
         if (access == Access.NONE) {
-            throw new ApiError(401, "unauthorized", "send this peer's token as 'Authorization: Bearer TOKEN'");
+            throw new ApiError(
+                    401,
+                    "unauthorized",
+                    keyring.isReplaced()
+                            ? "this peer's tokens have been replaced; copy its new folder under secrets/ to its machine"
+                            : "send this peer's token as 'Authorization: Bearer TOKEN'");
         }
         if (found != null) {
             throw new ApiError(403, "read_only", "this token may only read");

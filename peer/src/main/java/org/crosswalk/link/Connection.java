@@ -1,5 +1,11 @@
 package org.crosswalk.link;
 
+import static org.crosswalk.link.Wire.FRAME;
+import static org.crosswalk.link.Wire.HELLO;
+import static org.crosswalk.link.Wire.KEEP;
+import static org.crosswalk.link.Wire.PING;
+import static org.crosswalk.link.Wire.ROSTER;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -9,25 +15,21 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
 import java.net.ProtocolException;
+import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.crosswalk.credentials.Keyring;
+import org.crosswalk.credentials.Roster;
 import org.crosswalk.credentials.Tls;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One TLS connection, from its handshake until it closes. A message is a length of four bytes, a kind of one byte, and
- * a body. The end that does not choose says hello first; the other answers with its own hello if it keeps the
- * connection. After that, both send the engine's frames, and a ping when they have had nothing to send.
- */
+/** One TLS connection, from its handshake until it closes. {@link Wire} says what is sent when. */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
-    static final int VERSION = 4;
     static final int MAX_FRAME_BYTES = 64 << 20;
 
-    private static final byte HELLO = 1;
-    private static final byte PING = 2;
-    private static final byte FRAME = 3;
     private static final int HEADER_BYTES = Integer.BYTES + 1;
 
     private static final int PING_AFTER_TICKS = 2;
@@ -38,24 +40,34 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     final long number;
     private final Links links;
+    private final Keyring keyring;
     private final Channel channel;
     private final SslHandler tls;
 
-    /** Known from the start if this end dialled, and otherwise from the certificate. */
+    /** Known from the start if this end dialled, and otherwise from the certificate. The authority's courier is none. */
     private @Nullable Neighbour neighbour;
 
     private @Nullable X509Certificate certificate;
+
+    /** The number of the roster that the other end has or has been sent; negative until its hello. */
+    private long theirRoster = -1;
+
+    private boolean hasAsked;
+    private boolean isAsked;
     private boolean adopted;
     private boolean closed;
     private int ticksInState;
     private int ticksSinceRead;
     private int ticksSinceWrite;
 
-    Connection(Links links, long number, Channel channel, SSLEngine engine, @Nullable Neighbour dialled) {
+    Connection(Links links, long number, Channel channel, Keyring keyring, @Nullable Neighbour dialled) {
         this.links = links;
         this.number = number;
         this.channel = channel;
         this.neighbour = dialled;
+        this.keyring = keyring;
+        SSLEngine engine = keyring.newTlsEngine(dialled != null);
+        engine.setNeedClientAuth(true);
         tls = new SslHandler(engine);
         tls.setHandshakeTimeoutMillis(0);
     }
@@ -68,44 +80,100 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLPeerUnverifiedException {
         if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess() && !closed) {
-            certificate = Tls.remoteCertificate(tls.engine().getSession());
-            neighbour = links.identify(certificate, neighbour);
-            if (!neighbour.weChoose) {
-                sayHello();
-            }
+            X509Certificate shown = Tls.remoteCertificate(tls.engine().getSession());
+            neighbour = links.identify(shown, neighbour);
+            certificate = shown;
+            sayHello();
         }
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf message) throws ProtocolException {
-        if (closed || neighbour == null) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf message)
+            throws IOException, GeneralSecurityException {
+        if (closed || certificate == null) {
             return;
         }
         byte kind = message.readByte();
-        if (adopted && kind == FRAME) {
+        if (kind == FRAME && adopted && neighbour != null) {
             links.received(neighbour, this, ByteBufUtil.getBytes(message));
-        } else if (!adopted && kind == HELLO) {
-            onHello(neighbour, message.readInt());
-        } else if (!adopted || kind != PING) {
+        } else if (kind == HELLO) {
+            Wire.requireVersion(message.readInt());
+            theirRoster = Math.max(theirRoster, message.readLong());
+            shareRoster();
+            links.heard(this);
+        } else if (kind == ROSTER) {
+            long sent = keyring.learn(ByteBufUtil.getBytes(message));
+            theirRoster = Math.max(theirRoster, sent);
+            sayHello();
+            links.review();
+        } else if (kind == KEEP && neighbour != null && !isAsked && (neighbour.weChoose || hasAsked)) {
+            isAsked = true;
+            proceed();
+        } else if (kind != PING || !adopted) {
             throw new ProtocolException("it sent a message of kind " + kind + " out of turn");
         }
     }
 
-    private void onHello(Neighbour from, int version) throws ProtocolException {
-        if (version != VERSION) {
-            throw new ProtocolException("it speaks version " + version + " of the link protocol, not " + VERSION);
-        }
-        // An older connection is one that the other end has given up. A young one was dialled at the same time.
-        if (from.weChoose && from.connection != null && from.connection.ticksInState < 2) {
-            close("");
+    /** The neighbour, once this end knows all that it knows of revocations. */
+    @Nullable
+    Neighbour heardFrom() {
+        return theirRoster >= 0 && theirRoster <= Roster.numberOf(keyring.roster()) ? neighbour : null;
+    }
+
+    /** Takes the next step towards carrying frames, if it may. */
+    void proceed() {
+        Neighbour other = neighbour;
+        if (closed || adopted || other == null) {
             return;
         }
-        if (from.weChoose) {
-            sayHello();
+        if (hasAsked) {
+            if (isAsked) {
+                adopt(other);
+            }
+        } else if (heardFrom() != null && !links.awaitsRosters()) {
+            if (!other.weChoose) {
+                hasAsked = true;
+                sayKeep();
+            } else if (isAsked) {
+                choose(other);
+            }
         }
+    }
+
+    private void choose(Neighbour other) {
+        // An older connection is one that the other end has given up. A young one was dialled at the same time.
+        if (other.connection != null && other.connection.ticksInState < 2) {
+            close("");
+        } else {
+            sayKeep();
+            adopt(other);
+        }
+    }
+
+    private void adopt(Neighbour other) {
         adopted = true;
         ticksInState = 0;
-        links.adopt(from, this);
+        links.adopt(other, this);
+    }
+
+    /** Acts on a change of the keyring. One that is cut off is told first, so that it knows why. */
+    void review() {
+        if (certificate != null && neighbour != null && !closed) {
+            shareRoster();
+            String objection = keyring.objectionTo(certificate);
+            if (objection != null) {
+                close(objection);
+            }
+        }
+    }
+
+    private void shareRoster() {
+        Roster ours = keyring.roster();
+        if (ours != null && theirRoster >= 0 && theirRoster < Roster.numberOf(ours)) {
+            theirRoster = Roster.numberOf(ours);
+            write(ROSTER, Unpooled.wrappedBuffer(ours.bytes()));
+            flush();
+        }
     }
 
     /** Any bytes count as a sign of life, because one large frame may take long on a slow line. */
@@ -129,11 +197,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    @Nullable
-    X509Certificate certificate() {
-        return certificate;
-    }
-
     void send(byte[] frame) {
         write(FRAME, Unpooled.wrappedBuffer(frame));
     }
@@ -143,7 +206,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void sayHello() {
-        write(HELLO, Unpooled.copyInt(VERSION));
+        write(
+                HELLO,
+                Unpooled.buffer(Wire.HELLO_BYTES).writeInt(Wire.VERSION).writeLong(Roster.numberOf(keyring.roster())));
+        flush();
+    }
+
+    private void sayKeep() {
+        write(KEEP, Unpooled.EMPTY_BUFFER);
         flush();
     }
 

@@ -7,13 +7,15 @@ import io.netty.channel.Channel;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.logging.Logger;
-import javax.net.ssl.SSLEngine;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.credentials.Tls;
 import org.crosswalk.engine.Ready;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Links {
     private static final Logger LOG = Logger.getLogger("link");
     private static final long TICK_MS = 500;
+    private static final int ROSTER_PATIENCE_TICKS = 4;
     private static final int MAX_HANDSHAKES = 1024;
 
     private final Sockets sockets;
@@ -38,6 +41,13 @@ public final class Links {
     /** Null while the links are shut. */
     private @Nullable Receiver receiver;
 
+    /**
+     * The neighbours whose rosters are awaited since the links were opened. A peer that has been away asks all that it can
+     * dial before it exchanges with any, lest the first to call be one that was revoked meanwhile.
+     */
+    private Set<Neighbour> awaited = new HashSet<>();
+
+    private long openedAt;
     private long lastConnection;
     private long tick;
     private long tickedAtNs = System.nanoTime();
@@ -53,6 +63,7 @@ public final class Links {
         Links links = new Links(sockets, keyring);
         Peer self = network.peer(name);
         links.define(network, name);
+        keyring.onChange(() -> sockets.run(links::review));
         if (self.link() != null) {
             sockets.listen(self.link(), channel -> links.attach(channel, null));
         }
@@ -81,6 +92,10 @@ public final class Links {
             if (!to.equals(receiver)) {
                 closeAll();
                 receiver = to;
+                awaited = neighbours.values().stream()
+                        .filter(neighbour -> neighbour.address != null)
+                        .collect(Collectors.toCollection(HashSet::new));
+                openedAt = tick;
                 neighbours.values().forEach(Neighbour::dialAtOnce);
                 dialThoseDue();
             }
@@ -134,13 +149,9 @@ public final class Links {
         boolean onTime = NANOSECONDS.toMillis(nowNs - tickedAtNs) < TICK_MS * 3 / 2;
         tickedAtNs = nowNs;
         tick++;
-        for (Connection connection : List.copyOf(connections)) {
-            X509Certificate certificate = connection.certificate();
-            if (certificate != null && keyring.isRevoked(certificate)) {
-                connection.close("its certificate is revoked");
-            } else {
-                connection.tick(onTime);
-            }
+        List.copyOf(connections).forEach(connection -> connection.tick(onTime));
+        if (tick - openedAt >= ROSTER_PATIENCE_TICKS) {
+            List.copyOf(awaited).forEach(neighbour -> stopAwaiting(awaited, neighbour));
         }
         dialThoseDue();
     }
@@ -149,9 +160,40 @@ public final class Links {
         for (Neighbour neighbour : neighbours.values()) {
             if (receiver != null && neighbour.address != null && neighbour.isDue(tick)) {
                 neighbour.dialStarted();
-                sockets.dial(neighbour.address, channel -> attach(channel, neighbour), () -> neighbour.dialEnded(tick));
+                // A call from before the links were last opened says nothing of who can be reached now.
+                Set<Neighbour> awaitedThen = awaited;
+                sockets.dial(neighbour.address, channel -> attach(channel, neighbour), () -> {
+                    neighbour.dialEnded(tick);
+                    stopAwaiting(awaitedThen, neighbour);
+                });
             }
         }
+    }
+
+    boolean awaitsRosters() {
+        return !awaited.isEmpty();
+    }
+
+    private void stopAwaiting(Set<Neighbour> among, Neighbour neighbour) {
+        if (among.remove(neighbour) && among.isEmpty()) {
+            List.copyOf(connections).forEach(Connection::review);
+            List.copyOf(connections).forEach(Connection::proceed);
+        }
+    }
+
+    /** The other end has said which roster it has. */
+    void heard(Connection connection) {
+        Neighbour neighbour = connection.heardFrom();
+        if (neighbour != null) {
+            stopAwaiting(awaited, neighbour);
+            connection.proceed();
+        }
+    }
+
+    /** Passes a new roster on, and ends the connections that it forbids before any other goes ahead. */
+    void review() {
+        List.copyOf(connections).forEach(Connection::review);
+        List.copyOf(connections).forEach(this::heard);
     }
 
     private void attach(Channel channel, @Nullable Neighbour dialled) {
@@ -162,18 +204,22 @@ public final class Links {
             var _ = channel.close();
             return;
         }
-        SSLEngine engine = keyring.newTlsEngine(dialled != null);
-        engine.setNeedClientAuth(true);
-        Connection connection = new Connection(this, ++lastConnection, channel, engine, dialled);
+        Connection connection = new Connection(this, ++lastConnection, channel, keyring, dialled);
         connections.add(connection);
         connection.install();
     }
 
+    /** Null for the authority's courier, which can bring nothing but a signed roster. */
+    @Nullable
     Neighbour identify(X509Certificate certificate, @Nullable Neighbour dialled) throws SSLPeerUnverifiedException {
         String name = Tls.peerName(certificate);
+        if (dialled == null && name.equals(Issuer.AUTHORITY)) {
+            return null;
+        }
         Neighbour found = neighbours.get(name);
-        if (keyring.isRevoked(certificate)) {
-            throw new SSLPeerUnverifiedException("the certificate of " + name + " is revoked");
+        String objection = keyring.objectionTo(certificate);
+        if (objection != null) {
+            throw new SSLPeerUnverifiedException(objection);
         }
         if (dialled != null && found != dialled) {
             throw new SSLPeerUnverifiedException(name + " answers at its address");

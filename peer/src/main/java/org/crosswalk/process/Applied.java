@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.logging.Logger;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
@@ -60,6 +61,11 @@ public record Applied(Path folder) {
             files.load(in);
         }
         return new Sources(new TreeMap<>(Maps.fromProperties(files)));
+    }
+
+    /** The definition that was last applied, or the folder's own if none has been. */
+    public Network inForce(Supplier<Network> inFolder) throws IOException {
+        return digest().isEmpty() ? inFolder.get() : sources().read();
     }
 
     /** Puts a definition into force, unless it is already. */

@@ -23,11 +23,13 @@ public final class RunningPeer implements AutoCloseable {
 
     private final String name;
     private final Credentials credentials;
-    private final Keyring keyring;
+    private final CredentialWatch credentialWatch;
     private final DataFolder data;
     private final Sockets sockets;
     private final Links links;
     private final Api api;
+    private volatile Network network;
+
     /** Null while it is paused. */
     private volatile @Nullable Shift shift;
 
@@ -36,11 +38,13 @@ public final class RunningPeer implements AutoCloseable {
 
     /** Takes both addresses, so that a second copy of a peer stops before its engine has done anything. */
     private RunningPeer(
-            Network network, String name, Credentials credentials, Keyring keyring, DataFolder data, Sockets sockets)
+            Path networkFolder, Network network, String name, Keyring keyring, DataFolder data, Sockets sockets)
             throws IOException {
         this.name = name;
-        this.credentials = credentials;
-        this.keyring = keyring;
+        this.network = network;
+        this.credentials = Credentials.of(networkFolder, name);
+        credentialWatch =
+                new CredentialWatch(keyring, () -> new Issuer(networkFolder, this.network).renewIfDue(List.of(name)));
         this.data = data;
         this.sockets = sockets;
         links = Links.start(network, name, keyring, sockets);
@@ -59,8 +63,9 @@ public final class RunningPeer implements AutoCloseable {
         Sockets sockets = new Sockets();
         try {
             data.tieTo(credentials);
-            RunningPeer peer = new RunningPeer(network, name, credentials, keyring, data, sockets);
+            RunningPeer peer = new RunningPeer(networkFolder, network, name, keyring, data, sockets);
             peer.resume(network);
+            peer.credentialWatch.start();
             LOG.info(name + " answers at " + Addresses.apiUri(network.peer(name)) + ", with its data in " + dataFolder);
             return peer;
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -81,6 +86,7 @@ public final class RunningPeer implements AutoCloseable {
         links.define(network, name);
         Keeper keeper = new Keeper(network, name, credentials, data, links);
         api.serve(network, name, keeper);
+        this.network = network;
         Thread watcher = Thread.ofPlatform().name("watcher").daemon().unstarted(() -> watch(keeper));
         shift = new Shift(keeper, watcher);
         watcher.start();
@@ -113,9 +119,6 @@ public final class RunningPeer implements AutoCloseable {
                     LOG.info("the state is now " + state);
                     lastState = state;
                 }
-                if (keyring.refresh()) {
-                    LOG.info("read the changed credentials");
-                }
                 lastProblem = "";
             } catch (IOException e) {
                 if (!e.toString().equals(lastProblem)) {
@@ -131,7 +134,8 @@ public final class RunningPeer implements AutoCloseable {
     @Override
     public void close() throws IOException {
         try (data;
-                sockets) {
+                sockets;
+                credentialWatch) {
             endShift();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

@@ -1,17 +1,23 @@
 package org.crosswalk.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.crosswalk.cli.Site.run;
 import static org.crosswalk.process.TestNetwork.await;
 import static org.crosswalk.process.TestNetwork.insertStudents;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import org.crosswalk.client.Addresses;
 import org.crosswalk.credentials.Credentials;
@@ -72,19 +78,47 @@ class DeploymentTest {
     @Test
     void aRevokedPeerIsCutOffUntilItsNewCredentialsArrive() throws Exception {
         String oldToken = Credentials.of(office.net(), "north").token();
-        run(0, "revoke", office.net(), "north", "--replace");
-        copySecrets("south", south, List.of("revoked"));
+        assertThat(run(0, "revoke", office.net(), "north")).contains("Told 2 of 2");
         await(
                 "south drops north",
                 () -> !south.client("south").status().links().getFirst().connected());
         north.client("north").commit(insertStudents(3, 1));
-        assertThat(run(1, "status", office.net())).contains("no link to north");
+        assertThat(run(1, "status", office.net())).contains("no link to north", "the certificate of north is revoked");
         assertThat(south.students("south")).isEqualTo(2);
 
+        try (InputStream stream = north.client("north").changes(null)) {
+            run(0, "revoke", office.net(), "north", "--replace");
+            assertThatThrownBy(stream::readAllBytes).isInstanceOf(IOException.class);
+        }
+        assertThat(ask(oldToken, "GET", "/v1/health", "").body()).contains("tokens have been replaced");
         copySecrets("north", north, List.of("revoked", "tls.key", "tls.crt", "token", "read-token"));
         await("the edit has come", () -> south.students("south") == 3);
         assertThat(ask(oldToken, "GET", "/v1/health", "").statusCode()).isEqualTo(401);
         run(0, "status", office.net());
+    }
+
+    @Test
+    void aRenewalReachesTheMachinesWithoutAPause() throws Exception {
+        Credentials own = Credentials.of(south.net(), "south");
+        X509Certificate before = own.certificate();
+        long linksMade = linksMadeAtSouth();
+        try (BufferedReader stream =
+                new BufferedReader(new InputStreamReader(south.client("south").changes(null), UTF_8))) {
+            assertThat(run(0, "renew", office.net())).doesNotContain("Renewed");
+            assertThat(run(0, "renew", office.net(), "--now")).contains("Renewed", "Told 2 of 2");
+            assertThat(own.certificate()).isNotEqualTo(before);
+            north.client("north").commit(insertStudents(3, 1));
+            assertThat(stream.lines().anyMatch(line -> line.contains("student 3")))
+                    .isTrue();
+        }
+        assertThat(linksMadeAtSouth()).isEqualTo(linksMade);
+        assertThat(run(1, "renew", south.net())).contains("only where _authority is");
+    }
+
+    private long linksMadeAtSouth() throws IOException {
+        return Files.readAllLines(south.data().resolve("south.log")).stream()
+                .filter(line -> line.contains("connected to north"))
+                .count();
     }
 
     @Test

@@ -2,18 +2,25 @@ package org.crosswalk.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.cli.Site.run;
+import static org.crosswalk.process.TestNetwork.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.crosswalk.credentials.Bundles;
+import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.process.TestNetwork;
+import org.crosswalk.protocol.Status;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +142,35 @@ class EarlierReleaseTest {
         run(0, "bundle", site.net(), "north", folder.resolve("bundle"));
         assertThat(run(1, "up", site.net(), "--data", site.data(), "--only", "north"))
                 .contains("north has others");
+    }
+
+    @Test
+    void bundlesWorkAsTheyAreAndARenewalBringsThemUpToDate() throws Exception {
+        List<Credentials> bundled = new ArrayList<>();
+        for (String peer : List.of("north", "south", "west")) {
+            Bundles.write(site.net(), peer, folder.resolve(peer));
+            new Site(folder.resolve(peer), site.data()).up();
+            bundled.add(Credentials.of(folder.resolve(peer), peer));
+        }
+        run(0, "sql", site.net(), "north", "UPDATE exam SET grade = 9 WHERE student = 1 AND course = 'LAW1'");
+        site.settle();
+        assertRows("west", "SELECT letter FROM result WHERE student = 1", "[['A']]");
+
+        // It has the ports of the day on which it was written.
+        Files.delete(site.net().resolve(".applied"));
+        String token = bundled.getFirst().token();
+        assertThat(run(0, "renew", site.net())).contains("Renewed", "Told 3 of 3");
+        for (Credentials credentials : bundled) {
+            assertThat(credentials.certificate().getNotAfter().toInstant())
+                    .isBefore(Instant.now().plus(Duration.ofDays(181)));
+            assertThat(credentials.folder().resolve("ca.crt"))
+                    .hasSameTextualContentAs(site.net().resolve("secrets/_authority/ca.crt"));
+        }
+        assertThat(bundled.getFirst().token()).isEqualTo(token);
+        run(0, "revoke", site.net(), "west");
+        await(
+                "west is cut off",
+                () -> site.client("west").status().links().stream().noneMatch(Status.Link::connected));
     }
 
     private void assertNorthsOwn() throws IOException {

@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
 
 /** Holds real requests and answers against docs/openapi.yaml. A field that the file does not name is a failure. */
 class OpenApiTest extends WithConsortium {
-    private static final Set<String> NOT_JSON = Set.of("/v1/changes", "/v1/export", "/v1/backup", "/metrics");
+    private static final Set<String> NOT_JSON =
+            Set.of("/v1/changes", "/v1/export", "/v1/backup", "/v1/revocations", "/metrics");
 
     private final Set<String> called = new TreeSet<>(NOT_JSON);
     private JsonNode document;

@@ -1,13 +1,21 @@
 package org.crosswalk.credentials;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.crosswalk.credentials.Keyring.Access;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,8 +58,8 @@ class IssuerTest {
         String token = north.token();
         issuer(network.laptop("west")).ensure(List.of("west"));
         Credentials west = Credentials.of(network.folder(), "west");
-        Tls.certificate(west.folder().resolve("tls.crt"))
-                .verify(Tls.certificate(north.folder().resolve("ca.crt")).getPublicKey());
+        Pem.certificate(west.folder().resolve("tls.crt"))
+                .verify(Pem.certificate(north.folder().resolve("ca.crt")).getPublicKey());
         assertThat(west.networkKey()).isEqualTo(north.networkKey());
         assertThat(north.token()).isEqualTo(token);
     }
@@ -62,7 +70,7 @@ class IssuerTest {
         Keyring atSouth = new Keyring(south);
         String oldToken = north.token();
         byte[] peerKey = north.peerKey();
-        var oldCertificate = Tls.certificate(north.folder().resolve("tls.crt"));
+        var oldCertificate = Pem.certificate(north.folder().resolve("tls.crt"));
         assertThat(atNorth.refresh()).isFalse();
 
         issuer(network).replace("north");
@@ -71,7 +79,7 @@ class IssuerTest {
         assertThat(atNorth.access(oldToken)).isEqualTo(Access.NONE);
         assertThat(atNorth.access(north.token())).isEqualTo(Access.WRITE);
         assertThat(atSouth.isRevoked(oldCertificate)).isTrue();
-        assertThat(atSouth.isRevoked(Tls.certificate(north.folder().resolve("tls.crt"))))
+        assertThat(atSouth.isRevoked(Pem.certificate(north.folder().resolve("tls.crt"))))
                 .isFalse();
         assertThat(north.peerKey()).isEqualTo(peerKey);
         assertPrivate(north);
@@ -109,6 +117,73 @@ class IssuerTest {
                 .isFalse();
         assertThat(Credentials.of(folder.resolve("second"), "north").hasRunBefore())
                 .isTrue();
+    }
+
+    @Test
+    void certificatesExpireAndAreRenewedForTheSameKeyWhenDue() throws IOException {
+        X509Certificate first = north.certificate();
+        assertThat(first.getNotAfter().toInstant()).isBefore(Instant.now().plus(Duration.ofDays(181)));
+        assertThat(inDays(59).renewIfDue()).isFalse();
+        assertThat(inDays(61).renewIfDue()).isTrue();
+        assertThat(north.certificate().getNotAfter()).isAfter(first.getNotAfter());
+        assertThat(north.certificate().getPublicKey()).isEqualTo(first.getPublicKey());
+        assertThat(inDays(62).renewIfDue()).isFalse();
+        // That clock was wrong, so the certificates are not yet valid.
+        assertThat(issuer(network).renewIfDue()).isTrue();
+        assertThatCode(north.certificate()::checkValidity).doesNotThrowAnyException();
+    }
+
+    @Test
+    void revokingCoversEveryRenewalAndEndsThem() throws IOException {
+        X509Certificate first = north.certificate();
+        issuer(network).renew();
+        X509Certificate second = north.certificate();
+        issuer(network).revoke("north");
+        assertThat(south.revoked().serials()).containsOnly(first.getSerialNumber(), second.getSerialNumber());
+        inDays(100).renew();
+        assertThat(north.certificate()).isEqualTo(second);
+        assertThat(new Revoked(Set.of(first.getSerialNumber())).contains(second))
+                .isTrue();
+    }
+
+    @Test
+    void aDamagedCertificateKeepsNoRevocationFromItsPeer() throws IOException {
+        Keyring atNorth = new Keyring(north);
+        Files.writeString(north.folder().resolve("tls.crt"), "half a cert");
+        assertThatThrownBy(() -> issuer(network).revoke("south")).hasMessageContaining("north are damaged");
+        assertThatThrownBy(atNorth::refresh).hasMessageContaining("north are damaged");
+        assertThat(atNorth.isRevoked(south.certificate())).isTrue();
+    }
+
+    @Test
+    void aRosterCountsOnlyIfItIsNewerAndTheAuthoritySignedIt() throws Exception {
+        Bundles.write(network.folder(), "south", folder.resolve("bundle"));
+        Keyring remote = new Keyring(Credentials.of(folder.resolve("bundle"), "south"));
+        byte[] earlier = issuer(network).dispatch().roster().bytes();
+        issuer(network).revoke("north");
+        byte[] later = issuer(network).dispatch().roster().bytes();
+        byte[] altered =
+                new String(later, US_ASCII).replace("\nnumber ", "\nnumber 1").getBytes(US_ASCII);
+        assertThatThrownBy(() -> remote.learn(altered)).hasMessageContaining("not signed");
+        assertThat(remote.isRevoked(north.certificate())).isFalse();
+
+        remote.learn(later);
+        remote.learn(earlier);
+        Keyring restarted = new Keyring(Credentials.of(folder.resolve("bundle"), "south"));
+        assertThat(requireNonNull(restarted.roster()).bytes()).isEqualTo(later);
+        assertThat(restarted.isRevoked(north.certificate())).isTrue();
+    }
+
+    @Test
+    void aPeerWhoseFolderIsLostGetsNoNewKeys() throws IOException {
+        PrivateFiles.deleteAll(north.folder());
+        issuer(network.laptop("west")).ensure(List.of("west"));
+        assertThatThrownBy(() -> issuer(network).ensure(List.of("north"))).hasMessageContaining("north is missing");
+        assertThat(north.exist()).isFalse();
+    }
+
+    private Issuer inDays(int days) {
+        return new Issuer(network.folder(), network.read(), Clock.offset(Clock.systemUTC(), Duration.ofDays(days)));
     }
 
     private static Issuer issuer(TestNetwork network) {

@@ -1,5 +1,6 @@
 package org.crosswalk.link;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.process.TestNetwork.await;
 
@@ -7,6 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.logging.Logger;
+import org.crosswalk.credentials.Bundles;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.engine.Ready;
@@ -196,16 +201,99 @@ class LinksTest {
     }
 
     @Test
-    void aRevokedPeerIsCutOffUntilItHasNewCredentials() throws Exception {
+    void aRevokedPeerIsCutOffUntilItHasNewCredentials(@TempDir Path machines) throws Exception {
         End north = end("north").open();
-        End laptop = end("a_laptop").open();
+        End laptop = bundled(machines, "a_laptop").open();
         north.awaitLink("a_laptop");
         new Issuer(folder, network).replace("a_laptop");
         north.keyring.refresh();
         awaitLog("a link was not accepted: the certificate of a_laptop is revoked");
         assertThat(north.connections).isEmpty();
+        for (String file : List.of("secrets/a_laptop/tls.key", "secrets/a_laptop/tls.crt")) {
+            Files.copy(
+                    folder.resolve(file),
+                    machines.resolve("a_laptop").resolve(file),
+                    StandardCopyOption.REPLACE_EXISTING);
+        }
         laptop.keyring.refresh();
         north.awaitLink("a_laptop");
+    }
+
+    @Test
+    void aRevocationTravelsOnToAPeerThatBecomesANeighbourLater(@TempDir Path machines) throws Exception {
+        Network later = new TestNetwork(folder)
+                .students("south", "west")
+                .students("west", "z_laptop")
+                .read();
+        End north = bundled(machines, "north").open();
+        End south = bundled(machines, "south").open();
+        End west = bundled(machines, "west");
+        End laptop = bundled(machines, "z_laptop");
+        north.awaitLink("south");
+        Issuer issuer = new Issuer(folder, network);
+        issuer.revoke("z_laptop");
+        new Courier(issuer.dispatch())
+                .deliver("north", requireNonNull(network.peer("north").link()));
+        await("south knows", () -> south.keyring.isRevoked(laptop.keyring.certificate()));
+
+        south.links.shut();
+        south.links.define(later, "south");
+        laptop.links.define(later, "z_laptop");
+        west.links.define(later, "west");
+        south.open();
+        // The laptop is there first, as south is slow to answer.
+        Semaphore thaw = new Semaphore(0);
+        south.sockets.run(thaw::acquireUninterruptibly);
+        west.open();
+        laptop.open();
+        Thread.sleep(500);
+        thaw.release();
+        west.awaitLink("south");
+        awaitLog("a link was not accepted: the certificate of z_laptop is revoked");
+        assertThat(laptop.connects).hasValue(0);
+    }
+
+    @Test
+    void aRenewalKeepsTheLinkAndALaptopGetsItsOwnHoweverLate(@TempDir Path machines) throws Exception {
+        new Issuer(folder, network, Clock.offset(Clock.systemUTC(), Duration.ofDays(-400))).renew();
+        End north = bundled(machines, "north").open();
+        End first = bundled(machines, "a_laptop").open();
+        End last = bundled(machines, "z_laptop");
+        first.awaitLink("north");
+        assertThat(last.keyring.certificate().getNotAfter()).isInThePast();
+
+        Issuer issuer = new Issuer(folder, network);
+        assertThat(issuer.renewIfDue()).isTrue();
+        new Courier(issuer.dispatch())
+                .deliver("north", requireNonNull(network.peer("north").link()));
+        last.open().awaitLink("north");
+        for (End end : List.of(north, first, last)) {
+            await(
+                    "it is renewed",
+                    () -> end.keyring.certificate().getNotAfter().toInstant().isAfter(Instant.now()));
+        }
+        first.send("north", new byte[] {1});
+        assertThat(north.frames.take()).containsExactly(1);
+        assertThat(first.connects).hasValue(1);
+    }
+
+    @Test
+    void aCertificateThatTheAuthorityNoLongerRenewsExpires(@TempDir Path machines) throws Exception {
+        End north = end("north").open();
+        End laptop = bundled(machines, "a_laptop").open();
+        laptop.awaitLink("north");
+        Network without =
+                new TestNetwork(machines.resolve("without")).campus("north").read();
+        new Issuer(folder, without, Clock.offset(Clock.systemUTC(), Duration.ofDays(181))).renew();
+        north.keyring.refresh();
+        awaitLog("a link was not accepted: the certificate of a_laptop has expired");
+        assertThat(north.connections).isEmpty();
+    }
+
+    private End bundled(Path machines, String name) throws IOException {
+        Bundles.write(folder, name, machines.resolve(name));
+        ends.add(new End(machines.resolve(name), network, name));
+        return ends.getLast();
     }
 
     private End end(String name) throws IOException {

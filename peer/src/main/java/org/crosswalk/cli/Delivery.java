@@ -1,0 +1,48 @@
+package org.crosswalk.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.crosswalk.client.Sweep;
+import org.crosswalk.credentials.Issuer;
+import org.crosswalk.link.Courier;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
+
+/** Takes the authority's roster to every peer that has a link address, and says how that went. */
+final class Delivery {
+    private Delivery() {}
+
+    /** Returns the peers that have confirmed it. */
+    static List<String> toAll(Issuer issuer, Network network, PrintWriter out)
+            throws IOException, InterruptedException {
+        Courier courier = new Courier(issuer.dispatch());
+        List<String> campuses = network.peers().values().stream()
+                .filter(peer -> peer.link() != null)
+                .map(Peer::name)
+                .toList();
+        Map<String, String> problems = Sweep.each(campuses, name -> {
+            try {
+                courier.deliver(name, Objects.requireNonNull(network.peer(name).link()));
+                return "";
+            } catch (IOException e) {
+                return Objects.requireNonNullElse(e.getMessage(), "it hung up");
+            }
+        });
+        List<String> told =
+                campuses.stream().filter(name -> "".equals(problems.get(name))).toList();
+        problems.forEach((name, problem) -> {
+            if (!problem.isEmpty()) {
+                out.println("Not reached: " + name + " (" + problem + ")");
+            }
+        });
+        out.println(
+                told.isEmpty()
+                        ? "No peer was reached, so only those that run from this folder know. 'crosswalk renew' tries again."
+                        : "Told %d of %d peers that have a link address. The others, and laptops, hear it from their neighbours."
+                                .formatted(told.size(), campuses.size()));
+        return told;
+    }
+}
