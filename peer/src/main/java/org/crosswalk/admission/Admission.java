@@ -1,5 +1,27 @@
 package org.crosswalk.admission;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Opening;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.protocol.Explanation;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 /** Turns the transactions whose turn has come into one atomic change of the tables that breaks no constraint. */
 public final class Admission {
     /** The transactions whose effects a step shows, what it changes, and whose holds it lifts or begins. */

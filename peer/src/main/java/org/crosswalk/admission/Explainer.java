@@ -1,5 +1,24 @@
 package org.crosswalk.admission;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.crosswalk.exchange.Derivation;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.Row;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Explanation;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+import static org.crosswalk.plan.Relation.EXISTS;
 /**
  * Says what has become of each value that reached a row, and why.
  *

@@ -1,5 +1,6 @@
 package org.crosswalk.admission;
 
+import java.util.function.Consumer;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HashSet;
 import java.util.List;

@@ -1,5 +1,23 @@
 package org.crosswalk.admission;
 
+import com.google.common.collect.Comparators;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.crosswalk.exchange.Index;
+import org.crosswalk.exchange.Policy;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Rows;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
 /** The histories of the rows that one trial looks at, and what placeholders resolve to under a choice of holds. */
 final class Histories {
     final Tables tables;

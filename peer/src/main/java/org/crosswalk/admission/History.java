@@ -1,5 +1,16 @@
 package org.crosswalk.admission;
 
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.crosswalk.exchange.Derivation;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.Policy;
+import org.crosswalk.exchange.Row;
+import org.crosswalk.exchange.Stamp;
+import static org.crosswalk.plan.Relation.EXISTS;
 /**
  * What the transactions that have had their turn have done to the facts spelt in one row. It goes by the union of a fact's
  * derivations, since which of those have come depends on timing.

@@ -1,5 +1,11 @@
 package org.crosswalk.admission;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 /** What lies behind one row of the visible tables. */
 public final class Inspection {
     private final View view;

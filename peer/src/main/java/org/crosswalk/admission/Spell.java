@@ -1,5 +1,12 @@
 package org.crosswalk.admission;
 
+import org.crosswalk.exchange.Contender;
+import org.crosswalk.exchange.Derivation;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 /**
  * An unbroken run of transactions during which a fact stands.
  *

@@ -1,5 +1,15 @@
 package org.crosswalk.admission;
 
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.crosswalk.exchange.Derivation;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Index;
+import org.crosswalk.exchange.Row;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,5 +1,6 @@
 package org.crosswalk.admission;
 
+import java.util.List;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.LinkedHashSet;
 import java.util.Map;

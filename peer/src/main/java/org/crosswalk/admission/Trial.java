@@ -1,5 +1,6 @@
 package org.crosswalk.admission;
 
+import org.crosswalk.exchange.Exchange;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,5 +1,6 @@
 package org.crosswalk.admission;
 
+import org.jspecify.annotations.Nullable;
 import org.crosswalk.exchange.Stamp;
 
 /**

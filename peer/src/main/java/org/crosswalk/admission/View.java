@@ -1,5 +1,19 @@
 package org.crosswalk.admission;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import static org.crosswalk.plan.Relation.EXISTS;
 /** One row as it shows under one choice of holds, and who is responsible for each part of that. */
 final class View {
     final RowId id;

@@ -1,5 +1,21 @@
 package org.crosswalk.completion;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.crosswalk.exchange.Marks;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 /**
  * The seals and notices that this peer knows of, on one page for each origin. A neighbour is always told all of a page that it
  * lacks in one frame, so nobody hears of a seal before its claims, or of a closing before the claims that took its place.

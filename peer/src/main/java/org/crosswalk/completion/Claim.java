@@ -1,5 +1,9 @@
 package org.crosswalk.completion;
 
+import java.util.List;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
 /**
  * A message is stuck on a link, and counts as acknowledged. It is closed once its own wave has ended.
  *

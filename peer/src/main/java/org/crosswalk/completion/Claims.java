@@ -1,5 +1,13 @@
 package org.crosswalk.completion;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.crosswalk.exchange.Sightings;
+import org.crosswalk.exchange.Stamp;
+import org.jspecify.annotations.Nullable;
 /** Claims this peer's stuck messages, acts for neighbours that have vanished, and closes the claims on its own links. */
 final class Claims {
     private final int self;

@@ -1,5 +1,33 @@
 package org.crosswalk.completion;
 
+import com.google.common.collect.Lists;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.crosswalk.admission.Holds;
+import org.crosswalk.exchange.Delivery;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.network.Network;
+import org.crosswalk.plan.CellFlows;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.protocol.Status;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.jspecify.annotations.Nullable;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 import java.util.function.LongConsumer;
 
 /**

@@ -1,5 +1,14 @@
 package org.crosswalk.completion;
 
+import org.crosswalk.exchange.Delivery;
+import org.crosswalk.exchange.Derivation;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Inlets;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+import static com.google.common.base.Preconditions.checkArgument;
 /** Refuses what a neighbour's mappings cannot give, so that a faulty peer cannot bring this one down. */
 final class Customs {
     private final Catalogue catalogue;

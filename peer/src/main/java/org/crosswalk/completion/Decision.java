@@ -1,5 +1,13 @@
 package org.crosswalk.completion;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import org.crosswalk.exchange.Stamp;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 /** Sorts some sealed transactions into those that show now, those that wait for a peer, and those that are kept back for a moment. */
 final class Decision {
     enum Outcome {

@@ -1,5 +1,16 @@
 package org.crosswalk.completion;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.crosswalk.exchange.Derivation;
+import org.crosswalk.exchange.End;
+import org.crosswalk.exchange.Row;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Tokens;
 /** Where a transaction's edits have come by live routes. */
 final class Excuses {
     /** In place of a column: any derivation. */

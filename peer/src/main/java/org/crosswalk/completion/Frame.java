@@ -1,5 +1,10 @@
 package org.crosswalk.completion;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
 /** All that one turn has for one neighbour. */
 final class Frame {
     record Acknowledgement(int origin, long number) {}

@@ -1,5 +1,15 @@
 package org.crosswalk.completion;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
 /**
  * Sends own transactions on their way, and seals them in order. Only so much is unsealed at a time, and the rest waits on
  * disk, so a backlog or a bulk import is ordinary traffic to everybody else.

@@ -1,5 +1,19 @@
 package org.crosswalk.completion;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.store.Batch;
+import org.jspecify.annotations.Nullable;
 /** One peer's side of its dealings with one neighbour. Its time-outs decide when to claim, and nothing else. */
 public final class Link {
     /** How long a lost connection has to come back before it counts as an absence. */

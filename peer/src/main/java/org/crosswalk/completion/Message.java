@@ -1,5 +1,16 @@
 package org.crosswalk.completion;
 
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.crosswalk.exchange.Delivery;
+import org.crosswalk.exchange.Marks;
+import org.crosswalk.exchange.Reader;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Writer;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
 /**
  * What one peer sends another for a transaction, its carrier.
  *

@@ -1,5 +1,9 @@
 package org.crosswalk.completion;
 
+import java.util.List;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
 /** What the board says about one transaction, its carrier, beside its seal. A notice names tables, tags and tokens, and no data. */
 sealed interface Notice permits Claim, Notice.After {
     int CLAIM = 0;

@@ -1,5 +1,23 @@
 package org.crosswalk.completion;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 /**
  * The messages for one neighbour that it has not acknowledged. Each origin has a lane, and the lanes take turns, so one origin's
  * backlog delays no other. What has been claimed is on disk alone.

@@ -1,5 +1,25 @@
 package org.crosswalk.completion;
 
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.crosswalk.exchange.Delivery;
+import org.crosswalk.exchange.Derivation;
+import org.crosswalk.exchange.End;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Sightings;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Tokens;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
 /**
  * One row that a notice is about.
  *

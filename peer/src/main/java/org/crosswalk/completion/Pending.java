@@ -1,5 +1,18 @@
 package org.crosswalk.completion;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 /** A transaction that has not had its turn at this peer, or has parts here that came after it. */
 final class Pending {
     /**

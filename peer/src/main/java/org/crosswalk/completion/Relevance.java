@@ -1,5 +1,24 @@
 package org.crosswalk.completion;
 
+import com.google.common.base.Suppliers;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.crosswalk.exchange.Sightings;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.CellFlows;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.plan.Inlets;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Subject;
+import org.crosswalk.plan.Way;
+import org.crosswalk.plan.Ways;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 /**
  * Which notices matter at this peer. It is the one approximation in the core: whatever a notice leaves unsaid counts against it.
  * It goes by the mappings, and by the subjects that scouts have come for.

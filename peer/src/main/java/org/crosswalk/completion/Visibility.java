@@ -1,5 +1,33 @@
 package org.crosswalk.completion;
 
+import com.google.common.base.Suppliers;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.crosswalk.admission.Holds;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Opening;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Space;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 /**
  * Decides from the board which transactions this peer shows. It looks at no data but for excuses: the transactions that it shows
  * have sent just what they would have sent had the others never been made.

@@ -1,5 +1,22 @@
 package org.crosswalk.completion;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.crosswalk.admission.Holds;
+import org.crosswalk.admission.Violation;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 /** The transactions that wait for a peer, and how they are listed among the holds. An own one and a repair are not. */
 record Waiting(Exchange.Parts parts, Holds holds) {
     void forEach(Consumer<Stamp> action) {

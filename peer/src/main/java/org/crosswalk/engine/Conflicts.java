@@ -1,12 +1,12 @@
 package org.crosswalk.engine;
 
+import org.crosswalk.exchange.Derivation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.crosswalk.admission.Admission;
-import org.crosswalk.exchange.Advert;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.protocol.Explanation;

@@ -1,5 +1,44 @@
 package org.crosswalk.engine;
 
+import com.google.common.base.Suppliers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.crosswalk.admission.Admission;
+import org.crosswalk.admission.Holds;
+import org.crosswalk.admission.Tables;
+import org.crosswalk.completion.Completion;
+import org.crosswalk.completion.Limits;
+import org.crosswalk.completion.Visibility;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Index;
+import org.crosswalk.exchange.Marks;
+import org.crosswalk.exchange.Opening;
+import org.crosswalk.exchange.Policy;
+import org.crosswalk.exchange.Row;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Rows;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
+import org.crosswalk.log.Author;
+import org.crosswalk.log.Log;
+import org.crosswalk.log.RefusedException;
+import org.crosswalk.log.Runs;
+import org.crosswalk.network.Table;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.CellFlows;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Plan;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.recovery.Recovery;
+import org.crosswalk.request.IdMaker;
+import org.crosswalk.request.Intake;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Store;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 /** The parts of a peer, opened on its store. They are all opened anew when the peer starts over. */
 final class Core {
     final Batch batch;

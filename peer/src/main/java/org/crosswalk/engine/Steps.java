@@ -1,5 +1,7 @@
 package org.crosswalk.engine;
 
+import java.util.SortedSet;
+import org.crosswalk.exchange.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,5 +1,18 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import static java.util.Objects.requireNonNull;
 /**
  * What has ended leaves a row's record for a stack of segments, so that no cost grows with the row's history. Only a late
  * transaction, an undo or a hold takes segments back.

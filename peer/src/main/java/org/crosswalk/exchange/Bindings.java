@@ -1,5 +1,19 @@
 package org.crosswalk.exchange;
 
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Plan;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 /**
  * The steps that need no rule: placing a fact by a binding, binding a placeholder by what else is in its cell, and giving a
  * column its NULL. A fact keeps its spelling, so a binding takes nothing back and only adds placements.

@@ -1,5 +1,9 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 /**
  * Premises that a step reads together, and what is left to send of their conclusion. Nobody records what was sent. It follows from
  * which premises and ends are fresh: a combination is sent once, when its last premise comes, and each end follows it.

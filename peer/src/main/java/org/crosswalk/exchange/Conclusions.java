@@ -1,5 +1,17 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Rule;
+import org.crosswalk.plan.Term;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.ValueException;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 /** Makes the derivation of one cell of a head from a combination of premises, and sends what is due of it. */
 final class Conclusions {
     /** What the programs of a peer share. */

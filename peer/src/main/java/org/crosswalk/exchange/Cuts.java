@@ -1,5 +1,7 @@
 package org.crosswalk.exchange;
 
+import java.util.Comparator;
+import java.util.List;
 /** Ends the derivations that this peer's own markers cut, and makes them anew where an undo has lifted that. */
 final class Cuts {
     private final Rows rows;

@@ -1,5 +1,10 @@
 package org.crosswalk.exchange;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 /**
  * One way in which a fact comes about: from when on, and the tokens that it rests on, its <em>witness</em>. It is true for
  * ever, and lives until the first {@link End} of its own token or of one in its witness.

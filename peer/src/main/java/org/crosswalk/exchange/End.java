@@ -1,5 +1,8 @@
 package org.crosswalk.exchange;
 
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 /**
  * Says when a token stops. It ends all that rests on the token in the row that it is sent to, whoever sent that, so a cycle
  * cannot support itself and an absent neighbour's copy dies too.

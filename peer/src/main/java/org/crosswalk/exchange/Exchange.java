@@ -1,5 +1,16 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Plan;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.store.Batch;
 /**
  * One peer's exchange. It runs ahead on all that has arrived, and says which transactions its results have relied on. Whether
  * they show is decided elsewhere.

@@ -1,5 +1,10 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
 /**
  * Runs one program on the matches of a changed row. For each cell of each head it goes through the combinations of premises, and
  * hands those on that have something due.

@@ -1,5 +1,13 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.crosswalk.plan.Names;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 /**
  * Once a placeholder has been sent to a neighbour, its bindings follow, for good and in one message a link.
  *

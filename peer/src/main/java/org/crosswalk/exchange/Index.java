@@ -1,5 +1,26 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.crosswalk.network.Table;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Join;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Plan;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Rule;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Value;
+import static java.util.Objects.requireNonNull;
 /**
  * Finds the rows that have ever had a value in a column. One index serves joins, foreign keys, bindings and gathered parents.
  * Rows with one value are listed in a shuffled order, so that no order of deletes keeps hitting the one that comes first.

@@ -1,5 +1,10 @@
 package org.crosswalk.exchange;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 /**
  * Brings a link into line after a lost disk or a change of definition. The sender gives again all that it derives. Tokens are
  * hashes, so the receiver knows most of that already, and only ticks it off. It then ends whatever the sender has not given.

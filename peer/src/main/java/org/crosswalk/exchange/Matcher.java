@@ -1,5 +1,11 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.crosswalk.plan.Body;
+import org.crosswalk.plan.Join;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
 /** Finds the rows that match a body, with each value that their joined cells have had. Conditions are left to the firing. */
 final class Matcher {
     interface Sink {

@@ -1,5 +1,9 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 /** Lets this peer's reader see the items whose needs it shows, and notes what that changes. */
 public final class Opening {
     /** What the reader makes of a transaction. */

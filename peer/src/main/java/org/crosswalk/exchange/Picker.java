@@ -1,5 +1,11 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.crosswalk.plan.Relation;
+import org.jspecify.annotations.Nullable;
 /**
  * Chooses the derivations that rules read: each that no picked one covers. So a row passes one derivation of a fact on, however
  * many come, until that ends.

@@ -1,5 +1,17 @@
 package org.crosswalk.exchange;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.crosswalk.network.Trust;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
 /** One peer's trust policy, and the order that it puts on the facts of a cell. */
 public final class Policy {
     private final Catalogue catalogue;

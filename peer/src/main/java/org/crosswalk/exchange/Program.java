@@ -1,5 +1,32 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.plan.Body;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Guard;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.plan.Join;
+import org.crosswalk.plan.Plan;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Rule;
+import org.crosswalk.plan.Term;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Type;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.ValueException;
+import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
 import com.dynatrace.hash4j.hashing.Hashing;
 
 /** The rules of one mapping, or one offer, compiled into flat arrays. They share a body, and so one join. */

@@ -1,5 +1,10 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 /** All that a peer knows of one row, and what it shows of it. It is one record in the store, but for what is archived. */
 public final class Row {
     /** A neighbour has been sent this alias's placeholder, by work for that transaction. */

@@ -1,5 +1,10 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 /** Goes through all of a peer's rows, a few at a time, with parents before their children. */
 public final class RowWalk {
     private static final int ROWS_AT_A_TIME = 500;

@@ -1,5 +1,17 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 /** A peer's rows, with a cache of those that were used lately. Within a turn each row is one object. */
 public final class Rows {
     private static final int GENERATION = 2048;

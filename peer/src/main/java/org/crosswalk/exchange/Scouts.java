@@ -1,5 +1,7 @@
 package org.crosswalk.exchange;
 
+import java.util.function.IntPredicate;
+import org.crosswalk.plan.Ids;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -1,5 +1,12 @@
 package org.crosswalk.exchange;
 
+import java.util.function.IntConsumer;
+import org.crosswalk.plan.Names;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Value;
 /** The subjects that scouts have come for, by {@link Names#tag}. A stuck row of any other cannot concern this peer. */
 public final class Sightings {
     private static final int SUBJECT = 0;

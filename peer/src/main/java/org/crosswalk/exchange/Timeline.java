@@ -1,5 +1,16 @@
 package org.crosswalk.exchange;
 
+import com.google.common.collect.Comparators;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+import static java.util.Objects.requireNonNull;
 /** When one fact passes tests: its verdict in each phase in which anything near it comes or goes. */
 final class Timeline {
     /** A derivation's stay in one of the rows in which the fact is placed. */

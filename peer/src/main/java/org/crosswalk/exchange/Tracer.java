@@ -1,5 +1,9 @@
 package org.crosswalk.exchange;
 
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 /**
  * Finds out afterwards what the rules made of a transaction, by running them again on the history of its rows. So nothing
  * is stored for the sake of these questions.

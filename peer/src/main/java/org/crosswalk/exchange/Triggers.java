@@ -1,5 +1,15 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.crosswalk.plan.Body;
+import org.crosswalk.plan.Join;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
 /** Which programs read each table, and at which atoms. */
 final class Triggers {
     record Trigger(Firing firing, int atom) {}

@@ -1,5 +1,11 @@
 package org.crosswalk.exchange;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 /** Encodes rows and deliveries. Each derivation says only how it differs from the last, so a firing's cells share one witness. */
 public final class Writer {
     // What differs from the derivation before.

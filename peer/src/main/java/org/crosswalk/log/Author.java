@@ -1,5 +1,9 @@
 package org.crosswalk.log;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.admission.Admission;

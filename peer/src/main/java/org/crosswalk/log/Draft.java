@@ -1,5 +1,19 @@
 package org.crosswalk.log;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.admission.Inspection;
+import org.crosswalk.admission.Spell;
+import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Policy;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 /** The net effect of a local transaction on one row. */
 final class Draft {
     final Relation relation;

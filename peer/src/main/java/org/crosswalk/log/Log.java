@@ -1,5 +1,6 @@
 package org.crosswalk.log;
 
+import org.crosswalk.exchange.Transaction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;

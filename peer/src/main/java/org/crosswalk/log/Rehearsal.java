@@ -1,5 +1,7 @@
 package org.crosswalk.log;
 
+import org.crosswalk.admission.Spell;
+import org.crosswalk.exchange.Transaction;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +11,6 @@ import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Inspection;
 import org.crosswalk.admission.Tables;
 import org.crosswalk.admission.Violation;
-import org.crosswalk.exchange.Candidate;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.RowId;

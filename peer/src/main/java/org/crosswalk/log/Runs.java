@@ -1,5 +1,26 @@
 package org.crosswalk.log;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.crosswalk.admission.Admission;
+import org.crosswalk.admission.Inspection;
+import org.crosswalk.admission.Spell;
+import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.CellFlows;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 /**
  * Says since when this peer has stated a value that mappings gather. Ten thousand exams that each state their course's credits are
  * then one source where the course is a row, and not ten thousand that would each be joined with all the others.

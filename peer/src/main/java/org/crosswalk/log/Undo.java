@@ -1,5 +1,21 @@
 package org.crosswalk.log;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.crosswalk.admission.Admission;
+import org.crosswalk.admission.Violation;
+import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
+import org.crosswalk.network.Table;
+import org.crosswalk.network.Trust;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.value.Value;
+import static java.util.Objects.requireNonNull;
 /** Takes back a logged transaction: its values end, and what it overrode or deleted counts again. */
 record Undo(String self, Exchange.Parts parts, Admission admission) {
     static final String REFUSED = "cannot_undo";

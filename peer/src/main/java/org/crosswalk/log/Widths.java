@@ -1,5 +1,7 @@
 package org.crosswalk.log;
 
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,5 +1,23 @@
 package org.crosswalk.plan;
 
+import com.google.common.collect.Sets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosswalk.network.Mapping;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 /** How the rules of the whole network make each cell from others. */
 public final class CellFlows {
     /** A column of a table, or its existence. */

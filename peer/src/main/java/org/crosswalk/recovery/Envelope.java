@@ -1,5 +1,8 @@
 package org.crosswalk.recovery;
 
+import java.util.List;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
 /**
  * Starts every frame but a hello. A frame of completion may follow it.
  *

@@ -1,5 +1,16 @@
 package org.crosswalk.recovery;
 
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.crosswalk.exchange.Derivation;
+import org.crosswalk.exchange.Inventory;
+import org.crosswalk.exchange.RowWalk;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import static com.google.common.base.Preconditions.checkArgument;
 /** The things that recovery sends as messages, so that they are durable and keep their place among the others. */
 final class Errands {
     private static final int RETURN = 1;

@@ -1,5 +1,7 @@
 package org.crosswalk.recovery;
 
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
 /**
  * Opens a connection, and is sent again when its progress changes.
  *

@@ -1,5 +1,16 @@
 package org.crosswalk.recovery;
 
+import java.util.Collection;
+import java.util.List;
+import org.crosswalk.completion.Completion;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Row;
+import org.crosswalk.exchange.RowWalk;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
+import org.crosswalk.exchange.Verdicts;
+import org.crosswalk.log.Log;
+import org.crosswalk.store.Batch;
 /**
  * This peer's own recovery, through each {@link Stage} in turn. It sends everything again under one repair, which its neighbours
  * mostly know already, so nobody further on notices. Under a second they end what it has not sent. A restart begins the stage again.

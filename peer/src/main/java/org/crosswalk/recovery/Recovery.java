@@ -1,5 +1,7 @@
 package org.crosswalk.recovery;
 
+import java.util.function.BooleanSupplier;
+import org.crosswalk.exchange.Row;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -13,10 +15,7 @@ import org.crosswalk.admission.Admission;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Escort;
 import org.crosswalk.completion.Excuses;
-import org.crosswalk.completion.Gatekeeper;
-import org.crosswalk.completion.Gates;
 import org.crosswalk.exchange.Exchange;
-import org.crosswalk.exchange.Seals;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;

@@ -1,5 +1,13 @@
 package org.crosswalk.recovery;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.crosswalk.completion.Completion;
+import org.crosswalk.exchange.RowWalk;
+import org.crosswalk.exchange.Stamp;
+import org.jspecify.annotations.Nullable;
 /** Serves a neighbour that has started over: first its deposits, and then all that the rules give it, as fast as it takes them. */
 final class Supply {
     /** A restart begins it again, which does no harm. */

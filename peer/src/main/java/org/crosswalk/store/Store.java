@@ -10,7 +10,7 @@ public interface Store {
     /** Visits the keys from {@code from} up to, but not including, {@code to}, in unsigned order. */
     void scan(byte[] from, byte[] to, Visitor visitor);
 
-    /** A null value deletes the key. */
+    /** The key is not empty. A null value deletes it. */
     @SuppressWarnings("ArrayRecordComponent")
     record Write(byte[] key, byte @Nullable [] value) {}
 
@@ -22,6 +22,6 @@ public interface Store {
     /** Applies all the writes, in order, or none. Reads see them at once. */
     void write(List<Write> writes);
 
-    /** Makes all earlier writes durable. It may be called from another thread than the one that writes. */
+    /** Makes all earlier writes durable. */
     void sync();
 }
