@@ -1,19 +1,14 @@
 package org.crosswalk.driver;
 
-import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosswalk.engine.Engine;
-import org.crosswalk.engine.Job;
 import org.crosswalk.engine.Ready;
 import org.crosswalk.link.Links;
 import org.crosswalk.link.Loop;
@@ -41,8 +36,6 @@ final class Driver implements Receiver {
     private final Meters meters;
     private final Requests requests = new Requests();
     private final Tick tick = new Tick(Tick.SCHEDULER);
-    private final ExecutorService jobs = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("jobs").daemon().factory());
 
     /** Held for a whole turn, so that {@link #stop} can wait for its end. */
     private final Object turning = new Object();
@@ -84,13 +77,11 @@ final class Driver implements Receiver {
     }
 
     /** Fails the requests that are open and all later ones. Once it returns, the store is not touched again. */
-    void stop(UnavailableException why) throws InterruptedException {
+    void stop(UnavailableException why) {
         requests.failAll(why);
-        isStopped = true;
         synchronized (turning) {
-            jobs.shutdownNow();
+            isStopped = true;
         }
-        jobs.awaitTermination(1, DAYS);
     }
 
     /** As of the last turn whose effects were released. */
@@ -214,14 +205,10 @@ final class Driver implements Receiver {
         long startNs = System.nanoTime();
         taken.forEach(Runnable::run);
         Ready ready = engine.turn(Clock.nowMs(), System.currentTimeMillis());
-        if (ready.job() != null) {
-            start(ready.job());
-        }
         Status after = engine.status();
         List<Runnable> answers = new ArrayList<>();
         reads.forEach(read -> answers.add(read.apply(engine)));
         reads.clear();
-        engine.took(NANOSECONDS.toMillis(System.nanoTime() - startNs));
         meters.turns.addSince(startNs);
         if (ready.mustSync() || !answers.isEmpty()) {
             long syncStartNs = System.nanoTime();
@@ -229,20 +216,6 @@ final class Driver implements Receiver {
             meters.syncs.addSince(syncStartNs);
         }
         return new Turn(ready, after, answers);
-    }
-
-    private void start(Job job) {
-        var _ = CompletableFuture.runAsync(job, jobs)
-                .whenComplete((_, problem) -> tell(
-                        _ -> {
-                            if (problem != null) {
-                                throw problem.getCause() instanceof StoreException ofStore
-                                        ? ofStore
-                                        : new IllegalStateException(problem);
-                            }
-                            engine.finished(job);
-                        },
-                        0));
     }
 
     private void carryOut(Ready ready) {

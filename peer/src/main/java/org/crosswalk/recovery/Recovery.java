@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Escort;
-import org.crosswalk.completion.Excuses;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Log;
@@ -165,7 +164,6 @@ public final class Recovery {
     /** Whether there is work that waits for no input. */
     public boolean isDue() {
         return rebuild.isDue()
-                || isRevisionDue()
                 || neighbours.values().stream().anyMatch(supply::isDue);
     }
 

@@ -2,13 +2,11 @@ package org.crosswalk.rocks;
 
 import java.nio.ByteBuffer;
 import org.crosswalk.store.Store;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.DirectSlice;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.Snapshot;
 
 /**
  * An iterator that serves one scan after another, on the store as it was when the cursor was made. Its upper bound
@@ -24,10 +22,10 @@ final class Cursor implements AutoCloseable {
     private final ReadOptions options;
     private final RocksIterator iterator;
 
-    Cursor(RocksDB db, int longestBound, @Nullable Snapshot snapshot) {
+    Cursor(RocksDB db, int longestBound) {
         boundBytes = ByteBuffer.allocateDirect(Math.max(256, longestBound));
         bound = new DirectSlice(boundBytes, 0);
-        options = new ReadOptions().setIterateUpperBound(bound).setSnapshot(snapshot);
+        options = new ReadOptions().setIterateUpperBound(bound);
         iterator = db.newIterator(options);
     }
 

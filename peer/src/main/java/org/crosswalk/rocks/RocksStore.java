@@ -129,12 +129,7 @@ public final class RocksStore implements Store, AutoCloseable {
         while (!current.isEmpty() && !current.getFirst().takes(to)) {
             current.pop().close();
         }
-        return current.isEmpty() ? new Cursor(db, to.length, null) : current.pop();
-    }
-
-    @Override
-    public Snapshot snapshot() {
-        return new RocksSnapshot(db);
+        return current.isEmpty() ? new Cursor(db, to.length) : current.pop();
     }
 
     @Override

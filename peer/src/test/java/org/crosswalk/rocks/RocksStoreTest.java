@@ -33,28 +33,6 @@ class RocksStoreTest {
     }
 
     @Test
-    void aSnapshotKeepsWhatTheStoreHadAndGivesUpWhenInterrupted() throws IOException {
-        byte[] first = {1};
-        byte[] second = {2};
-        try (RocksStore store = RocksStore.open(folder)) {
-            store.write(List.of(new Write(first, first)));
-            Store.Snapshot snapshot = store.snapshot();
-            store.write(List.of(new Write(first, null), new Write(second, second)));
-
-            List<byte[]> keys = new ArrayList<>();
-            snapshot.scan(new byte[] {0}, new byte[] {9}, (key, _) -> keys.add(key));
-            assertThat(keys).containsExactly(first);
-            assertThat(snapshot.get(first)).isEqualTo(first);
-            assertThat(snapshot.get(second)).isNull();
-
-            Thread.currentThread().interrupt();
-            assertThatThrownBy(() -> snapshot.get(first)).isInstanceOf(CancellationException.class);
-            assertThat(Thread.interrupted()).isTrue();
-            snapshot.close();
-        }
-    }
-
-    @Test
     void behavesLikeASortedMapAcrossNestedScansAndRestarts() throws IOException {
         Random random = new Random(1);
         NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
