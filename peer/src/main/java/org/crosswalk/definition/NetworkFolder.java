@@ -55,6 +55,11 @@ record NetworkFolder(Path root) {
         return file.contains("/.");
     }
 
+    /** To pass such a file over would leave its rows unsent, or take back those that it had sent. */
+    static boolean isMisnamedMappings(String file) {
+        return file.toLowerCase(Locale.ROOT).matches("mappings/.*\\.map\\.txt");
+    }
+
     static boolean holdsMappings(String file) {
         return file.startsWith("mappings/") && file.toLowerCase(Locale.ROOT).endsWith(".map");
     }

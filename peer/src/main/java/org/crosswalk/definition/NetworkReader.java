@@ -131,6 +131,14 @@ public final class NetworkReader {
         List<Mapping> mappings = new ArrayList<>();
         Map<String, String> places = new HashMap<>();
         Interner shared = new Interner();
+        for (String file :
+                files.stream().filter(NetworkFolder::isMisnamedMappings).toList()) {
+            problems.in(file)
+                    .add(new Mistake(
+                            1,
+                            "an editor seems to have added .txt; end the name in .map to use the"
+                                    + " file, or in anything else to leave it out"));
+        }
         for (String file : files.stream().filter(NetworkFolder::holdsMappings).toList()) {
             Problems here = problems.in(file);
             withText(

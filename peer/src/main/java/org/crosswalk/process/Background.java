@@ -51,6 +51,10 @@ record Background(Path folder, String name) {
         command.addAll(List.of(
                 Installation.MAIN_CLASS, "peer", networkFolder.toAbsolutePath().toString(), name));
         command.addAll(List.of("--data", folder.resolve(name).toString()));
+        if (!Files.exists(log())) {
+            // An error may quote a row.
+            PrivateFiles.write(log(), "");
+        }
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)

@@ -20,6 +20,9 @@ import org.crosswalk.credentials.PrivateFiles;
  * too, which are never touched.
  */
 public final class DataFolder implements AutoCloseable {
+    /** The version of all that is stored in it. */
+    public static final int FORMAT = Label.FORMAT;
+
     private static final String STORE = "store";
     private static final String TABLES = "tables";
     private static final String LOCK = "lock";

@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.client.ApiException;
@@ -66,6 +67,8 @@ class BackgroundPeersTest {
         assertThat(run(0, "wait", net, "--timeout", 100)).contains("Not answering: south");
         assertThat(run(0, "down", "--data", data)).contains("2 stopped");
         assertThat(data.resolve("south.pid")).doesNotExist();
+        assertThat(Files.getPosixFilePermissions(data.resolve("south.log")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
 
     @Test

@@ -31,6 +31,12 @@ class NetworkReaderTest {
     }
 
     @Test
+    void mappingsThatWereSavedAsTextAreNotPassedOver() {
+        new Sample().with("mappings/more.map.txt", "").writeTo(folder);
+        assertThatThrownBy(() -> NetworkReader.read(folder)).hasMessageContaining("mappings/more.map.txt:1: an editor");
+    }
+
+    @Test
     void reportsEveryProblemButNoneThatFollowsFromAnother() {
         Sample sample = Sample.withWest(
                         "CREATE TABLE broken (id INT PRIMARY KEY,);\nCREATE TABLE sound (id INT PRIMARY KEY);")
