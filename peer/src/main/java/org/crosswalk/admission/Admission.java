@@ -1,5 +1,7 @@
 package org.crosswalk.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,11 +23,12 @@ import org.crosswalk.protocol.Step;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /** Turns the transactions whose turn has come into one atomic change of the tables that breaks no constraint. */
 public final class Admission {
     /** The transactions whose effects a step shows, what it changes, and whose holds it lifts or begins. */
-    public record Result(SortedSet<Stamp> transactions, List<Step.Change> changes, Set<Stamp> lifted, List<Stamp> newlyHeld) {}
+    public record Result(
+            SortedSet<Stamp> transactions, List<Step.Change> changes, Set<Stamp> lifted, List<Stamp> newlyHeld) {}
 
     private final Exchange.Parts parts;
     private final Holds holds;
@@ -68,13 +71,19 @@ public final class Admission {
                 break;
             }
         }
-        List<Stamp> newlyHeld = trial.accused().isEmpty() ? List.of() : record(Verdict.of(trial, parts.catalogue(), parts.policy()), wereHeld);
+        List<Stamp> newlyHeld = trial.accused().isEmpty()
+                ? List.of()
+                : record(Verdict.of(trial, parts.catalogue(), parts.policy()), wereHeld);
         wereHeld.forEach(holds::remove);
         Map<RowId, Step.Change> changes = court.tables().show(views);
         for (View view : views.values()) {
             collisions.note(view.relation.table(), view.id.key(), view.hasLosers() ? explain(view, Set.of()) : null);
         }
-        return new Result(authors(opened, changes, trial, views, wereHeld), new ArrayList<>(changes.values()), wereHeld, newlyHeld);
+        return new Result(
+                authors(opened, changes, trial, views, wereHeld),
+                new ArrayList<>(changes.values()),
+                wereHeld,
+                newlyHeld);
     }
 
     /** Forgets all that it has decided. No row may show. */
@@ -135,19 +144,26 @@ public final class Admission {
     /** Returns the transactions that were not held before, and leaves in {@code wereHeld} those that no longer are. */
     private List<Stamp> record(Verdict verdict, Set<Stamp> wereHeld) {
         wereHeld.removeAll(verdict.holds().keySet());
-        List<Stamp> newlyHeld = verdict.holds().keySet().stream().filter(stamp -> holds.get(stamp) == null).toList();
+        List<Stamp> newlyHeld = verdict.holds().keySet().stream()
+                .filter(stamp -> holds.get(stamp) == null)
+                .toList();
         verdict.holds().forEach(holds::put);
         verdict.disputes().forEach(disputes::add);
         return newlyHeld;
     }
 
     private SortedSet<Stamp> authors(
-            Map<RowId, Opening.Opened> opened, Map<RowId, Step.Change> changes, Trial trial, Map<RowId, View> views, Set<Stamp> lifted) {
+            Map<RowId, Opening.Opened> opened,
+            Map<RowId, Step.Change> changes,
+            Trial trial,
+            Map<RowId, View> views,
+            Set<Stamp> lifted) {
         Set<Stamp> found = new HashSet<>(lifted);
         for (Map.Entry<RowId, Opening.Opened> row : opened.entrySet()) {
             List<Stamp> carriers = row.getValue().carriers;
             // A row that several transactions have changed back to what it was still shows them all.
-            if (changes.containsKey(row.getKey()) || (carriers.size() > 1 && row.getKey().isOfTable())) {
+            if (changes.containsKey(row.getKey())
+                    || (carriers.size() > 1 && row.getKey().isOfTable())) {
                 found.addAll(carriers);
             }
         }

@@ -1,5 +1,7 @@
 package org.crosswalk.admission;
 
+import static org.crosswalk.plan.Relation.EXISTS;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -18,7 +20,7 @@ import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
-import static org.crosswalk.plan.Relation.EXISTS;
+
 /**
  * Says what has become of each value that reached a row, and why.
  *
@@ -33,7 +35,8 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
                 cells.add(new Explanation.Cell(table.columns().get(column).name(), sources(column)));
             }
         }
-        return new Explanation(table, view.id.key(), table.widen(parts.rows().get(view.id).shown()), sources(EXISTS), cells);
+        return new Explanation(
+                table, view.id.key(), table.widen(parts.rows().get(view.id).shown()), sources(EXISTS), cells);
     }
 
     private List<Explanation.Source> sources(int column) {
@@ -53,19 +56,27 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
         }
         for (History history : view.sources) {
             for (Derivation next : history.row.derivations()) {
-                if (next.fact().column() != column || !next.isAtHome() || next.fact().is(Fact.ERASURE)) {
+                if (next.fact().column() != column
+                        || !next.isAtHome()
+                        || next.fact().is(Fact.ERASURE)) {
                     continue;
                 }
                 List<Stamp> cutters = history.row.cutters(next.fact(), false);
                 Explanation.Fate fate = !next.isVisible()
                         ? held(next.needs().stream())
-                        : cutters.isEmpty() || next.isLogged() || !stillArrives(history.row, next) ? null : overridden(next.fact(), cutters.getFirst());
+                        : cutters.isEmpty() || next.isLogged() || !stillArrives(history.row, next)
+                                ? null
+                                : overridden(next.fact(), cutters.getFirst());
                 if (fate != null) {
-                    sources.putIfAbsent(identity(next.fact()), source(history.row, next, next.fact().value(), fate));
+                    sources.putIfAbsent(
+                            identity(next.fact()),
+                            source(history.row, next, next.fact().value(), fate));
                 }
             }
         }
-        return sources.values().stream().filter(source -> !(source.value() instanceof Value.Null)).toList();
+        return sources.values().stream()
+                .filter(source -> !(source.value() instanceof Value.Null))
+                .toList();
     }
 
     /** The copies of one value are told once. */
@@ -81,7 +92,8 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
         }
         if (shown != null && view.isOn(spell)) {
             if (shown.equals(spell)) {
-                return new Explanation.Fate(view.values() == null ? Explanation.State.HIDDEN : Explanation.State.SHOWN, null, null);
+                return new Explanation.Fate(
+                        view.values() == null ? Explanation.State.HIDDEN : Explanation.State.SHOWN, null, null);
             }
             if (shown.fact().outranks(spell.fact(), true)) {
                 return null;
@@ -119,7 +131,8 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
 
     /** Whether nothing but this peer's own cut ends it. */
     private static boolean stillArrives(Row row, Derivation derivation) {
-        return row.ends().stream().noneMatch(end -> row.isEndedBy(derivation, end) && end.token() != derivation.token());
+        return row.ends().stream()
+                .noneMatch(end -> row.isEndedBy(derivation, end) && end.token() != derivation.token());
     }
 
     /** The fate of what does not show until all these transactions do. */
@@ -144,22 +157,31 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
         int lower = parts.policy().rank(view.id.owner(), lost);
         return higher == lower
                 ? name(won) + " is later, and the ranks are equal"
-                : "%s ranks %s (%d) above %s (%d)".formatted(view.relation.peer(), origin(won), higher, origin(lost), lower);
+                : "%s ranks %s (%d) above %s (%d)"
+                        .formatted(view.relation.peer(), origin(won), higher, origin(lost), lower);
     }
 
     private Explanation.Source source(Row row, Derivation derivation, Value value, Explanation.Fate fate) {
         Stamp source = derivation.fact().source();
         boolean isUsed = !witness.isEmpty()
                 && (witness.contains(derivation.root())
-                        || row.derivations().stream().anyMatch(any -> any.fact().saysSame(derivation.fact()) && witness.contains(any.token())));
+                        || row.derivations().stream()
+                                .anyMatch(any ->
+                                        any.fact().saysSame(derivation.fact()) && witness.contains(any.token())));
         return new Explanation.Source(
                 value,
                 origin(source),
                 name(source),
                 source.toString(),
-                java.time.Instant.EPOCH.plus(source.clock(), java.time.temporal.ChronoUnit.MICROS).truncatedTo(java.time.temporal.ChronoUnit.SECONDS),
-                derivation.route().stream().map(id -> parts.catalogue().mapping(id).name()).toList(),
-                derivation.route().isEmpty() ? List.of() : Arrays.stream(derivation.witness()).boxed().toList(),
+                java.time.Instant.EPOCH
+                        .plus(source.clock(), java.time.temporal.ChronoUnit.MICROS)
+                        .truncatedTo(java.time.temporal.ChronoUnit.SECONDS),
+                derivation.route().stream()
+                        .map(id -> parts.catalogue().mapping(id).name())
+                        .toList(),
+                derivation.route().isEmpty()
+                        ? List.of()
+                        : Arrays.stream(derivation.witness()).boxed().toList(),
                 fate,
                 isUsed);
     }

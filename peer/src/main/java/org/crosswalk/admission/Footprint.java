@@ -1,11 +1,11 @@
 package org.crosswalk.admission;
 
-import java.util.function.Consumer;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;

@@ -18,6 +18,7 @@ import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
+
 /** The histories of the rows that one trial looks at, and what placeholders resolve to under a choice of holds. */
 final class Histories {
     final Tables tables;
@@ -131,7 +132,11 @@ final class Histories {
         }
         int order = policy.compare(row, spell, best);
         order = order != 0 ? order : best.start().compareTo(spell.start());
-        return (order != 0 ? order : Comparators.lexicographical(Values::compare).compare(spell.spelt().key(), best.spelt().key())) < 0;
+        return (order != 0
+                        ? order
+                        : Comparators.lexicographical(Values::compare)
+                                .compare(spell.spelt().key(), best.spelt().key()))
+                < 0;
     }
 
     private void addAffected(RowId row, Set<RowId> affected, Set<RowId> seen) {

@@ -1,5 +1,7 @@
 package org.crosswalk.admission;
 
+import static org.crosswalk.plan.Relation.EXISTS;
+
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,7 +12,7 @@ import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.Stamp;
-import static org.crosswalk.plan.Relation.EXISTS;
+
 /**
  * What the transactions that have had their turn have done to the facts spelt in one row. It goes by the union of a fact's
  * derivations, since which of those have come depends on timing.
@@ -77,7 +79,9 @@ final class History {
             }
         }
         int origin = spell.fact().source().origin();
-        List<Spell> kin = spells.stream().filter(next -> next.fact().source().origin() == origin).toList();
+        List<Spell> kin = spells.stream()
+                .filter(next -> next.fact().source().origin() == origin)
+                .toList();
         return kin.stream()
                 .noneMatch(next -> next.column() == spell.column()
                         && !next.start().stamp().isBefore(end.stamp())
@@ -90,7 +94,9 @@ final class History {
     private static boolean settles(Unit end, int column, List<Spell> kin) {
         return kin.stream().noneMatch(other -> other.column() == EXISTS && other.covers(end.stamp()))
                 || kin.stream()
-                        .anyMatch(other -> other.column() == column && !other.isStopgap() && other.start().stamp().equals(end.stamp()));
+                        .anyMatch(other -> other.column() == column
+                                && !other.isStopgap()
+                                && other.start().stamp().equals(end.stamp()));
     }
 
     private boolean counts(Derivation derivation) {
@@ -116,7 +122,9 @@ final class History {
                 Stretch stretch = new Stretch(other.bornIn(), row.visibleEnd(other));
                 boolean isSame = other.fact().saysSame(first.fact());
                 (isSame ? there : outranked).add(stretch);
-                boolean isBetter = other.isLogged() || (stretch.until().equals(Stamp.LAST) && !row.visibleEnd(best).equals(Stamp.LAST));
+                boolean isBetter = other.isLogged()
+                        || (stretch.until().equals(Stamp.LAST)
+                                && !row.visibleEnd(best).equals(Stamp.LAST));
                 best = isSame && isBetter && !best.isLogged() ? other : best;
             }
         }
@@ -152,7 +160,9 @@ final class History {
         Fact fact = derivation.fact();
         Unit start = new Unit(from, derivation.isLogged() && from.equals(fact.source()));
         Unit source = fact.is(Fact.RESTATED) ? null : new Unit(fact.source(), policy.isOwn(fact.source()));
-        Unit end = until.equals(Stamp.LAST) ? null : new Unit(until, row.cutters(fact, true).contains(until));
+        Unit end = until.equals(Stamp.LAST)
+                ? null
+                : new Unit(until, row.cutters(fact, true).contains(until));
         spells.add(new Spell(this, derivation, fact.value(), source, start, end));
     }
 }

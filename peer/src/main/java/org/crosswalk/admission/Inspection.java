@@ -6,6 +6,7 @@ import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
+
 /** What lies behind one row of the visible tables. */
 public final class Inspection {
     private final View view;
@@ -21,7 +22,8 @@ public final class Inspection {
     public List<Spell> seen() {
         List<Spell> seen = new ArrayList<>(view.spells.size());
         for (Spell spell : view.spells) {
-            boolean isNull = spell.value() instanceof Value.Null && !spell.fact().is(Fact.FAILED);
+            boolean isNull =
+                    spell.value() instanceof Value.Null && !spell.fact().is(Fact.FAILED);
             if (!isNull && (view.isOn(spell) || (spell.end() == null && spell.isEnteredHere()))) {
                 seen.add(spell);
             }

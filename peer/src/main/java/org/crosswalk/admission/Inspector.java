@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.crosswalk.plan.Relation.EXISTS;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -7,6 +7,7 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
+
 /**
  * An unbroken run of transactions during which a fact stands.
  *
@@ -21,8 +22,7 @@ public record Spell(
         Value value,
         @Nullable Unit source,
         Unit start,
-        @Nullable Unit end)
-        implements Contender {
+        @Nullable Unit end) implements Contender {
     @Override
     public Fact fact() {
         return derivation.fact();

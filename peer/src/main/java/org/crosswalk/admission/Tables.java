@@ -1,7 +1,15 @@
 package org.crosswalk.admission;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -9,13 +17,6 @@ import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Index;
 import org.crosswalk.exchange.Row;
-import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
 import org.crosswalk.network.Table;
@@ -77,13 +78,18 @@ public final class Tables {
     /** Whether a visible row is there only because a mapping within this peer derives it from the other. */
     public boolean followsFrom(RowId row, RowId other) {
         String peer = relation(row).peer();
-        Set<Long> tokens = rows.get(other).derivations().stream().map(Derivation::token).collect(Collectors.toSet());
+        Set<Long> tokens =
+                rows.get(other).derivations().stream().map(Derivation::token).collect(Collectors.toSet());
         Row follower = rows.get(row);
         return get(row) != null
                 && follower.derivations().stream()
-                        .filter(next -> next.isAtHome() && next.fact().column() == Relation.EXISTS && follower.isLiving(next))
+                        .filter(next ->
+                                next.isAtHome() && next.fact().column() == Relation.EXISTS && follower.isLiving(next))
                         .allMatch(next -> !next.route().isEmpty()
-                                && catalogue.mapping(next.route().getLast()).source().equals(peer)
+                                && catalogue
+                                        .mapping(next.route().getLast())
+                                        .source()
+                                        .equals(peer)
                                 && Arrays.stream(next.witness()).anyMatch(tokens::contains));
     }
 
@@ -105,7 +111,11 @@ public final class Tables {
         } else if (startsKey(relation, slot.columns())) {
             rows.scan(relation, slot.values(), slot.values(), row -> row.shown() == null || found.add(row.id()));
         } else {
-            index.find(relation, slot.columns().getFirst(), slot.values().getFirst(), row -> !slot.holds(get(row)) || found.add(row));
+            index.find(
+                    relation,
+                    slot.columns().getFirst(),
+                    slot.values().getFirst(),
+                    row -> !slot.holds(get(row)) || found.add(row));
         }
         return found;
     }
@@ -133,7 +143,9 @@ public final class Tables {
                 int position = view.relation.keyPosition(columns.getFirst());
                 Stream<Value> values = position >= 0
                         ? Stream.of(view.id.key().get(position))
-                        : view.spells.stream().filter(spell -> spell.column() == columns.getFirst()).map(Spell::value);
+                        : view.spells.stream()
+                                .filter(spell -> spell.column() == columns.getFirst())
+                                .map(Spell::value);
                 values.forEach(value -> slots.add(new Slot(view.relation, columns.subList(0, 1), List.of(value))));
             }
         }

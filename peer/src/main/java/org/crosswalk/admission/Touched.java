@@ -1,8 +1,8 @@
 package org.crosswalk.admission;
 
-import java.util.List;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;

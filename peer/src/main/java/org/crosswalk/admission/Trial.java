@@ -1,6 +1,5 @@
 package org.crosswalk.admission;
 
-import org.crosswalk.exchange.Exchange;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,12 +13,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
-import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Stamp;
 
 /**

@@ -1,7 +1,7 @@
 package org.crosswalk.admission;
 
-import org.jspecify.annotations.Nullable;
 import org.crosswalk.exchange.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What can be held: a remote transaction, or one of the two parts of an own one.

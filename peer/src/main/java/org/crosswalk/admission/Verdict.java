@@ -38,7 +38,12 @@ record Verdict(SortedMap<Stamp, Holds.Reason> holds, List<Disputes.Dispute> disp
                             .findFirst()
                             .ifPresent(row -> holds.putIfAbsent(
                                     later,
-                                    new Holds.Reason(false, true, Violation.Reason.ROW_HELD.code(), message, row.isOfTable() ? row : fault.row()))));
+                                    new Holds.Reason(
+                                            false,
+                                            true,
+                                            Violation.Reason.ROW_HELD.code(),
+                                            message,
+                                            row.isOfTable() ? row : fault.row()))));
         });
         return new Verdict(holds, split(trial, policy, holds.keySet()));
     }

@@ -1,5 +1,8 @@
 package org.crosswalk.admission;
 
+import static java.util.Objects.requireNonNull;
+import static org.crosswalk.plan.Relation.EXISTS;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,8 +15,7 @@ import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static org.crosswalk.plan.Relation.EXISTS;
+
 /** One row as it shows under one choice of holds, and who is responsible for each part of that. */
 final class View {
     final RowId id;
@@ -45,12 +47,14 @@ final class View {
         History own = histories.of(id);
         sources = own.row.members().isEmpty()
                 ? List.of(own)
-                : Stream.concat(Stream.of(own), own.row.members().stream().map(histories::of)).toList();
+                : Stream.concat(Stream.of(own), own.row.members().stream().map(histories::of))
+                        .toList();
         spells = new ArrayList<>(own.spells.size());
         List<Spell> on = new ArrayList<>(own.spells.size());
         for (int i = 0; i < sources.size(); i++) {
             History source = sources.get(i);
-            if (!source.spells.isEmpty() && histories.resolve(source.row.id(), isHeld).equals(id)) {
+            if (!source.spells.isEmpty()
+                    && histories.resolve(source.row.id(), isHeld).equals(id)) {
                 isResolved |= i > 0;
                 take(source, on);
             }
@@ -119,7 +123,8 @@ final class View {
         }
         Unit inserter = spells.stream()
                 .filter(spell -> spell.column() == EXISTS && isOn(spell))
-                .map(spell -> requireNonNull(histories.withBinders(spell.start(), spell.spelt().key(), isHeld)))
+                .map(spell -> requireNonNull(
+                        histories.withBinders(spell.start(), spell.spelt().key(), isHeld)))
                 .min(Unit::compareTo)
                 .orElseThrow();
         if (writers.stream().allMatch(writer -> writer.compareTo(inserter) < 0)) {
@@ -167,7 +172,10 @@ final class View {
         Spell best = shown(column);
         return best != null
                         && !best.value().equals(covered)
-                        && spells.stream().anyMatch(spell -> spell.column() == column && spell.value().equals(covered) && isOn(spell))
+                        && spells.stream()
+                                .anyMatch(spell -> spell.column() == column
+                                        && spell.value().equals(covered)
+                                        && isOn(spell))
                 ? best.start()
                 : null;
     }
@@ -193,7 +201,8 @@ final class View {
             Spell spell = spells.get(i);
             Unit start = spell.start();
             // An own edit has been acknowledged, so it waits for nothing but an own insert.
-            boolean follows = hidden.stream().anyMatch(insert -> insert.compareTo(start) < 0 && (insert.isDirect() || !start.isDirect()));
+            boolean follows = hidden.stream()
+                    .anyMatch(insert -> insert.compareTo(start) < 0 && (insert.isDirect() || !start.isDirect()));
             if (follows && start.stamp().equals(spell.fact().source()) && isOn(spell) && !existedAt(start.stamp())) {
                 editors.add(start);
             }
@@ -209,8 +218,11 @@ final class View {
             Unit source = spell.source();
             if (spell.fact().is(Fact.REPLACING) && spell.end() == null && source != null && isHeld.test(source)) {
                 Spell best = shown(spell.column());
-                if ((best == null || !best.value().isReal()) && !spell.start().isDirect() && !isHeld.test(spell.start())) {
-                    found = Stream.concat(found.stream(), Stream.of(spell.start())).toList();
+                if ((best == null || !best.value().isReal())
+                        && !spell.start().isDirect()
+                        && !isHeld.test(spell.start())) {
+                    found = Stream.concat(found.stream(), Stream.of(spell.start()))
+                            .toList();
                 }
             }
         }
@@ -250,7 +262,8 @@ final class View {
 
     /** Whether an insert that is not hidden had the row there at the end of this transaction. */
     private boolean existedAt(Stamp transaction) {
-        return spells.stream().anyMatch(spell -> spell.column() == EXISTS && hasStarted(spell) && spell.covers(transaction));
+        return spells.stream()
+                .anyMatch(spell -> spell.column() == EXISTS && hasStarted(spell) && spell.covers(transaction));
     }
 
     private @Nullable Unit writer(int column) {
@@ -271,6 +284,8 @@ final class View {
             return latest;
         }
         latest = histories.withBinders(latest, best.spelt().key(), isHeld);
-        return Names.isBindable(best.fact().value()) ? histories.withBinders(latest, List.of(best.fact().value()), isHeld) : latest;
+        return Names.isBindable(best.fact().value())
+                ? histories.withBinders(latest, List.of(best.fact().value()), isHeld)
+                : latest;
     }
 }

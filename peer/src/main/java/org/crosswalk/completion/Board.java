@@ -1,5 +1,7 @@
 package org.crosswalk.completion;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,7 +17,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The seals and notices that this peer knows of, on one page for each origin. A neighbour is always told all of a page that it
  * lacks in one frame, so nobody hears of a seal before its claims, or of a closing before the claims that took its place.
@@ -78,7 +80,9 @@ final class Board {
             Notice notice = Notice.read(new Decoder(value));
             Page page = page(notice.carrier().origin());
             if (page != null) {
-                page.notices.computeIfAbsent(notice.carrier().clock(), _ -> new ArrayList<>(1)).add(notice);
+                page.notices
+                        .computeIfAbsent(notice.carrier().clock(), _ -> new ArrayList<>(1))
+                        .add(notice);
                 openClaims += notice instanceof Claim claim && claim.isOpen() ? 1 : 0;
             }
         });
@@ -118,7 +122,9 @@ final class Board {
 
     List<Notice> of(Stamp transaction) {
         Page page = page(transaction.origin());
-        return page == null || page.notices.isEmpty() ? List.of() : page.notices.getOrDefault(transaction.clock(), List.of());
+        return page == null || page.notices.isEmpty()
+                ? List.of()
+                : page.notices.getOrDefault(transaction.clock(), List.of());
     }
 
     @Nullable
@@ -160,7 +166,9 @@ final class Board {
         } else if (news instanceof Notice.After && of(carrier).contains(news)) {
             return;
         } else {
-            page.notices.computeIfAbsent(carrier.clock(), _ -> new ArrayList<>(1)).add(news);
+            page.notices
+                    .computeIfAbsent(carrier.clock(), _ -> new ArrayList<>(1))
+                    .add(news);
             openClaims += news instanceof Claim claim && claim.isOpen() ? 1 : 0;
         }
         batch.put(key(notice), notice.write(new Encoder()));
@@ -240,7 +248,10 @@ final class Board {
         Encoder out = new Encoder();
         for (int index = unsaved.nextSetBit(0); index >= 0; index = unsaved.nextSetBit(index + 1)) {
             Page page = pages[index];
-            out.fixed32(page.origin).number(page.sealed).signed(page.sealed - stable(page)).signed(page.sealed - page.decided);
+            out.fixed32(page.origin)
+                    .number(page.sealed)
+                    .signed(page.sealed - stable(page))
+                    .signed(page.sealed - page.decided);
         }
         batch.put(Space.PROGRESS.key().fixed64(++lastRecord), out);
         unsaved.clear();
@@ -256,7 +267,8 @@ final class Board {
     }
 
     private long completeUpTo(Page page) {
-        for (Map.Entry<Long, List<Notice>> each : page.notices.headMap(page.sealed, true).entrySet()) {
+        for (Map.Entry<Long, List<Notice>> each :
+                page.notices.headMap(page.sealed, true).entrySet()) {
             for (Notice notice : each.getValue()) {
                 if (notice instanceof Claim claim && claim.isOpen()) {
                     return each.getKey() - 1;
@@ -268,10 +280,13 @@ final class Board {
 
     private long reliableUpTo(Page page, Map<Page, Long> limits) {
         long limit = requireNonNull(limits.get(page));
-        for (Map.Entry<Long, List<Notice>> each : page.notices.headMap(limit, true).entrySet()) {
+        for (Map.Entry<Long, List<Notice>> each :
+                page.notices.headMap(limit, true).entrySet()) {
             for (Notice notice : each.getValue()) {
                 if (notice instanceof Notice.After after && !marks.isStable(after.on())) {
-                    if (after.on().clock() > limits.computeIfAbsent(requireNonNull(page(after.on().origin())), this::completeUpTo)) {
+                    if (after.on().clock()
+                            > limits.computeIfAbsent(
+                                    requireNonNull(page(after.on().origin())), this::completeUpTo)) {
                         return each.getKey() - 1;
                     }
                 }

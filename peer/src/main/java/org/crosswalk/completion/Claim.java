@@ -4,6 +4,7 @@ import java.util.List;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
+
 /**
  * A message is stuck on a link, and counts as acknowledged. It is closed once its own wave has ended.
  *
@@ -33,7 +34,14 @@ final class Claim implements Notice {
     }
 
     static Claim read(Decoder in) {
-        return new Claim(Stamp.read(in), in.fixed32(), in.fixed32(), in.number(), in.integer(), in.integer(), in.list(() -> Part.read(in)));
+        return new Claim(
+                Stamp.read(in),
+                in.fixed32(),
+                in.fixed32(),
+                in.number(),
+                in.integer(),
+                in.integer(),
+                in.list(() -> Part.read(in)));
     }
 
     @Override
@@ -72,7 +80,12 @@ final class Claim implements Notice {
 
     @Override
     public Encoder write(Encoder out) {
-        carrier.write(out.octet(CLAIM)).fixed32(sender).fixed32(addressee).number(number).number(depth).number(stage);
+        carrier.write(out.octet(CLAIM))
+                .fixed32(sender)
+                .fixed32(addressee)
+                .number(number)
+                .number(depth)
+                .number(stage);
         return out.list(isOpen() ? parts : List.of(), part -> part.write(out));
     }
 }

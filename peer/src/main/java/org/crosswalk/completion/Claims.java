@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
 import org.jspecify.annotations.Nullable;
+
 /** Claims this peer's stuck messages, acts for neighbours that have vanished, and closes the claims on its own links. */
 final class Claims {
     private final int self;
@@ -39,8 +40,11 @@ final class Claims {
             if (!link.isLaptop && !board.marks.isStable(message.carrier())) {
                 List<Part> parts = Part.of(message.carrier(), message.deliveries(), tags);
                 // A message of scouts alone is stuck too, but concerns nobody. An errand may do anything.
-                parts = parts.isEmpty() && !message.isErrand() ? List.of(new Part(0, List.of(), true, List.of())) : parts;
-                board.add(new Claim(message.carrier(), self, link.id, message.number(), message.depth(), 0, parts), null);
+                parts = parts.isEmpty() && !message.isErrand()
+                        ? List.of(new Part(0, List.of(), true, List.of()))
+                        : parts;
+                board.add(
+                        new Claim(message.carrier(), self, link.id, message.number(), message.depth(), 0, parts), null);
             }
         });
         if (isStuck) {
@@ -50,9 +54,11 @@ final class Claims {
             taken.stream().filter(Claim::isTaken).forEach(claim -> board.add(claim.at(claim.stage + 1), null));
         }
         if (!link.wills.isEmpty() && nowMs >= link.absentAtMs()) {
-            List<Frame.Will> wills = link.wills.values().stream().flatMap(List::stream).toList();
+            List<Frame.Will> wills =
+                    link.wills.values().stream().flatMap(List::stream).toList();
             link.wills.clear();
-            wills.forEach(will -> board.add(new Claim(will.carrier(), link.id, will.addressee(), will.number(), 1, 0, List.of()), null));
+            wills.forEach(will -> board.add(
+                    new Claim(will.carrier(), link.id, will.addressee(), will.number(), 1, 0, List.of()), null));
             board.seal(wills.getLast().carrier(), null);
             return true;
         }

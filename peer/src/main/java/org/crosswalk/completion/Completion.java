@@ -1,5 +1,8 @@
 package org.crosswalk.completion;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.crosswalk.admission.Holds;
 import org.crosswalk.exchange.Delivery;
@@ -26,9 +30,6 @@ import org.crosswalk.protocol.Status;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
-import java.util.function.LongConsumer;
 
 /**
  * Carries each transaction's wave through this peer. A message is acknowledged when all that it has caused is acknowledged or
@@ -75,14 +76,21 @@ public final class Completion {
     private boolean mustSync;
 
     public Completion(
-            String name, Exchange.Parts parts, Exchange exchange, Holds holds, Function<Stamp, List<RowId>> shownRows, Supplier<CellFlows> flows, Limits limits) {
+            String name,
+            Exchange.Parts parts,
+            Exchange exchange,
+            Holds holds,
+            Function<Stamp, List<RowId>> shownRows,
+            Supplier<CellFlows> flows,
+            Limits limits) {
         this.parts = parts;
         this.exchange = exchange;
         this.limits = limits;
         self = parts.policy().self();
         Network network = parts.catalogue().network();
         for (String neighbour : network.neighbours(name)) {
-            boolean isLaptop = network.peer(neighbour).link() == null && network.neighbours(neighbour).size() == 1;
+            boolean isLaptop = network.peer(neighbour).link() == null
+                    && network.neighbours(neighbour).size() == 1;
             links.put(Ids.of(neighbour), new Link(neighbour, isLaptop, parts.batch(), limits, debts));
         }
         board = new Board(parts.batch(), parts.marks());
@@ -90,11 +98,16 @@ public final class Completion {
         claims = new Claims(self, board, debts, links, exchange.sightings(), this::mayFinish);
         launcher = new Launcher(parts.batch(), self, debts, limits.unsealedRows(), this::post);
         Relevance relevance = new Relevance(parts.catalogue(), name, exchange.sightings(), flows);
-        visibility = new Visibility(parts, board, relevance, holds, shownRows, page -> forEachGossip(gossip -> gossip.ask(page)));
+        visibility = new Visibility(
+                parts, board, relevance, holds, shownRows, page -> forEachGossip(gossip -> gossip.ask(page)));
         customs = new Customs(parts.catalogue(), name);
         markEveryMs = Math.max(SOONEST_MARK_MS, MARK_MS_PER_PEER * parts.marks().size());
         marksBefore = new long[parts.marks().size()];
-        links.values().forEach(link -> link.outbox.unclaimed(self).filter(message -> message.depth() == 1).forEach(message -> launcher.resume(message, link.id)));
+        links.values()
+                .forEach(link -> link.outbox
+                        .unclaimed(self)
+                        .filter(message -> message.depth() == 1)
+                        .forEach(message -> launcher.resume(message, link.id)));
     }
 
     /** To be called once recovery has said how it stands. */
@@ -118,7 +131,9 @@ public final class Completion {
     public void connected(String neighbour, boolean wantsAll) {
         Gossip gossip = new Gossip(board);
         link(neighbour).connect(new Link.Connection(gossip, nowMs), nowMs);
-        board.pages().stream().filter(page -> wantsAll || visibility.awaits(page)).forEach(gossip::ask);
+        board.pages().stream()
+                .filter(page -> wantsAll || visibility.awaits(page))
+                .forEach(gossip::ask);
         if (board.openClaims() <= limits.fewClaims()) {
             board.allOpenClaims().forEach(claim -> gossip.follow(claim.carrier().origin()));
         }
@@ -131,7 +146,11 @@ public final class Completion {
     /** Sends an own transaction, or a repair that is all made, on its way. */
     public void commit(Stamp transaction, Exchange.Result result) {
         publish(transaction, result);
-        launcher.commit(transaction, letters(transaction, 1, result.outgoing()), links.values().stream().anyMatch(link -> link.connection != null), nowMs);
+        launcher.commit(
+                transaction,
+                letters(transaction, 1, result.outgoing()),
+                links.values().stream().anyMatch(link -> link.connection != null),
+                nowMs);
     }
 
     /** Sends what has come of work under a transaction that is in flight, as its wave of this depth. */
@@ -145,7 +164,8 @@ public final class Completion {
 
     /** Sends a neighbour an errand, as a message of an own repair. */
     public void post(Link link, Stamp repair, Encoder errand) {
-        post(new Launcher.Letter(link.id, new Message(repair, 0, 1, link.inventory(), List.of(), true, errand.toBytes())));
+        post(new Launcher.Letter(
+                link.id, new Message(repair, 0, 1, link.inventory(), List.of(), true, errand.toBytes())));
     }
 
     /** Keeps an own repair unsealed while its messages are made, or lets it be sealed. */
@@ -191,7 +211,10 @@ public final class Completion {
                 return false;
             }
             for (Notice notice : board.of(next)) {
-                if (notice instanceof Notice.After after && after.parts().isEmpty() && after.on().isRepair() && seen.add(after.on())) {
+                if (notice instanceof Notice.After after
+                        && after.parts().isEmpty()
+                        && after.on().isRepair()
+                        && seen.add(after.on())) {
                     open.add(after.on());
                 }
             }
@@ -209,7 +232,9 @@ public final class Completion {
             for (Delivery delivery : deliveries) {
                 customs.check(link.id, delivery);
             }
-            BooleanSupplier errand = message.isErrand() ? escort.read(neighbour, message.carrier(), message.depth(), message.body()) : null;
+            BooleanSupplier errand = message.isErrand()
+                    ? escort.read(neighbour, message.carrier(), message.depth(), message.body())
+                    : null;
             messages.add(() -> receive(link, message, deliveries, errand, escort));
         }
         frame.wills.forEach(will -> checkArgument(will.carrier().origin() == link.id));
@@ -226,11 +251,13 @@ public final class Completion {
             Link.Connection connection = link.connection;
             if (connection != null && !connection.errands.isEmpty()) {
                 changed();
-                while (!connection.errands.isEmpty() && connection.errands.element().getAsBoolean()) {
+                while (!connection.errands.isEmpty()
+                        && connection.errands.element().getAsBoolean()) {
                     connection.errands.remove();
                 }
             }
-            if ((link.outbox.hasUnclaimed() || !link.wills.isEmpty() || !link.taken.isEmpty()) && claims.claim(link, nowMs)) {
+            if ((link.outbox.hasUnclaimed() || !link.wills.isEmpty() || !link.taken.isEmpty())
+                    && claims.claim(link, nowMs)) {
                 changed();
             }
         }
@@ -266,8 +293,11 @@ public final class Completion {
         long wakeMs = mayLaunch() ? 0 : visibility.wakeAtMs();
         for (Link link : links.values()) {
             Link.Connection connection = link.connection;
-            wakeMs = Math.min(wakeMs, Math.min(link.stuckAtMs(), link.wills.isEmpty() ? Long.MAX_VALUE : link.absentAtMs()));
-            wakeMs = connection == null ? wakeMs : !connection.errands.isEmpty() ? 0 : Math.min(wakeMs, link.dueAtMs(connection));
+            wakeMs = Math.min(
+                    wakeMs, Math.min(link.stuckAtMs(), link.wills.isEmpty() ? Long.MAX_VALUE : link.absentAtMs()));
+            wakeMs = connection == null
+                    ? wakeMs
+                    : !connection.errands.isEmpty() ? 0 : Math.min(wakeMs, link.dueAtMs(connection));
         }
         return Math.min(wakeMs, markAtMs);
     }
@@ -282,7 +312,10 @@ public final class Completion {
             Link.Connection connection = link.connection;
             if (link.outbox.hasUnclaimed()
                     || (connection == null && !link.wills.isEmpty())
-                    || (connection != null && (link.outbox.hasUnsent() || !connection.errands.isEmpty() || link.dueAtMs(connection) == 0))) {
+                    || (connection != null
+                            && (link.outbox.hasUnsent()
+                                    || !connection.errands.isEmpty()
+                                    || link.dueAtMs(connection) == 0))) {
                 return false;
             }
         }
@@ -293,7 +326,9 @@ public final class Completion {
         List<Status.Link> all = new ArrayList<>(links.size());
         for (Link link : links.values()) {
             Link.Connection connection = link.connection;
-            long incoming = connection == null || (connection.owed == 0 && !connection.hasUnsentThere) ? 0 : connection.backlogThere;
+            long incoming = connection == null || (connection.owed == 0 && !connection.hasUnsentThere)
+                    ? 0
+                    : connection.backlogThere;
             all.add(new Status.Link(link.name, connection != null, link.outbox.size() + launcher.queued(), incoming));
         }
         return all;
@@ -308,16 +343,22 @@ public final class Completion {
         frame.interests.forEach(connection.gossip::answer);
         for (Frame.Will will : frame.wills) {
             if (!board.isSealed(will.carrier())) {
-                link.wills.computeIfAbsent(will.carrier().clock(), _ -> new ArrayList<>(2)).add(will);
+                link.wills
+                        .computeIfAbsent(will.carrier().clock(), _ -> new ArrayList<>(2))
+                        .add(will);
             }
         }
         for (Frame.Acknowledgement each : frame.acknowledgements) {
             activity++;
-            link.outbox.acknowledge(each.origin(), each.number(), message -> claims.follow(board.claim(message.carrier(), self, link.id, message.number())));
+            link.outbox.acknowledge(
+                    each.origin(),
+                    each.number(),
+                    message -> claims.follow(board.claim(message.carrier(), self, link.id, message.number())));
         }
     }
 
-    private void receive(Link link, Message message, List<Delivery> deliveries, @Nullable BooleanSupplier errand, Escort escort) {
+    private void receive(
+            Link link, Message message, List<Delivery> deliveries, @Nullable BooleanSupplier errand, Escort escort) {
         Link.Connection connection = requireNonNull(link.connection);
         Stamp carrier = message.carrier();
         if (carrier.origin() == self && !escort.cameHome(carrier)) {
@@ -331,7 +372,10 @@ public final class Completion {
             return;
         }
         // Nobody has waited for a laptop that was away, so what comes of its work is a transaction of its own.
-        boolean isDetached = link.isLaptop && withheld == null && carrier.origin() != link.id && !link.outbox.awaits(new Wave(carrier, message.depth() - 1));
+        boolean isDetached = link.isLaptop
+                && withheld == null
+                && carrier.origin() != link.id
+                && !link.outbox.awaits(new Wave(carrier, message.depth() - 1));
         Stamp under = isDetached ? escort.drawRepair() : carrier;
         Exchange.Result result = exchange.receive(under, link.id, message.inventory(), deliveries);
         if (isDetached) {
@@ -350,7 +394,8 @@ public final class Completion {
         link.take(message);
         Runnable acknowledge = () -> {
             connection.owed--;
-            connection.acknowledgements.add(new Frame.Acknowledgement(message.carrier().origin(), message.number()));
+            connection.acknowledgements.add(
+                    new Frame.Acknowledgement(message.carrier().origin(), message.number()));
         };
         if (awaitsWave && !parts.marks().isStable(message.carrier())) {
             debts.whenPaid(message.wave().next(), () -> finish(message.carrier(), acknowledge));
@@ -365,7 +410,9 @@ public final class Completion {
         if (mayFinish(carrier)) {
             acknowledge.run();
         } else {
-            requireNonNull(withheld).computeIfAbsent(carrier, _ -> new ArrayList<>()).add(acknowledge);
+            requireNonNull(withheld)
+                    .computeIfAbsent(carrier, _ -> new ArrayList<>())
+                    .add(acknowledge);
         }
     }
 
@@ -383,9 +430,15 @@ public final class Completion {
             mayFinish(carrier);
         }
         Map<Stamp, List<RowId>> rows = new LinkedHashMap<>();
-        result.reliances().forEach(each -> rows.computeIfAbsent(each.on(), _ -> new ArrayList<>()).add(each.row()));
+        result.reliances()
+                .forEach(each ->
+                        rows.computeIfAbsent(each.on(), _ -> new ArrayList<>()).add(each.row()));
         rows.forEach((on, about) -> {
-            List<Part> named = about.size() > MOST_PARTS ? List.of() : about.stream().map(row -> Part.of(row, false, List.of(), exchange.sightings())).toList();
+            List<Part> named = about.size() > MOST_PARTS
+                    ? List.of()
+                    : about.stream()
+                            .map(row -> Part.of(row, false, List.of(), exchange.sightings()))
+                            .toList();
             board.add(new Notice.After(carrier, on, self, named), null);
         });
     }
@@ -394,8 +447,12 @@ public final class Completion {
         List<Launcher.Letter> letters = new ArrayList<>(outgoing.size());
         for (Map.Entry<Integer, List<Delivery>> each : outgoing.entrySet()) {
             Link link = links.get(each.getKey());
-            for (List<Delivery> some : link == null ? List.<List<Delivery>>of() : Lists.partition(each.getValue(), limits.rowsPerMessage())) {
-                letters.add(new Launcher.Letter(each.getKey(), Message.of(carrier, depth, requireNonNull(link).inventory(), some, parts.marks())));
+            for (List<Delivery> some : link == null
+                    ? List.<List<Delivery>>of()
+                    : Lists.partition(each.getValue(), limits.rowsPerMessage())) {
+                letters.add(new Launcher.Letter(
+                        each.getKey(),
+                        Message.of(carrier, depth, requireNonNull(link).inventory(), some, parts.marks())));
             }
         }
         return letters;
@@ -481,7 +538,8 @@ public final class Completion {
         public void noticed(Notice notice, @Nullable Link from) {
             activity++;
             mustSync |= from == null;
-            boolean isForAll = notice instanceof Claim claim && claim.isOpen() && board.openClaims() <= limits.fewClaims();
+            boolean isForAll =
+                    notice instanceof Claim claim && claim.isOpen() && board.openClaims() <= limits.fewClaims();
             for (Link link : links.values()) {
                 Link.Connection connection = link.connection;
                 if (connection != null) {

@@ -1,5 +1,7 @@
 package org.crosswalk.completion;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.RowId;
@@ -8,7 +10,7 @@ import org.crosswalk.plan.Inlets;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
-import static com.google.common.base.Preconditions.checkArgument;
+
 /** Refuses what a neighbour's mappings cannot give, so that a faulty peer cannot bring this one down. */
 final class Customs {
     private final Catalogue catalogue;
@@ -37,7 +39,8 @@ final class Customs {
             checkArgument(!next.isPlaced() && (target.isOfTable() || target.kind() == RowId.Kind.ALIAS));
             if (target.isOfTable()) {
                 Relation table = catalogue.relation(target.owner());
-                checkArgument(column == Relation.EXISTS || (column >= 0 && column < table.table().columns().size() && table.keyPosition(column) < 0));
+                checkArgument(column == Relation.EXISTS
+                        || (column >= 0 && column < table.table().columns().size() && table.keyPosition(column) < 0));
             } else {
                 checkArgument(next.mayBind(target));
             }
@@ -49,10 +52,16 @@ final class Customs {
 
     private void check(int sender, RowId row) {
         if (row.isOfTable()) {
-            checkArgument(inlets.writes(sender, row.owner()) && row.key().size() == catalogue.relation(row.owner()).table().key().size());
+            checkArgument(inlets.writes(sender, row.owner())
+                    && row.key().size()
+                            == catalogue.relation(row.owner()).table().key().size());
         } else {
-            checkArgument((row.owner() == 0 || row.kind() == RowId.Kind.SCOUT) && row.key().size() == 1);
-            checkArgument(row.kind() == RowId.Kind.ALIAS ? Names.isBindable(row.key().getFirst()) : row.key().getFirst() instanceof Value.Int);
+            checkArgument((row.owner() == 0 || row.kind() == RowId.Kind.SCOUT)
+                    && row.key().size() == 1);
+            checkArgument(
+                    row.kind() == RowId.Kind.ALIAS
+                            ? Names.isBindable(row.key().getFirst())
+                            : row.key().getFirst() instanceof Value.Int);
         }
     }
 }

@@ -1,10 +1,12 @@
 package org.crosswalk.completion;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import static java.util.Objects.requireNonNull;
+
 /** What this peer still waits for in each wave, and what it does when that has come. The outboxes alone restore it after a restart. */
 final class Debts {
     private static final class Debt {

@@ -1,5 +1,7 @@
 package org.crosswalk.completion;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -7,7 +9,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import org.crosswalk.exchange.Stamp;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /** Sorts some sealed transactions into those that show now, those that wait for a peer, and those that are kept back for a moment. */
 final class Decision {
     enum Outcome {
@@ -42,14 +44,17 @@ final class Decision {
                 outcomes.put(next.stamp, next.isArriving ? Outcome.KEPT_BACK : Outcome.WAITS);
             }
         }
-        // What only waits in line is not listed for that, so time runs out only on one that is after a transaction in flight.
+        // What only waits in line is not listed for that, so time runs out only on one that is after a transaction in
+        // flight.
         do {
             spread();
         } while (giveUp(nowMs));
     }
 
     Outcome of(Stamp transaction) {
-        return members.containsKey(transaction) ? outcomes.getOrDefault(transaction, Outcome.SHOWS) : context.outcome(transaction);
+        return members.containsKey(transaction)
+                ? outcomes.getOrDefault(transaction, Outcome.SHOWS)
+                : context.outcome(transaction);
     }
 
     @Nullable
@@ -64,7 +69,10 @@ final class Decision {
                 hasChanged |= of(next.stamp) != Outcome.WAITS && follows(next, Outcome.WAITS);
             }
         }
-        outcomes.entrySet().removeIf(each -> each.getValue() == Outcome.KEPT_BACK && !requireNonNull(members.get(each.getKey())).isArriving && forget(each.getKey()));
+        outcomes.entrySet()
+                .removeIf(each -> each.getValue() == Outcome.KEPT_BACK
+                        && !requireNonNull(members.get(each.getKey())).isArriving
+                        && forget(each.getKey()));
         for (boolean hasChanged = true; hasChanged; ) {
             hasChanged = false;
             Set<Integer> stopped = new HashSet<>();
@@ -103,7 +111,10 @@ final class Decision {
     private boolean giveUp(long nowMs) {
         boolean hasGivenUp = false;
         for (Pending next : members.values()) {
-            if (next.state == Pending.State.IN_FLIGHT && of(next.stamp) == Outcome.KEPT_BACK && blockers.containsKey(next.stamp) && nowMs - next.sealedAtMs >= PATIENCE_MS) {
+            if (next.state == Pending.State.IN_FLIGHT
+                    && of(next.stamp) == Outcome.KEPT_BACK
+                    && blockers.containsKey(next.stamp)
+                    && nowMs - next.sealedAtMs >= PATIENCE_MS) {
                 outcomes.put(next.stamp, Outcome.WAITS);
                 hasGivenUp = true;
             }

@@ -2,6 +2,7 @@ package org.crosswalk.completion;
 
 import java.util.function.BooleanSupplier;
 import org.crosswalk.exchange.Stamp;
+
 /** What recovery adds to the traffic. */
 public interface Escort {
     /** Deposits this peer's log as far as is needed, and returns whether messages may follow. */

@@ -11,6 +11,7 @@ import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Tokens;
+
 /** Where a transaction's edits have come by live routes. */
 final class Excuses {
     /** In place of a column: any derivation. */
@@ -37,7 +38,9 @@ final class Excuses {
                 }
             }
             if (row.id().kind() != RowId.Kind.HOLDER) {
-                row.ends().forEach(end -> arrivals.add(new Arrival(row.id().owner(), Part.END, Part.editOf(transaction, end.edit()))));
+                row.ends()
+                        .forEach(end -> arrivals.add(
+                                new Arrival(row.id().owner(), Part.END, Part.editOf(transaction, end.edit()))));
             }
         });
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
+
 /** All that one turn has for one neighbour. */
 final class Frame {
     record Acknowledgement(int origin, long number) {}
@@ -54,10 +55,13 @@ final class Frame {
         for (Message message : messages) {
             bytes += message.body().length + 32;
         }
-        Encoder out = new Encoder(bytes).number(clock).number(taken).number(backlog).flag(hasUnsent);
+        Encoder out =
+                new Encoder(bytes).number(clock).number(taken).number(backlog).flag(hasUnsent);
         out.list(interests, out::fixed32).list(marks, mark -> mark.write(out));
         out.list(notices, notice -> notice.write(out)).list(seals, seal -> seal.write(out));
-        out.list(wills, will -> will.carrier().write(out).fixed32(will.addressee()).number(will.number()));
+        out.list(
+                wills,
+                will -> will.carrier().write(out).fixed32(will.addressee()).number(will.number()));
         out.list(acknowledgements, each -> out.fixed32(each.origin()).number(each.number()));
         return out.list(messages, message -> message.write(out)).toBytes();
     }

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.crosswalk.exchange.Stamp;
+
 /**
  * What one connection has been told of the board. It gets the pages of the origins that it <em>follows</em>: those whose
  * transactions have used it, and those that it has asked for. So an outage costs nothing where it is of no concern. Marks go everywhere.

@@ -10,6 +10,7 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
+
 /**
  * Sends own transactions on their way, and seals them in order. Only so much is unsealed at a time, and the rest waits on
  * disk, so a backlog or a bulk import is ordinary traffic to everybody else.
@@ -59,7 +60,9 @@ final class Launcher {
 
     /** After a restart, takes note of a message of an own transaction that is still awaited. */
     void resume(Message message, int neighbour) {
-        flights.computeIfAbsent(message.carrier().clock(), _ -> new Flight()).last.put(neighbour, message.number());
+        flights.computeIfAbsent(message.carrier().clock(), _ -> new Flight())
+                .last
+                .put(neighbour, message.number());
     }
 
     long queued() {
@@ -72,7 +75,9 @@ final class Launcher {
             launch(transaction.clock(), letters, nowMs);
         } else if (!letters.isEmpty()) {
             Encoder out = new Encoder();
-            batch.put(Space.LAUNCH.key().fixed64(transaction.clock()), out.list(letters, letter -> letter.message().write(out.fixed32(letter.neighbour()))));
+            batch.put(
+                    Space.LAUNCH.key().fixed64(transaction.clock()),
+                    out.list(letters, letter -> letter.message().write(out.fixed32(letter.neighbour()))));
             batch.count(QUEUED, 1);
         }
     }
@@ -100,10 +105,13 @@ final class Launcher {
 
     /** The stamp up to which all own transactions are now sealed. */
     Stamp seal() {
-        while (!flights.isEmpty() && !flights.firstEntry().getValue().isHeld && !debts.isOpen(new Wave(new Stamp(flights.firstKey(), self), 1))) {
+        while (!flights.isEmpty()
+                && !flights.firstEntry().getValue().isHeld
+                && !debts.isOpen(new Wave(new Stamp(flights.firstKey(), self), 1))) {
             rows -= flights.pollFirstEntry().getValue().rows;
         }
-        return new Stamp(flights.isEmpty() ? batch.counter(queued() > 0 ? LAUNCHED : COMMITTED) : flights.firstKey() - 1, self);
+        return new Stamp(
+                flights.isEmpty() ? batch.counter(queued() > 0 ? LAUNCHED : COMMITTED) : flights.firstKey() - 1, self);
     }
 
     /** Gives a neighbour the claims that would let it seal every transaction up to this one, if this peer vanished. */
@@ -111,7 +119,8 @@ final class Launcher {
         if (upTo <= heir.willsTold) {
             return;
         }
-        for (Map.Entry<Long, Flight> flight : flights.subMap(heir.willsTold, false, upTo, true).entrySet()) {
+        for (Map.Entry<Long, Flight> flight :
+                flights.subMap(heir.willsTold, false, upTo, true).entrySet()) {
             Stamp carrier = new Stamp(flight.getKey(), self);
             if (carrier.isRepair()) {
                 // Its messages are not known beforehand.

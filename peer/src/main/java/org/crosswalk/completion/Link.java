@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Batch;
 import org.jspecify.annotations.Nullable;
+
 /** One peer's side of its dealings with one neighbour. Its time-outs decide when to claim, and nothing else. */
 public final class Link {
     /** How long a lost connection has to come back before it counts as an absence. */
@@ -200,7 +201,9 @@ public final class Link {
             return 0;
         }
         long dueMs = current.untoldBytes > 0 ? current.untoldSinceMs + GRACE_MS : Long.MAX_VALUE;
-        return current.owed > 0 || (mayHear && current.gossip.hasNews()) ? Math.min(dueMs, current.toldAtMs + LEISURE_MS) : dueMs;
+        return current.owed > 0 || (mayHear && current.gossip.hasNews())
+                ? Math.min(dueMs, current.toldAtMs + LEISURE_MS)
+                : dueMs;
     }
 
     private String takenCounter(int origin) {

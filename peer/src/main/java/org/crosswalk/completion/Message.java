@@ -11,6 +11,7 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Writer;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
+
 /**
  * What one peer sends another for a transaction, its carrier.
  *
@@ -54,7 +55,14 @@ record Message(Stamp carrier, long number, int depth, int inventory, List<Stamp>
     }
 
     static Message read(Decoder in) {
-        return new Message(Stamp.read(in), in.number(), in.integer(), in.integer(), in.list(() -> Stamp.read(in)), in.flag(), in.bytes());
+        return new Message(
+                Stamp.read(in),
+                in.number(),
+                in.integer(),
+                in.integer(),
+                in.list(() -> Stamp.read(in)),
+                in.flag(),
+                in.bytes());
     }
 
     Encoder write(Encoder out) {

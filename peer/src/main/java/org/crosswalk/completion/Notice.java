@@ -4,6 +4,7 @@ import java.util.List;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
+
 /** What the board says about one transaction, its carrier, beside its seal. A notice names tables, tags and tokens, and no data. */
 sealed interface Notice permits Claim, Notice.After {
     int CLAIM = 0;
@@ -17,7 +18,9 @@ sealed interface Notice permits Claim, Notice.After {
     Encoder write(Encoder out);
 
     static Notice read(Decoder in) {
-        return in.octet() == CLAIM ? Claim.read(in) : new After(Stamp.read(in), Stamp.read(in), in.fixed32(), in.list(() -> Part.read(in)));
+        return in.octet() == CLAIM
+                ? Claim.read(in)
+                : new After(Stamp.read(in), Stamp.read(in), in.fixed32(), in.list(() -> Part.read(in)));
     }
 
     /**
@@ -28,7 +31,9 @@ sealed interface Notice permits Claim, Notice.After {
     record After(Stamp carrier, Stamp on, int peer, List<Part> parts) implements Notice {
         @Override
         public Encoder writeId(Encoder out) {
-            return out.octet(AFTER).fixed64(com.dynatrace.hash4j.hashing.Hashing.komihash5_0().hashBytesToLong(write(new Encoder()).toBytes()));
+            return out.octet(AFTER)
+                    .fixed64(com.dynatrace.hash4j.hashing.Hashing.komihash5_0()
+                            .hashBytesToLong(write(new Encoder()).toBytes()));
         }
 
         @Override

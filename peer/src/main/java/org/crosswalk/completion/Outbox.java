@@ -1,5 +1,7 @@
 package org.crosswalk.completion;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +19,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The messages for one neighbour that it has not acknowledged. Each origin has a lane, and the lanes take turns, so one origin's
  * backlog delays no other. What has been claimed is on disk alone.
@@ -91,7 +93,9 @@ final class Outbox {
 
     boolean awaits(Wave wave) {
         Lane lane = lanes.get(wave.carrier().origin());
-        return lane != null && lane.open.values().stream().anyMatch(open -> open.message().wave().equals(wave));
+        return lane != null
+                && lane.open.values().stream()
+                        .anyMatch(open -> open.message().wave().equals(wave));
     }
 
     Stream<Message> unclaimed(int origin) {
@@ -112,7 +116,9 @@ final class Outbox {
     }
 
     void add(Message message, long nowMs) {
-        batch.put(key(message.carrier().origin(), message.number()), message.write(new Encoder(message.body().length + 64)));
+        batch.put(
+                key(message.carrier().origin(), message.number()),
+                message.write(new Encoder(message.body().length + 64)));
         list(message, nowMs);
     }
 

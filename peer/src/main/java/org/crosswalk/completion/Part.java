@@ -20,6 +20,7 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Tokens;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
+
 /**
  * One row that a notice is about.
  *
@@ -47,7 +48,8 @@ record Part(int table, List<Integer> key, boolean isRestated, List<Effect> effec
             for (Derivation next : delivery.derivations()) {
                 RowId row = Objects.requireNonNullElse(next.parent(), delivery.row());
                 for (long edit : editsOf(carrier, next)) {
-                    effects.computeIfAbsent(row, _ -> new LinkedHashSet<>()).add(new Effect(next.fact().column(), edit));
+                    effects.computeIfAbsent(row, _ -> new LinkedHashSet<>())
+                            .add(new Effect(next.fact().column(), edit));
                 }
                 if (next.parent() == null || next.fact().source().equals(carrier)) {
                     stated.add(row);
@@ -55,7 +57,8 @@ record Part(int table, List<Integer> key, boolean isRestated, List<Effect> effec
             }
             for (RowId row : Iterables.concat(List.of(delivery.row()), delivery.parents())) {
                 for (End end : row.kind() == RowId.Kind.HOLDER ? List.<End>of() : delivery.ends()) {
-                    effects.computeIfAbsent(row, _ -> new LinkedHashSet<>()).add(new Effect(END, editOf(carrier, end.edit())));
+                    effects.computeIfAbsent(row, _ -> new LinkedHashSet<>())
+                            .add(new Effect(END, editOf(carrier, end.edit())));
                     if (row.equals(delivery.row())) {
                         stated.add(row);
                     }
@@ -71,7 +74,11 @@ record Part(int table, List<Integer> key, boolean isRestated, List<Effect> effec
     private static List<Long> editsOf(Stamp carrier, Derivation derivation) {
         List<Long> edits = Tokens.isEditOf(carrier, derivation.root())
                 ? List.of()
-                : Arrays.stream(derivation.witness()).filter(token -> Tokens.isEditOf(carrier, token)).map(Tokens::writeOf).boxed().toList();
+                : Arrays.stream(derivation.witness())
+                        .filter(token -> Tokens.isEditOf(carrier, token))
+                        .map(Tokens::writeOf)
+                        .boxed()
+                        .toList();
         return edits.isEmpty() ? List.of(editOf(carrier, derivation.root())) : edits;
     }
 
@@ -80,7 +87,11 @@ record Part(int table, List<Integer> key, boolean isRestated, List<Effect> effec
     }
 
     static Part read(Decoder in) {
-        return new Part(in.fixed32(), in.list(in::fixed32), in.flag(), in.list(() -> new Effect(in.integer() + END, in.fixed64())));
+        return new Part(
+                in.fixed32(),
+                in.list(in::fixed32),
+                in.flag(),
+                in.list(() -> new Effect(in.integer() + END, in.fixed64())));
     }
 
     void write(Encoder out) {

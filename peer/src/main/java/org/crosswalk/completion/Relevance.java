@@ -19,6 +19,7 @@ import org.crosswalk.plan.Way;
 import org.crosswalk.plan.Ways;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Which notices matter at this peer. It is the one approximation in the core: whatever a notice leaves unsaid counts against it.
  * It goes by the mappings, and by the subjects that scouts have come for.
@@ -54,7 +55,9 @@ final class Relevance {
             return after.peer() == self || anyTarget(ITSELF, after.peer()) != null;
         }
         for (Part part : after.parts()) {
-            if (!catalogue.hasRelation(part.table()) ? anyTarget(ITSELF, after.peer()) != null : !targets(ITSELF, part).isEmpty()) {
+            if (!catalogue.hasRelation(part.table())
+                    ? anyTarget(ITSELF, after.peer()) != null
+                    : !targets(ITSELF, part).isEmpty()) {
                 return true;
             }
         }
@@ -71,7 +74,9 @@ final class Relevance {
         for (Part part : claim.parts) {
             if (!catalogue.hasRelation(part.table())) {
                 Relation any = part.effects().isEmpty() ? null : anyTarget(ITSELF, claim.addressee);
-                if (any != null && !part.effects().stream().allMatch(effect -> excuses.get().hasAny(Inlets.ALIASES, effect))) {
+                if (any != null
+                        && !part.effects().stream()
+                                .allMatch(effect -> excuses.get().hasAny(Inlets.ALIASES, effect))) {
                     return new Obstacle(claim, any);
                 }
                 continue;
@@ -108,7 +113,8 @@ final class Relevance {
         CellFlows.Cell cell = new CellFlows.Cell(table, effect.column());
         return (!flows.get().decides(cell, target) || excuses.get().hasAny(target.id(), effect))
                 && CellFlows.cellsOf(target)
-                        .noneMatch(to -> flows.get().carries(cell, to) && !excuses.get().has(target.id(), to.column(), effect.edit()));
+                        .noneMatch(to -> flows.get().carries(cell, to)
+                                && !excuses.get().has(target.id(), to.column(), effect.edit()));
     }
 
     /** The tables here that a change of the row may affect. */
@@ -120,7 +126,10 @@ final class Relevance {
             if (!targets.contains(way.target())
                     && (way.isIndirect()
                             ? !part.isRestated()
-                            : !namesRow(table, part) || (subject == null ? mayHave(table, part, way.constants()) : isScouted(table, part, subject)))) {
+                            : !namesRow(table, part)
+                                    || (subject == null
+                                            ? mayHave(table, part, way.constants())
+                                            : isScouted(table, part, subject)))) {
                 targets.add(way.target());
             }
         }
@@ -150,13 +159,17 @@ final class Relevance {
     private boolean mayHave(Relation table, Part part, Map<Integer, Value> constants) {
         return constants.entrySet().stream().allMatch(constant -> {
             int tag = part.key().get(table.keyPosition(constant.getKey()));
-            return tag == Names.NO_TAG || Names.tagsId(tag) || tag == tagsOfConstants.computeIfAbsent(constant.getValue(), sightings::tag);
+            return tag == Names.NO_TAG
+                    || Names.tagsId(tag)
+                    || tag == tagsOfConstants.computeIfAbsent(constant.getValue(), sightings::tag);
         });
     }
 
     private List<Way> waysOf(int sender, int table) {
         return starts.computeIfAbsent(
                 new Start(sender, table),
-                _ -> sender == ITSELF ? ways.get().fromEditOf(catalogue.relation(table)) : ways.get().from(catalogue.peer(sender), catalogue.relation(table)));
+                _ -> sender == ITSELF
+                        ? ways.get().fromEditOf(catalogue.relation(table))
+                        : ways.get().from(catalogue.peer(sender), catalogue.relation(table)));
     }
 }

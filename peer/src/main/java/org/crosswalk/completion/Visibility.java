@@ -1,5 +1,7 @@
 package org.crosswalk.completion;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,7 +29,7 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Space;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Decides from the board which transactions this peer shows. It looks at no data but for excuses: the transactions that it shows
  * have sent just what they would have sent had the others never been made.
@@ -57,7 +59,12 @@ public final class Visibility implements Opening.Shown {
     private long wakeAtMs = Long.MAX_VALUE;
 
     Visibility(
-            Exchange.Parts parts, Board board, Relevance relevance, Holds holds, Function<Stamp, List<RowId>> shownRows, Consumer<Board.Page> ask) {
+            Exchange.Parts parts,
+            Board board,
+            Relevance relevance,
+            Holds holds,
+            Function<Stamp, List<RowId>> shownRows,
+            Consumer<Board.Page> ask) {
         this.parts = parts;
         this.board = board;
         this.relevance = relevance;
@@ -71,7 +78,9 @@ public final class Visibility implements Opening.Shown {
             found.state = Pending.State.WAITING;
             reopened.add(found);
         });
-        batch.forEach(Space.PENDING.key(), (key, value) -> pending(Stamp.readByOrigin(Decoder.ofKey(key))).load(value));
+        batch.forEach(
+                Space.PENDING.key(),
+                (key, value) -> pending(Stamp.readByOrigin(Decoder.ofKey(key))).load(value));
         undecided.set(0, pending.size());
         board.listen(new News());
     }
@@ -112,13 +121,20 @@ public final class Visibility implements Opening.Shown {
     public boolean hasShown(Stamp transaction) {
         Board.Page page = board.page(transaction.origin());
         Pending found = find(transaction);
-        return (page == null || transaction.clock() <= page.decided) && (found == null || found.state != Pending.State.WAITING);
+        return (page == null || transaction.clock() <= page.decided)
+                && (found == null || found.state != Pending.State.WAITING);
     }
 
     /** Whether all that shows is complete, so that the tables are just its meaning. */
     public boolean isExact() {
-        return pending.stream().flatMap(each -> each.values().stream()).noneMatch(each -> each.state == Pending.State.LATE || parts.policy().isOwn(each.stamp))
-                && board.allOpenClaims().stream().noneMatch(claim -> (hasShown(claim.carrier()) || parts.policy().isOwn(claim.carrier())) && isAwaited(claim));
+        return pending.stream()
+                        .flatMap(each -> each.values().stream())
+                        .noneMatch(each -> each.state == Pending.State.LATE
+                                || parts.policy().isOwn(each.stamp))
+                && board.allOpenClaims().stream()
+                        .noneMatch(claim ->
+                                (hasShown(claim.carrier()) || parts.policy().isOwn(claim.carrier()))
+                                        && isAwaited(claim));
     }
 
     public boolean isDue(long nowMs) {
@@ -150,7 +166,9 @@ public final class Visibility implements Opening.Shown {
                 putOff(next, decision);
             } else {
                 keptBack.putIfAbsent(next.stamp.origin(), next.stamp.clock());
-                wakeAtMs = decision.blocker(next.stamp) == null ? wakeAtMs : Math.min(wakeAtMs, next.sealedAtMs + Decision.PATIENCE_MS);
+                wakeAtMs = decision.blocker(next.stamp) == null
+                        ? wakeAtMs
+                        : Math.min(wakeAtMs, next.sealedAtMs + Decision.PATIENCE_MS);
             }
         }
         shown.keySet().forEach(stamp -> remove(requireNonNull(members.get(stamp))));
@@ -177,9 +195,14 @@ public final class Visibility implements Opening.Shown {
         for (int index = undecided.nextSetBit(0); index >= 0; index = undecided.nextSetBit(index + 1)) {
             Board.Page page = board.pages().get(index);
             if (!page.notices.isEmpty()) {
-                page.notices.subMap(page.decided, false, page.sealed, true).keySet().forEach(clock -> pending(new Stamp(clock, page.origin)));
+                page.notices
+                        .subMap(page.decided, false, page.sealed, true)
+                        .keySet()
+                        .forEach(clock -> pending(new Stamp(clock, page.origin)));
             }
-            open.addAll(pending.get(index).subMap(page.decided, false, page.sealed, true).values());
+            open.addAll(pending.get(index)
+                    .subMap(page.decided, false, page.sealed, true)
+                    .values());
         }
         NavigableMap<Stamp, Pending> members = new TreeMap<>();
         for (Pending next = open.poll(); next != null; next = open.poll()) {
@@ -205,12 +228,18 @@ public final class Visibility implements Opening.Shown {
             next.after = notices.isEmpty() && next.earlier.isEmpty() ? List.of() : judge(next, notices);
         }
         if (parts.policy().isStrict(next.stamp) && next.state != Pending.State.LATE && !next.stamp.isRepair()) {
-            Pending before = pending.get(board.marks.indexOf(next.stamp.origin())).headMap(next.stamp.clock(), false).descendingMap().values().stream()
+            Pending before = pending
+                    .get(board.marks.indexOf(next.stamp.origin()))
+                    .headMap(next.stamp.clock(), false)
+                    .descendingMap()
+                    .values()
+                    .stream()
                     .filter(each -> each.state != Pending.State.LATE && !each.stamp.isRepair())
                     .findFirst()
                     .orElse(null);
             if (before != null && !next.after.contains(before.stamp)) {
-                next.after = Stream.concat(next.after.stream(), Stream.of(before.stamp)).toList();
+                next.after = Stream.concat(next.after.stream(), Stream.of(before.stamp))
+                        .toList();
             }
         }
     }
@@ -220,21 +249,27 @@ public final class Visibility implements Opening.Shown {
         Set<Stamp> after = new LinkedHashSet<>(next.earlier);
         Supplier<Excuses> excuses = Suppliers.memoize(() -> new Excuses(
                 next.stamp,
-                Stream.concat(next.rows(batch).stream(), parts.policy().isOwn(next.stamp) ? shownRows.apply(next.stamp).stream() : Stream.of())
+                Stream.concat(
+                                next.rows(batch).stream(),
+                                parts.policy().isOwn(next.stamp) ? shownRows.apply(next.stamp).stream() : Stream.of())
                         .distinct()
                         .map(parts.rows()::get)));
         for (Notice notice : notices) {
             switch (notice) {
                 case Notice.After reliance -> {
-                    if (!after.contains(reliance.on()) && !board.marks.isStable(reliance.on()) && relevance.matters(reliance)) {
+                    if (!after.contains(reliance.on())
+                            && !board.marks.isStable(reliance.on())
+                            && relevance.matters(reliance)) {
                         after.add(reliance.on());
                     }
                 }
                 case Claim claim when next.state == Pending.State.LATE -> next.isArriving |= claim.isTaken();
                 case Claim claim -> {
                     if (claim.isOpen() && next.obstacle == null) {
-                        // A peer that is back may add to what has come by other routes, so nothing is excused meanwhile.
-                        next.obstacle = relevance.obstacle(claim, claim.isTaken() ? () -> new Excuses(next.stamp, Stream.of()) : excuses);
+                        // A peer that is back may add to what has come by other routes, so nothing is excused
+                        // meanwhile.
+                        next.obstacle = relevance.obstacle(
+                                claim, claim.isTaken() ? () -> new Excuses(next.stamp, Stream.of()) : excuses);
                     }
                 }
             }
@@ -275,7 +310,9 @@ public final class Visibility implements Opening.Shown {
 
     private @Nullable Pending find(Stamp transaction) {
         int index = board.marks.indexOf(transaction.origin());
-        return index < 0 || pending.get(index).isEmpty() ? null : pending.get(index).get(transaction.clock());
+        return index < 0 || pending.get(index).isEmpty()
+                ? null
+                : pending.get(index).get(transaction.clock());
     }
 
     /** What comes under a retired origin's transaction is as late as can be. */
@@ -286,7 +323,8 @@ public final class Visibility implements Opening.Shown {
         }
         Pending found = pending.get(page.index).get(transaction.clock());
         if (found == null) {
-            found = new Pending(transaction, transaction.clock() <= page.decided ? Pending.State.LATE : Pending.State.IN_FLIGHT);
+            found = new Pending(
+                    transaction, transaction.clock() <= page.decided ? Pending.State.LATE : Pending.State.IN_FLIGHT);
             pending.get(page.index).put(transaction.clock(), found);
             if (found.state == Pending.State.LATE) {
                 reopened.add(found);

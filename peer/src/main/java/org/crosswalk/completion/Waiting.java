@@ -1,5 +1,7 @@
 package org.crosswalk.completion;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +18,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /** The transactions that wait for a peer, and how they are listed among the holds. An own one and a repair are not. */
 record Waiting(Exchange.Parts parts, Holds holds) {
     void forEach(Consumer<Stamp> action) {
@@ -35,25 +37,35 @@ record Waiting(Exchange.Parts parts, Holds holds) {
         Catalogue catalogue = parts.catalogue();
         Relevance.Obstacle obstacle = next.obstacle;
         String cause = obstacle != null
-                ? "a part of it is stuck between %s and %s".formatted(catalogue.peer(obstacle.claim().sender), catalogue.peer(obstacle.claim().addressee))
-                : before != null && !before.cause.isEmpty() ? before.cause : catalogue.peer(requireNonNull(blocker).origin()) + " has not completed it";
+                ? "a part of it is stuck between %s and %s"
+                        .formatted(catalogue.peer(obstacle.claim().sender), catalogue.peer(obstacle.claim().addressee))
+                : before != null && !before.cause.isEmpty()
+                        ? before.cause
+                        : catalogue.peer(requireNonNull(blocker).origin()) + " has not completed it";
         if (cause.equals(next.cause)) {
             return;
         }
         next.cause = cause;
         parts.batch().put(key(next.stamp), Batch.NOTHING);
-        List<Relation> tables = catalogue.relationsOf(catalogue.peer(parts.policy().self()));
+        List<Relation> tables =
+                catalogue.relationsOf(catalogue.peer(parts.policy().self()));
         if (next.stamp.isRepair() || parts.policy().isOwn(next.stamp) || tables.isEmpty()) {
             return;
         }
-        List<RowId> rows = next.rows(parts.batch()).stream().filter(RowId::isOfTable).toList();
+        List<RowId> rows =
+                next.rows(parts.batch()).stream().filter(RowId::isOfTable).toList();
         if (obstacle != null) {
             holds.putWhole(next.stamp, Holds.WAITING, cause, RowId.of(obstacle.table(), List.of()));
             return;
         }
         Set<RowId> inserted = before == null ? Set.of() : new HashSet<>(before.rows(parts.batch()));
-        RowId edited = rows.stream().filter(row -> inserted.contains(row) && parts.rows().get(row).shown() == null).findFirst().orElse(null);
-        String other = requireNonNull(blocker).isRepair() ? "the recovery of " + catalogue.peer(blocker.origin()) : blocker.name(catalogue);
+        RowId edited = rows.stream()
+                .filter(row -> inserted.contains(row) && parts.rows().get(row).shown() == null)
+                .findFirst()
+                .orElse(null);
+        String other = requireNonNull(blocker).isRepair()
+                ? "the recovery of " + catalogue.peer(blocker.origin())
+                : blocker.name(catalogue);
         holds.putWhole(
                 next.stamp,
                 edited == null ? Holds.WAITING : Violation.Reason.ROW_HELD.code(),

@@ -1,6 +1,7 @@
 package org.crosswalk.completion;
 
 import org.crosswalk.exchange.Stamp;
+
 /** A transaction's messages that have made so many hops. A message is acknowledged when none of the next wave is left here. */
 record Wave(Stamp carrier, int depth) {
     Wave next() {

@@ -1,13 +1,12 @@
 package org.crosswalk.engine;
 
-import org.crosswalk.exchange.Derivation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.crosswalk.admission.Admission;
-import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.value.Value;
@@ -45,7 +44,8 @@ public record Conflicts(
         Map<Integer, Value> values = new HashMap<>();
         for (Derivation next : row.derivations()) {
             Value value = next.fact().value();
-            if (next.parent() == null && !values.computeIfAbsent(next.fact().column(), _ -> value).equals(value)) {
+            if (next.parent() == null
+                    && !values.computeIfAbsent(next.fact().column(), _ -> value).equals(value)) {
                 return false;
             }
         }

@@ -39,6 +39,7 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Store;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
+
 /** The parts of a peer, opened on its store. They are all opened anew when the peer starts over. */
 final class Core {
     final Batch batch;
@@ -66,7 +67,13 @@ final class Core {
         Supplier<CellFlows> flows = Suppliers.memoize(() -> new CellFlows(catalogue));
         Marks marks = new Marks(catalogue.connectedWith(self));
         rows = new Rows(batch, marks);
-        parts = new Exchange.Parts(catalogue, batch, rows, new Index(catalogue, self, plan, batch, rows), new Policy(catalogue, self), marks);
+        parts = new Exchange.Parts(
+                catalogue,
+                batch,
+                rows,
+                new Index(catalogue, self, plan, batch, rows),
+                new Policy(catalogue, self),
+                marks);
         exchange = new Exchange(self, parts, plan, new Names(networkKey), start.peerKey());
         holds = new Holds(catalogue, batch);
         tables = new Tables(parts, self);

@@ -1,10 +1,8 @@
 package org.crosswalk.engine;
 
-import org.crosswalk.exchange.Transaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +15,7 @@ import org.crosswalk.completion.Limits;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
@@ -174,12 +173,16 @@ public final class Engine {
 
     /** Whether a transaction has had its turn here: it shows, or a constraint holds it. */
     public boolean shows(Stamp transaction) {
-        return transaction.origin() == Ids.of(self) ? core.log.find(transaction.clock()) != null : core.visibility.hasShown(transaction);
+        return transaction.origin() == Ids.of(self)
+                ? core.log.find(transaction.clock()) != null
+                : core.visibility.hasShown(transaction);
     }
 
     /** Whether all that it shows is complete, so that its tables are just the meaning of those transactions. */
     public boolean isExact() {
-        return !core.recovery.isRecovering() && core.visibility.isComplete(new Stamp(core.log.last(), Ids.of(self))) && core.visibility.isExact();
+        return !core.recovery.isRecovering()
+                && core.visibility.isComplete(new Stamp(core.log.last(), Ids.of(self)))
+                && core.visibility.isExact();
     }
 
     public Status status() {
@@ -197,10 +200,7 @@ public final class Engine {
                 new Collisions(core.batch).status(),
                 core.exchange.stopped(),
                 core.recovery.onOneDisk(),
-                submissions.isEmpty()
-                        && events.isEmpty()
-                        && core.completion.isIdle()
-                        && core.recovery.isIdle(),
+                submissions.isEmpty() && events.isEmpty() && core.completion.isIdle() && core.recovery.isIdle(),
                 core.completion.activity() + core.recovery.activity() + core.steps.last(),
                 core.completion.status());
     }

@@ -3,7 +3,6 @@ package org.crosswalk.engine;
 import java.util.List;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one turn of the engine asks of its driver. If {@code mustSync}, the store is synced first. Then, in this order,
@@ -12,12 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param wakeAtMs when the next turn is due if no input comes before
  */
-public record Ready(
-        boolean mustSync,
-        List<Step> steps,
-        List<Answer> answers,
-        List<Frame> frames,
-        long wakeAtMs) {
+public record Ready(boolean mustSync, List<Step> steps, List<Answer> answers, List<Frame> frames, long wakeAtMs) {
     public record Answer(long request, Outcome outcome) {}
 
     /** To be sent on the connection that was opened as {@code connection}, and dropped if that one has closed. */

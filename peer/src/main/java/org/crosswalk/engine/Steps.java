@@ -1,10 +1,10 @@
 package org.crosswalk.engine;
 
-import java.util.SortedSet;
-import org.crosswalk.exchange.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Step;
@@ -50,7 +50,8 @@ final class Steps {
     }
 
     Step add(SortedSet<Stamp> shown, List<Step.Change> changes) {
-        List<String> transactions = shown.stream().map(stamp -> stamp.name(catalogue)).toList();
+        List<String> transactions =
+                shown.stream().map(stamp -> stamp.name(catalogue)).toList();
         Step step = new Step(batch.count(LAST, 1), transactions, changes);
         Encoder out = new Encoder();
         out.list(transactions, out::text).list(step.changes(), change -> {

@@ -1,5 +1,7 @@
 package org.crosswalk.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,7 +14,7 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
-import static java.util.Objects.requireNonNull;
+
 /**
  * What has ended leaves a row's record for a stack of segments, so that no cost grows with the row's history. Only a late
  * transaction, an undo or a hold takes segments back.
@@ -91,7 +93,9 @@ final class Archive {
                 .filter(end -> byToken.containsKey(end.token) && !used.contains(end.token))
                 .toList();
         Stamp horizon = Stream.concat(
-                        row.ends.stream().filter(end -> byToken.containsKey(end.token)).map(end -> end.time.stamp()),
+                        row.ends.stream()
+                                .filter(end -> byToken.containsKey(end.token))
+                                .map(end -> end.time.stamp()),
                         segment.derivations.stream().map(Derivation::bornIn))
                 .reduce(row.archived.horizon(), Stamp::max);
         row.ends = without(row.ends, segment.ends);
@@ -103,7 +107,10 @@ final class Archive {
                         && row.derivations.stream().noneMatch(derivation -> marker.cuts(derivation.fact)))
                 .toList();
         row.markers = without(row.markers, segment.markers);
-        if (!segment.derivations.isEmpty() || !segment.ends.isEmpty() || !segment.passes.isEmpty() || !segment.markers.isEmpty()) {
+        if (!segment.derivations.isEmpty()
+                || !segment.ends.isEmpty()
+                || !segment.passes.isEmpty()
+                || !segment.markers.isEmpty()) {
             segment.archived = row.archived;
             Stamp latestCut = segment.markers.stream().map(Marker::target).reduce(row.archived.latestCut(), Stamp::max);
             row.archived = new Top(horizon, latestCut, row.archived.segments() + 1);

@@ -14,6 +14,7 @@ import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The steps that need no rule: placing a fact by a binding, binding a placeholder by what else is in its cell, and giving a
  * column its NULL. A fact keeps its spelling, so a binding takes nothing back and only adds placements.
@@ -81,10 +82,13 @@ final class Bindings {
     private void giveNulls(Row row, Firing.Run run) {
         for (Derivation existence : row.derivations) {
             Fact of = existence.fact;
-            if (existence.isPickedFor(Relation.EXISTS) && existence.spelt == null && !of.is(Fact.FAILED | Fact.ERASURE)) {
+            if (existence.isPickedFor(Relation.EXISTS)
+                    && existence.spelt == null
+                    && !of.is(Fact.FAILED | Fact.ERASURE)) {
                 int flags = Fact.DEFAULT | Fact.STOPGAP | (of.flags() & (Fact.SHARED | Fact.RESTATED));
                 for (int column : nullable.getOrDefault(row.id.owner(), Set.of())) {
-                    Fact fact = new Fact(column, Value.NULL, of.source(), of.reference(), flags, of.conversions(), of.depth());
+                    Fact fact = new Fact(
+                            column, Value.NULL, of.source(), of.reference(), flags, of.conversions(), of.depth());
                     if (parts.catalogue().relation(row.id.owner()).keyPosition(column) < 0) {
                         step(row.id, row.id, fact, NULL, run, Premise.carrying(row, existence, run.since()));
                     }
@@ -107,9 +111,19 @@ final class Bindings {
             Premise.collect(row, row, column, true, run.since(), rows, rivals);
             for (Premise rival : rivals) {
                 Value value = rival.derivation.value;
-                if (isAsSpelt(rival.derivation) && !rival.fact().is(Fact.DEFAULT | Fact.STOPGAP) && isUsable(value) && Policy.lower(value, name) < 0) {
+                if (isAsSpelt(rival.derivation)
+                        && !rival.fact().is(Fact.DEFAULT | Fact.STOPGAP)
+                        && isUsable(value)
+                        && Policy.lower(value, name) < 0) {
                     Fact binding = Fact.binding(value, rival.fact().source());
-                    step(row.id, RowId.alias(name), binding, EVIDENCE, run, rival, Premise.carrying(row, loser, run.since()));
+                    step(
+                            row.id,
+                            RowId.alias(name),
+                            binding,
+                            EVIDENCE,
+                            run,
+                            rival,
+                            Premise.carrying(row, loser, run.since()));
                 }
             }
         }
@@ -188,7 +202,9 @@ final class Bindings {
 
     private void addReachable(Value value, Set<Value> values) {
         if (values.add(value) && Names.isBindable(value)) {
-            rows.get(RowId.alias(value)).places.forEach(next -> addReachable(next.key().getFirst(), values));
+            rows.get(RowId.alias(value))
+                    .places
+                    .forEach(next -> addReachable(next.key().getFirst(), values));
         }
     }
 
@@ -217,13 +233,24 @@ final class Bindings {
         Value bound = binding.derivation.value;
         List<Value> key = new ArrayList<>(row.id.key());
         for (int i = 0; i < key.size(); i++) {
-            key.set(i, key.get(i).equals(name) ? table.type(table.table().key().get(i)).fitOrKeep(bound) : key.get(i));
+            key.set(
+                    i,
+                    key.get(i).equals(name)
+                            ? table.type(table.table().key().get(i)).fitOrKeep(bound)
+                            : key.get(i));
         }
         RowId place = RowId.of(table, List.copyOf(key));
         for (Derivation next : row.derivations) {
             boolean namesIt = next.value.equals(name);
             if (next.isPickedFor(next.fact.column()) && (namesIt || !place.equals(row.id))) {
-                Derivation placed = step(row.id, place, next.fact, Tokens.mix(PLACEMENT, name.hashCode()), run, Premise.carrying(row, next, run.since()), binding);
+                Derivation placed = step(
+                        row.id,
+                        place,
+                        next.fact,
+                        Tokens.mix(PLACEMENT, name.hashCode()),
+                        run,
+                        Premise.carrying(row, next, run.since()),
+                        binding);
                 if (placed != null) {
                     placed.spelt = next.spelt == null ? row.id : next.spelt;
                     placed.value = namesIt ? table.type(next.fact.column()).fitOrKeep(bound) : next.value;

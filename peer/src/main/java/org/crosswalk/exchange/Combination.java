@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Premises that a step reads together, and what is left to send of their conclusion. Nobody records what was sent. It follows from
  * which premises and ends are fresh: a combination is sent once, when its last premise comes, and each end follows it.
@@ -95,7 +96,8 @@ final class Combination {
         size = 0;
         add(premises[0].derivation.root());
         for (int i = 0; i < count; i++) {
-            hash = Tokens.mix(Tokens.mix(hash, premises[i].hash()), premises[i].fact().column());
+            hash = Tokens.mix(
+                    Tokens.mix(hash, premises[i].hash()), premises[i].fact().column());
             add(premises[i], Tokens.NONE);
         }
         Derivation next = new Derivation(fact, Tokens.of(hash, fact.column()), born, Tokens.NONE, take(), needs());

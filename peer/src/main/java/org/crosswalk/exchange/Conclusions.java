@@ -1,5 +1,7 @@
 package org.crosswalk.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +13,7 @@ import org.crosswalk.plan.Term;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.ValueException;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /** Makes the derivation of one cell of a head from a combination of premises, and sends what is due of it. */
 final class Conclusions {
     /** What the programs of a peer share. */
@@ -101,7 +103,9 @@ final class Conclusions {
         Combination.Due due = due(combination, chosen, count, isFreed, isShadowed, about);
         if (due != Combination.Due.NOTHING && !isSaid) {
             RowId parent = head.rule.group() == null ? null : row;
-            Delivery delivery = run.work().mail.to(program.target, parent == null ? row : holder(parent, chosen, reads, count, spelt));
+            Delivery delivery = run.work()
+                    .mail
+                    .to(program.target, parent == null ? row : holder(parent, chosen, reads, count, spelt));
             if (due == Combination.Due.EVERYTHING) {
                 Derivation next = derive(fact, cell, carrier, chosen, reads, count, combination);
                 next.parent = parent;
@@ -122,7 +126,9 @@ final class Conclusions {
         if (!isShadowed || due == Combination.Due.NOTHING) {
             return due;
         }
-        return combination.hasFreshPremise() ? Combination.Due.NOTHING : due == Combination.Due.EVERYTHING ? Combination.Due.ALL_ENDS : due;
+        return combination.hasFreshPremise()
+                ? Combination.Due.NOTHING
+                : due == Combination.Due.EVERYTHING ? Combination.Due.ALL_ENDS : due;
     }
 
     /** Whether the conditions hold. It forgets what it had worked out for other structural premises. */
@@ -155,9 +161,11 @@ final class Conclusions {
             int atom = turn < 0 ? first : turn;
             List<Integer> slots = program.body.atoms().get(atom).key();
             for (int i = 0; i < count; i++) {
-                boolean spellsKey = atom == first ? chosen[i] == carrier : reads[i].atom() == atom && reads[i].slot() < 0;
+                boolean spellsKey =
+                        atom == first ? chosen[i] == carrier : reads[i].atom() == atom && reads[i].slot() < 0;
                 for (int position = 0; spellsKey && position < slots.size(); position++) {
-                    spellSlot(spelt, slots.get(position), chosen[i].spelt().key().get(position));
+                    spellSlot(
+                            spelt, slots.get(position), chosen[i].spelt().key().get(position));
                 }
             }
             for (Rule.Read read : cell.rule.reads()) {
@@ -178,22 +186,26 @@ final class Conclusions {
     }
 
     /** Whether the same facts match where they are spelt, and so give this conclusion without any binding. */
-    private boolean isAlsoUnplaced(Program.Cell cell, Premise[] chosen, Program.Read[] reads, int count, Value[] spelt) {
+    private boolean isAlsoUnplaced(
+            Program.Cell cell, Premise[] chosen, Program.Read[] reads, int count, Value[] spelt) {
         for (int i = 0; i < count; i++) {
             List<Integer> slots = program.body.atoms().get(reads[i].atom()).key();
             for (int position = 0; position < slots.size(); position++) {
-                if (!program.bind(spelt, slots.get(position), chosen[i].spelt().key().get(position))) {
+                if (!program.bind(
+                        spelt, slots.get(position), chosen[i].spelt().key().get(position))) {
                     return false;
                 }
             }
-            if (reads[i].slot() >= 0 && !program.bind(spelt, reads[i].slot(), chosen[i].fact().value())) {
+            if (reads[i].slot() >= 0
+                    && !program.bind(spelt, reads[i].slot(), chosen[i].fact().value())) {
                 return false;
             }
         }
         return program.holds(spelt);
     }
 
-    private @Nullable Fact fact(Relation table, Program.Cell cell, Fact carrier, Premise[] chosen, int count, Value[] spelt) {
+    private @Nullable Fact fact(
+            Relation table, Program.Cell cell, Fact carrier, Premise[] chosen, int count, Value[] spelt) {
         Rule rule = head.rule;
         boolean restates = (cell.flags & Fact.RESTATED) != 0 && !carrier.is(Fact.PATCH);
         Stamp source = restates ? carrier.reference() : carrier.source();
@@ -217,13 +229,23 @@ final class Conclusions {
         failure = failure == null && value == null ? rule.failure(context.catalogue()) : failure;
         boolean converts = cell.rule.converts() || source.origin() == program.target;
         int conversions = carrier.conversions() + (converts ? 1 : 0);
-        boolean isEcho = depth > 0 && (column == Relation.EXISTS || cell.rule.isStopgap()) && rule.echoes().contains(source.origin());
+        boolean isEcho = depth > 0
+                && (column == Relation.EXISTS || cell.rule.isStopgap())
+                && rule.echoes().contains(source.origin());
         if (isEcho || depth > Rule.MAX_DEPTH || conversions > Fact.MAX_CONVERSIONS) {
             context.stops().add(program.mapping);
             return null;
         }
-        int flags = (carrier.flags() & ~(Fact.STOPGAP | Fact.FAILED)) | cell.flags | (failure != null ? Fact.FAILED : 0);
-        return new Fact(column, failure != null ? failure : requireNonNull(value), source, carrier.reference(), flags, conversions, depth);
+        int flags =
+                (carrier.flags() & ~(Fact.STOPGAP | Fact.FAILED)) | cell.flags | (failure != null ? Fact.FAILED : 0);
+        return new Fact(
+                column,
+                failure != null ? failure : requireNonNull(value),
+                source,
+                carrier.reference(),
+                flags,
+                conversions,
+                depth);
     }
 
     /** Whether a rule for a placeholder parent has a placeholder to make one for. */
@@ -249,7 +271,9 @@ final class Conclusions {
             Value value = evaluate(rule.key().get(i), spelt);
             if (value == null || value instanceof Value.Null) {
                 failure = value == null ? rule.failure(context.catalogue()) : failure == null ? Value.NULL : failure;
-                List<Value> arguments = Term.slotsOf(rule.key()).stream().map(slot -> spelt[slot]).toList();
+                List<Value> arguments = Term.slotsOf(rule.key()).stream()
+                        .map(slot -> spelt[slot])
+                        .toList();
                 value = context.names().name(Names.Sort.LOOSE, rule.id(), arguments);
             }
             values[i] = value;
@@ -282,7 +306,10 @@ final class Conclusions {
     private int introduces(Program.Cell cell, RowId row, Value value) {
         int bits = cell.copies && Names.isBindable(value) ? 1 : 0;
         for (int i = 0; i < row.key().size() && i < Integer.SIZE - 2; i++) {
-            bits |= Names.isBindable(row.key().get(i)) && !head.rule.key().get(i).converts() ? 2 << i : 0;
+            bits |= Names.isBindable(row.key().get(i))
+                            && !head.rule.key().get(i).converts()
+                    ? 2 << i
+                    : 0;
         }
         return program.target == context.policy().self() ? 0 : bits;
     }
@@ -299,12 +326,19 @@ final class Conclusions {
     }
 
     private static boolean keepsFamily(Fact carrier, Fact fact, boolean ignoresKind) {
-        return carrier.source().equals(fact.source()) && (ignoresKind || ((carrier.flags() ^ fact.flags()) & Fact.KIND) == 0);
+        return carrier.source().equals(fact.source())
+                && (ignoresKind || ((carrier.flags() ^ fact.flags()) & Fact.KIND) == 0);
     }
 
     @SuppressWarnings("ReferenceEquality")
     private Derivation derive(
-            Fact fact, Program.Cell cell, Premise carrier, Premise[] chosen, Program.Read[] reads, int count, Combination combination) {
+            Fact fact,
+            Program.Cell cell,
+            Premise carrier,
+            Premise[] chosen,
+            Program.Read[] reads,
+            int count,
+            Combination combination) {
         long[] common = shared;
         if (common == null) {
             hash = head.hash;
@@ -324,17 +358,26 @@ final class Conclusions {
             if (reads[i].slot() < 0) {
                 existence = Tokens.mix(chosen[i].hash(), reads[i].atom());
             } else if (!reads[i].isStructural()) {
-                // A cell that came with its row adds nothing, so the cells of a firing have one hash all along their way.
+                // A cell that came with its row adds nothing, so the cells of a firing have one hash all along their
+                // way.
                 long cellHash = Tokens.mix(chosen[i].hash(), reads[i].atom());
                 own = cellHash == existence ? own : Tokens.mix(Tokens.mix(own, cellHash), i);
                 combination.add(chosen[i], common);
             }
         }
         Derivation next = new Derivation(
-                fact, Tokens.of(own, fact.column()), combination.born(), common, combination.take(), combination.needs());
+                fact,
+                Tokens.of(own, fact.column()),
+                combination.born(),
+                common,
+                combination.take(),
+                combination.needs());
         next.route = route(carrier.derivation.route);
         Program.Read read = cell.reads[cell.carrier];
-        if (program.mayEcho[read.atom()] && carrier.derivation.spelt == null && keepsFamily(carrier.fact(), fact, false) && isTold(read.atom(), carrier.row.id)) {
+        if (program.mayEcho[read.atom()]
+                && carrier.derivation.spelt == null
+                && keepsFamily(carrier.fact(), fact, false)
+                && isTold(read.atom(), carrier.row.id)) {
             next.echo = Tokens.of(carrier.row.fingerprint(), read.column());
         }
         return next;
@@ -361,7 +404,14 @@ final class Conclusions {
     }
 
     /** What is made from a placeholder is the same as what is made from its binding. */
-    private void pairNames(Program.Cell cell, Stamp source, Premise carrier, Value[] spelt, Value[] slots, Combination.Due due, Firing.Run run) {
+    private void pairNames(
+            Program.Cell cell,
+            Stamp source,
+            Premise carrier,
+            Value[] spelt,
+            Value[] slots,
+            Combination.Due due,
+            Firing.Run run) {
         List<Term> terms = new ArrayList<>(head.rule.key());
         terms.add(cell.rule.term());
         for (int i = 0; i < terms.size(); i++) {
@@ -374,13 +424,21 @@ final class Conclusions {
     }
 
     /** With a carrier, it is one of many matches that may give the binding. */
-    private void bind(Bindings.Pair pair, Stamp source, @Nullable Derivation carrier, Combination.Due due, long step, Firing.Run run) {
+    private void bind(
+            Bindings.Pair pair,
+            Stamp source,
+            @Nullable Derivation carrier,
+            Combination.Due due,
+            long step,
+            Firing.Run run) {
         if (due == Combination.Due.NOTHING) {
             return;
         }
         RowId alias = RowId.alias(pair.high());
         RowId parent = carrier == null ? null : alias;
-        Delivery delivery = run.work().mail.to(program.target, carrier == null ? alias : holder(alias, Tokens.writeOf(carrier.root())));
+        Delivery delivery = run.work()
+                .mail
+                .to(program.target, carrier == null ? alias : holder(alias, Tokens.writeOf(carrier.root())));
         if (due == Combination.Due.EVERYTHING) {
             Derivation next = run.combination().conclude(Fact.binding(pair.low(), source), Tokens.mix(head.hash, step));
             next.parent = parent;

@@ -3,6 +3,7 @@ package org.crosswalk.exchange;
 import java.util.List;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
+
 /** A fact as it competes in a cell. */
 public interface Contender {
     Fact fact();

@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import java.util.Comparator;
 import java.util.List;
+
 /** Ends the derivations that this peer's own markers cut, and makes them anew where an undo has lifted that. */
 final class Cuts {
     private final Rows rows;
@@ -65,7 +66,9 @@ final class Cuts {
             End end = new End(token, Time.of(first.at()), 0, first.at(), first.edit(), needs);
             work.add(keeper, end);
             // What has been overridden never shows, whatever comes of the transactions that bring it.
-            end.state = first.at().equals(work.carrier) && !work.isReturn ? end.state : end.state == End.VISIBLE ? End.VISIBLE : End.EARLY;
+            end.state = first.at().equals(work.carrier) && !work.isReturn
+                    ? end.state
+                    : end.state == End.VISIBLE ? End.VISIBLE : End.EARLY;
             Stamp lifted = first.at();
             for (; i < cutting.size() && !lifted.isBefore(cutting.get(i).at()); i++) {
                 lifted = lifted.max(cutting.get(i).liftedAt(row.markers));

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /** The items for one row. A child comes with the derivations of its gathered parents, which it keeps for them. */
 public final class Delivery {
     final RowId row;

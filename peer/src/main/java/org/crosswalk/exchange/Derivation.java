@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One way in which a fact comes about: from when on, and the tokens that it rests on, its <em>witness</em>. It is true for
  * ever, and lives until the first {@link End} of its own token or of one in its witness.
@@ -155,7 +156,8 @@ public final class Derivation {
 
     /** Whether it is a binding that a neighbour could send for this alias. Each is lower than what it binds, so no chain is a loop. */
     public boolean mayBind(RowId alias) {
-        return (fact.column() == Fact.BINDING || fact.column() == Following.FOLLOWED) && Policy.lower(value, alias.key().getFirst()) < 0;
+        return (fact.column() == Fact.BINDING || fact.column() == Following.FOLLOWED)
+                && Policy.lower(value, alias.key().getFirst()) < 0;
     }
 
     /** Whether it is of the row that keeps it, and spelt there. */
@@ -173,7 +175,9 @@ public final class Derivation {
     }
 
     boolean restsOn(long other) {
-        return token == other || Tokens.contains(own, own.length, other) || Tokens.contains(shared, shared.length, other);
+        return token == other
+                || Tokens.contains(own, own.length, other)
+                || Tokens.contains(shared, shared.length, other);
     }
 
     /** Whether it can stand in for the other, for as long as it lives. */

@@ -3,6 +3,7 @@ package org.crosswalk.exchange;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Says when a token stops. It ends all that rests on the token in the row that it is sent to, whoever sent that, so a cycle
  * cannot support itself and an absent neighbour's copy dies too.
@@ -74,7 +75,9 @@ public final class End {
             End end = ends.get(i);
             if (end.addedAt <= addedBy && !end.isRevisedAmong(ends, addedBy)) {
                 int order = first == null ? -1 : end.time.compareTo(first.time);
-                first = first == null || order < 0 || (order == 0 && end.needs.length < first.needs.length) ? end : first;
+                first = first == null || order < 0 || (order == 0 && end.needs.length < first.needs.length)
+                        ? end
+                        : first;
             }
         }
         return first;

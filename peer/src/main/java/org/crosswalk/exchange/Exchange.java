@@ -11,6 +11,7 @@ import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Batch;
+
 /**
  * One peer's exchange. It runs ahead on all that has arrived, and says which transactions its results have relied on. Whether
  * they show is decided elsewhere.
@@ -29,7 +30,8 @@ public final class Exchange {
      * @param arrivals the rows that have something new for the reader
      * @param earlier the earlier transactions of the carrier's origin that those need
      */
-    public record Result(Map<Integer, List<Delivery>> outgoing, Set<Reliance> reliances, List<RowId> arrivals, Set<Stamp> earlier) {}
+    public record Result(
+            Map<Integer, List<Delivery>> outgoing, Set<Reliance> reliances, List<RowId> arrivals, Set<Stamp> earlier) {}
 
     private final Parts parts;
     private final Rows rows;
@@ -61,8 +63,11 @@ public final class Exchange {
         stops = new Stops(parts.batch());
         sightings = new Sightings(parts.batch(), names);
         scouts = new Scouts(name, parts, plan.identifiers(), sightings);
-        Conclusions.Context context = new Conclusions.Context(parts.catalogue(), names, parts.policy(), stops, following);
-        firings = programs.stream().map(program -> new Firing(program, rows, parts.index(), context)).toList();
+        Conclusions.Context context =
+                new Conclusions.Context(parts.catalogue(), names, parts.policy(), stops, following);
+        firings = programs.stream()
+                .map(program -> new Firing(program, rows, parts.index(), context))
+                .toList();
         local = triggers(target -> target == self);
         remote = triggers(target -> target != self);
     }
@@ -100,11 +105,21 @@ public final class Exchange {
             for (Entry entry : write.entries()) {
                 long edit = Tokens.ofEdit(stamp, position, write.hint(), entry.column());
                 if (entry.isMarker()) {
-                    markers = Row.plus(markers, new Marker(entry.column(), entry.reference(), stamp, entry.kind() == Entry.Kind.UNDO, edit));
+                    markers = Row.plus(
+                            markers,
+                            new Marker(
+                                    entry.column(), entry.reference(), stamp, entry.kind() == Entry.Kind.UNDO, edit));
                 }
                 if (entry.travels()) {
-                    long token = entry.isMarker() ? Tokens.of(Tokens.mix(Tokens.mix(edit, entry.reference()), entry.value().hashCode()), entry.column()) : edit;
-                    Derivation logged = new Derivation(entry.fact(stamp), token, Time.of(stamp), Tokens.NONE, Tokens.NONE, needs);
+                    long token = entry.isMarker()
+                            ? Tokens.of(
+                                    Tokens.mix(
+                                            Tokens.mix(edit, entry.reference()),
+                                            entry.value().hashCode()),
+                                    entry.column())
+                            : edit;
+                    Derivation logged =
+                            new Derivation(entry.fact(stamp), token, Time.of(stamp), Tokens.NONE, Tokens.NONE, needs);
                     logged.state = Derivation.LOGGED | Derivation.LOCAL;
                     accept(row, logged, work);
                 }
@@ -139,11 +154,16 @@ public final class Exchange {
     }
 
     public Tracer tracer() {
-        return new Tracer(this, parts, firings.stream().map(firing -> firing.program).toList());
+        return new Tracer(
+                this, parts, firings.stream().map(firing -> firing.program).toList());
     }
 
     Triggers triggers(IntPredicate isTarget) {
-        return new Triggers(firings.stream().filter(firing -> isTarget.test(firing.program.target)).toList(), rows);
+        return new Triggers(
+                firings.stream()
+                        .filter(firing -> isTarget.test(firing.program.target))
+                        .toList(),
+                rows);
     }
 
     Work begin(Stamp carrier, boolean avoidsReliance) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
+
 /**
  * Runs one program on the matches of a changed row. For each cell of each head it goes through the combinations of premises, and
  * hands those on that have something due.
@@ -110,7 +111,9 @@ final class Firing implements Matcher.Sink {
         boolean isPlain = false;
         for (Premise carrier : candidates(cell.reads[cell.carrier])) {
             isPlain |= !carrier.fact().is(Fact.PATCH);
-            kinds |= carrier.fact().is(Fact.ERASURE) ? Fact.ERASURE : carrier.fact().flags() & Fact.PATCH;
+            kinds |= carrier.fact().is(Fact.ERASURE)
+                    ? Fact.ERASURE
+                    : carrier.fact().flags() & Fact.PATCH;
         }
         boolean isFresh = false;
         hasFreshEnd = false;
@@ -131,7 +134,8 @@ final class Firing implements Matcher.Sink {
             choose(cell, Mode.PATCH, 0, 0, Shadow.NONE);
         }
         boolean isOfExistence = cell.reads[cell.carrier].column() == Relation.EXISTS;
-        if ((kinds & Fact.ERASURE) != 0 && (!isOfExistence || (cell.rule.column() == Relation.EXISTS && head.rule.erases()))) {
+        if ((kinds & Fact.ERASURE) != 0
+                && (!isOfExistence || (cell.rule.column() == Relation.EXISTS && head.rule.erases()))) {
             choose(cell, Mode.ERASURE, 0, 0, Shadow.NONE);
         }
     }
@@ -166,7 +170,15 @@ final class Firing implements Matcher.Sink {
     private void choose(Program.Cell cell, Mode mode, int next, int count, Shadow worst) {
         if (next == cell.reads.length) {
             conclusions.draw(
-                    cell, chosen, chosenFor, count, slots, worst == Shadow.LIFTED, isShadowed(worst), rows[trigger].id, run);
+                    cell,
+                    chosen,
+                    chosenFor,
+                    count,
+                    slots,
+                    worst == Shadow.LIFTED,
+                    isShadowed(worst),
+                    rows[trigger].id,
+                    run);
             return;
         }
         Program.Read read = cell.reads[next];
@@ -244,7 +256,8 @@ final class Firing implements Matcher.Sink {
         Stamp[] more = cover.addNeeds(needs, marks);
         Shadow shadow = more.length == needs.length && !born.isBefore(cover.born) ? Shadow.STRONG : Shadow.WEAK;
         if (shadow == Shadow.WEAK
-                && (born.max(premise.born).isBefore(cover.born) || !marks.areAmong(more, premise.addNeeds(needs, marks)))) {
+                && (born.max(premise.born).isBefore(cover.born)
+                        || !marks.areAmong(more, premise.addNeeds(needs, marks)))) {
             return Shadow.NONE;
         }
         boolean endsApart = false;
@@ -275,16 +288,19 @@ final class Firing implements Matcher.Sink {
     private static boolean givesSame(Premise cover, Premise premise, Program.Read read, boolean isCarrier) {
         Fact one = cover.fact();
         Fact other = premise.fact();
-        boolean hasSameValue = cover.derivation.value.equals(premise.derivation.value) && one.value().equals(other.value());
+        boolean hasSameValue = cover.derivation.value.equals(premise.derivation.value)
+                && one.value().equals(other.value());
         boolean isAsGood = isCarrier
-                ? one.dominates(other) && (hasSameValue || (!read.isStructural() && one.conversions() < other.conversions()))
+                ? one.dominates(other)
+                        && (hasSameValue || (!read.isStructural() && one.conversions() < other.conversions()))
                 : hasSameValue && one.depth() <= other.depth() && one.is(Fact.FAILED) == other.is(Fact.FAILED);
         if (!isAsGood || (cover.derivation.spelt == null && premise.derivation.spelt == null)) {
             return isAsGood;
         }
         List<Value> key = cover.spelt().key();
         for (int position = 0; position < key.size(); position++) {
-            if ((read.spelling() & 1 << position) != 0 && !key.get(position).equals(premise.spelt().key().get(position))) {
+            if ((read.spelling() & 1 << position) != 0
+                    && !key.get(position).equals(premise.spelt().key().get(position))) {
                 return false;
             }
         }

@@ -8,6 +8,7 @@ import java.util.function.IntPredicate;
 import org.crosswalk.plan.Names;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Once a placeholder has been sent to a neighbour, its bindings follow, for good and in one message a link.
  *
@@ -69,7 +70,8 @@ final class Following {
                     .findAny()
                     .orElse(null);
             if (earlier == null) {
-                alias.introductions = Row.plus(alias.introductions, new Row.Introduction(name.neighbour(), work.carrier));
+                alias.introductions =
+                        Row.plus(alias.introductions, new Row.Introduction(name.neighbour(), work.carrier));
                 rows.touch(alias);
                 rows.thaw(alias);
                 send(alias, name.neighbour(), new Firing.Run(work, -1, false));
@@ -84,14 +86,22 @@ final class Following {
         String peer = parts.catalogue().peer(neighbour);
         for (Derivation binding : alias.derivations) {
             boolean isEcho = binding.echo != 0 && binding.sender == neighbour && binding.value.isReal();
-            if (!binding.isPickedFor(Fact.BINDING) || isEcho || !parts.catalogue().hasPeer(neighbour) || parts.policy().distrusts(peer, binding.fact.source())) {
+            if (!binding.isPickedFor(Fact.BINDING)
+                    || isEcho
+                    || !parts.catalogue().hasPeer(neighbour)
+                    || parts.policy().distrusts(peer, binding.fact.source())) {
                 continue;
             }
-            Combination.Due due = combination.weigh(new Premise[] {Premise.carrying(alias, binding, run.since())}, 1, false, alias.id);
+            Combination.Due due = combination.weigh(
+                    new Premise[] {Premise.carrying(alias, binding, run.since())}, 1, false, alias.id);
             if (due == Combination.Due.EVERYTHING) {
                 Stamp sender = new Stamp(0, parts.policy().self());
                 Fact fact = new Fact(FOLLOWED, binding.value, binding.fact.source(), sender, 0, 0, 0);
-                run.work().mail.to(neighbour, alias.id).derivations.add(combination.conclude(fact, Tokens.mix(Tokens.mix(STEP, sender), neighbour)));
+                run.work()
+                        .mail
+                        .to(neighbour, alias.id)
+                        .derivations
+                        .add(combination.conclude(fact, Tokens.mix(Tokens.mix(STEP, sender), neighbour)));
                 if (Names.isBindable(binding.value)) {
                     sent.add(new Name(binding.value, neighbour));
                 }
@@ -107,7 +117,10 @@ final class Following {
         Row row = change.row;
         for (int i = 0; i < row.derivations.size(); i++) {
             Derivation next = row.derivations.get(i);
-            if (next.isNew && row.id.kind() == RowId.Kind.ALIAS && next.fact.column() == FOLLOWED && introduction(row, next.sender) == null) {
+            if (next.isNew
+                    && row.id.kind() == RowId.Kind.ALIAS
+                    && next.fact.column() == FOLLOWED
+                    && introduction(row, next.sender) == null) {
                 search(row, next.sender, work);
             }
             if (next.introduces == 0) {
@@ -168,7 +181,9 @@ final class Following {
             Row row = rows.get(id);
             rows.thaw(row);
             for (Derivation next : List.copyOf(row.derivations)) {
-                if (next.introduces != 0 && next.sender == sender && names(next, next.parent == null ? id : next.parent).contains(name)) {
+                if (next.introduces != 0
+                        && next.sender == sender
+                        && names(next, next.parent == null ? id : next.parent).contains(name)) {
                     weigh(alias, row, next, work);
                 }
             }
@@ -189,14 +204,17 @@ final class Following {
             alias.endsOf(token).forEach(end -> work.rely(end.needs, alias.id));
             ends.forEach(end -> work.rely(end.needs, alias.id));
             long version = parts.batch().count(Verdicts.VERSION, 1);
-            work.add(alias, new End(token, isVoid ? naming.born : Time.NEVER, version, naming.born.stamp(), token, work.needs));
+            work.add(
+                    alias,
+                    new End(token, isVoid ? naming.born : Time.NEVER, version, naming.born.stamp(), token, work.needs));
             return !isVoid;
         }
         if (killer != null && isVoid) {
             work.rely(killer.needs, alias.id);
         } else if (known == null) {
             Fact fact = new Fact(INTRODUCED, new Value.Int(naming.sender), Stamp.FIRST, Stamp.FIRST, 0, 0, 0);
-            Derivation introduction = new Derivation(fact, token, naming.born, Tokens.NONE, Tokens.NONE, work.with(naming.needs));
+            Derivation introduction =
+                    new Derivation(fact, token, naming.born, Tokens.NONE, Tokens.NONE, work.with(naming.needs));
             introduction.sender = naming.sender;
             introduction.state = Derivation.LOCAL;
             picker.offer(alias, introduction, List.of(), !naming.isNew, work);

@@ -1,5 +1,7 @@
 package org.crosswalk.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -20,7 +22,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Finds the rows that have ever had a value in a column. One index serves joins, foreign keys, bindings and gathered parents.
  * Rows with one value are listed in a shuffled order, so that no order of deletes keeps hitting the one that comes first.
@@ -57,8 +59,11 @@ public final class Index {
                 if (!key.parentColumns().equals(parent.table().key())) {
                     columnsOf(parent).set(key.parentColumns().getFirst());
                 }
-                if (key.columns().size() == 1 && key.parentColumns().equals(parent.table().key()) && table.keyPosition(column) >= 0) {
-                    children.computeIfAbsent(parent.id(), _ -> new ArrayList<>()).add(new Column(table, column));
+                if (key.columns().size() == 1
+                        && key.parentColumns().equals(parent.table().key())
+                        && table.keyPosition(column) >= 0) {
+                    children.computeIfAbsent(parent.id(), _ -> new ArrayList<>())
+                            .add(new Column(table, column));
                 }
             }
         }
@@ -66,12 +71,14 @@ public final class Index {
             for (int atom = 0; atom < rule.body().atoms().size(); atom++) {
                 for (Join.Lookup lookup : Join.from(rule, atom).lookups()) {
                     if (lookup.column() >= 0) {
-                        columnsOf(rule.body().atoms().get(lookup.atom()).relation()).set(lookup.column());
+                        columnsOf(rule.body().atoms().get(lookup.atom()).relation())
+                                .set(lookup.column());
                     }
                 }
             }
         }
-        tables.values().forEach(table -> columnsOf(table).clear(table.table().key().getFirst()));
+        tables.values()
+                .forEach(table -> columnsOf(table).clear(table.table().key().getFirst()));
     }
 
     /** The columns of a table whose values are listed. The first of the key needs no list. */
@@ -104,7 +111,10 @@ public final class Index {
             if (goesOn[0] && child.table().keyPosition(child.column()) == 0) {
                 rows.scanKeys(child.table(), parent.key(), watched);
             } else if (goesOn[0]) {
-                visit(prefix(parent.key().getFirst(), child.table().id(), child.column()), (int) hash & 0xffff, watched);
+                visit(
+                        prefix(parent.key().getFirst(), child.table().id(), child.column()),
+                        (int) hash & 0xffff,
+                        watched);
             }
         }
         if (goesOn[0]) {
@@ -123,7 +133,8 @@ public final class Index {
     /** Lists a row under a value, if that is ever looked for. */
     public void add(RowId row, int column, Value value) {
         Relation table = tables.get(row.owner());
-        boolean isListed = table != null && column >= 0 && columnsOf(table).get(column) && !(value instanceof Value.Null);
+        boolean isListed =
+                table != null && column >= 0 && columnsOf(table).get(column) && !(value instanceof Value.Null);
         if (isListed || Names.isBindable(value)) {
             put(value, row.owner(), column, row);
         }
@@ -133,7 +144,9 @@ public final class Index {
     void addHolder(RowId holder, RowId parent) {
         for (Column child : children.getOrDefault(parent.owner(), List.of())) {
             if (child.table().id() == holder.owner()
-                    && holder.key().get(child.table().keyPosition(child.column())).equals(parent.key().getFirst())) {
+                    && holder.key()
+                            .get(child.table().keyPosition(child.column()))
+                            .equals(parent.key().getFirst())) {
                 return;
             }
         }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+
 /**
  * Brings a link into line after a lost disk or a change of definition. The sender gives again all that it derives. Tokens are
  * hashes, so the receiver knows most of that already, and only ticks it off. It then ends whatever the sender has not given.
@@ -79,7 +80,9 @@ public final class Inventory {
     }
 
     private static boolean isWithdrawn(Row row, Derivation derivation) {
-        List<End> ends = row.endsOf(derivation.token).stream().filter(end -> end.version != 0).toList();
+        List<End> ends = row.endsOf(derivation.token).stream()
+                .filter(end -> end.version != 0)
+                .toList();
         return !End.death(ends).equals(Time.NEVER);
     }
 

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /** The deliveries that one piece of work makes, by the id of their peer. */
 final class Mail {
     private final Map<Integer, Map<RowId, Delivery>> byPeer = new LinkedHashMap<>(4);

@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import java.util.List;
 import org.crosswalk.value.Value;
+
 /**
  * An own edit's cut of one source in one cell.
  *

@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import java.util.Arrays;
 import java.util.Set;
+
 /**
  * For each origin, the clock up to which its transactions are <em>stable</em>: complete everywhere, as is all that they rely
  * on. Every reader shows those by the time it hears of anything later, so nothing needs them and nobody relies on them.

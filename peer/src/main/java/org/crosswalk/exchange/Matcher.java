@@ -6,6 +6,7 @@ import org.crosswalk.plan.Body;
 import org.crosswalk.plan.Join;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
+
 /** Finds the rows that match a body, with each value that their joined cells have had. Conditions are left to the firing. */
 final class Matcher {
     interface Sink {
@@ -64,7 +65,9 @@ final class Matcher {
         Body.Use use = cells.get(next);
         List<Value> tried = new ArrayList<>(2);
         for (Derivation derivation : rows[at].derivations) {
-            if (derivation.isPickedFor(use.column()) && !derivation.fact.is(Fact.FAILED) && !tried.contains(derivation.value)) {
+            if (derivation.isPickedFor(use.column())
+                    && !derivation.fact.is(Fact.FAILED)
+                    && !tried.contains(derivation.value)) {
                 tried.add(derivation.value);
             }
         }
@@ -93,7 +96,8 @@ final class Matcher {
         }
         Value[] key = new Value[lookup.keyColumns()];
         for (int i = 0; i < key.length; i++) {
-            Value value = Program.exactly(table.type(table.table().key().get(i)), slots[atom.key().get(i)]);
+            Value value = Program.exactly(
+                    table.type(table.table().key().get(i)), slots[atom.key().get(i)]);
             if (value == null) {
                 return;
             }

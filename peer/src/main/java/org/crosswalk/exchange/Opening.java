@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+
 /** Lets this peer's reader see the items whose needs it shows, and notes what that changes. */
 public final class Opening {
     /** What the reader makes of a transaction. */
@@ -50,7 +51,8 @@ public final class Opening {
         for (int i = 0; i < row.derivations.size(); i++) {
             Derivation next = row.derivations.get(i);
             boolean isReturned = next.is(Derivation.RETURNED);
-            if (!next.isVisible() && ((next.needs == lastNeeds && !isReturned) || mayShow(next.needs, isReturned, id))) {
+            if (!next.isVisible()
+                    && ((next.needs == lastNeeds && !isReturned) || mayShow(next.needs, isReturned, id))) {
                 lastNeeds = next.needs;
                 next.state = (next.state | Derivation.VISIBLE) & ~Derivation.RETURNED;
                 result = name(row, next, result == null ? new Opened() : result);

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.crosswalk.plan.Relation;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Chooses the derivations that rules read: each that no picked one covers. So a row passes one derivation of a fact on, however
  * many come, until that ends.
@@ -241,7 +242,10 @@ final class Picker {
             Row holder = rows.get(id);
             rows.thaw(holder, end.time.stamp());
             for (Derivation held : List.copyOf(holder.derivations)) {
-                if (held.is(Derivation.PICKED) && row.id.equals(held.parent) && ended.fact.dominates(held.fact) && !held.restsOn(end.token)) {
+                if (held.is(Derivation.PICKED)
+                        && row.id.equals(held.parent)
+                        && ended.fact.dominates(held.fact)
+                        && !held.restsOn(end.token)) {
                     List<End> ends = holder.endsOf(held);
                     End own = End.deciding(ends, Long.MAX_VALUE);
                     if (own != null && !end.time.isBefore(own.time) && work.marks.areAmong(own.needs, work.needs)) {

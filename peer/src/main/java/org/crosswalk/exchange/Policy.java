@@ -12,6 +12,7 @@ import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
+
 /** One peer's trust policy, and the order that it puts on the facts of a cell. */
 public final class Policy {
     private final Catalogue catalogue;
@@ -66,11 +67,16 @@ public final class Policy {
 
     public boolean distrusts(Relation table, Stamp stamp) {
         return isDistrustedSomewhere(stamp)
-                && catalogue.network().peer(table.peer()).trust().distrusts(table.table().name(), origin(stamp));
+                && catalogue
+                        .network()
+                        .peer(table.peer())
+                        .trust()
+                        .distrusts(table.table().name(), origin(stamp));
     }
 
     boolean acceptsDeletes(int table, Stamp stamp) {
-        return !isOwn(stamp) && trust.acceptsDeletes(catalogue.relation(table).table().name(), origin(stamp));
+        return !isOwn(stamp)
+                && trust.acceptsDeletes(catalogue.relation(table).table().name(), origin(stamp));
     }
 
     /** The winner of a cell among these, which may include the facts of the row's existence. */
@@ -91,7 +97,9 @@ public final class Policy {
     /** The better comes first. */
     public int compare(RowId row, Contender a, Contender b) {
         int order = row.isOfTable() ? inTable(row.owner(), a, b) : inAlias(a, b);
-        order = order != 0 ? order : Integer.compare(a.fact().conversions(), b.fact().conversions());
+        order = order != 0
+                ? order
+                : Integer.compare(a.fact().conversions(), b.fact().conversions());
         order = order != 0 ? order : compare(a.value(), b.value());
         order = order != 0 ? order : compare(a.fact().value(), b.fact().value());
         order = order != 0 ? order : Integer.compare(a.fact().flags(), b.fact().flags());
@@ -115,7 +123,10 @@ public final class Policy {
     private int inTable(int table, Contender a, Contender b) {
         int order = Integer.compare(grade(b), grade(a));
         order = order != 0 || !isLinked(a.value()) ? order : Values.compare(a.value(), b.value());
-        order = order != 0 ? order : Integer.compare(rank(table, b.fact().source()), rank(table, a.fact().source()));
+        order = order != 0
+                ? order
+                : Integer.compare(
+                        rank(table, b.fact().source()), rank(table, a.fact().source()));
         return order != 0 ? order : b.fact().source().compareTo(a.fact().source());
     }
 

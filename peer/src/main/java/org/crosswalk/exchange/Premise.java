@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.crosswalk.plan.Relation;
 import org.jspecify.annotations.Nullable;
+
 /** A derivation as a step reads it: if the step tests it, with one of the passes of its fact. */
 final class Premise {
     private static final Comparator<Premise> OLDEST_FIRST = (a, b) -> {

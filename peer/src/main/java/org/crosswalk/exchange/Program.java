@@ -1,5 +1,6 @@
 package org.crosswalk.exchange;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,7 +28,6 @@ import org.crosswalk.value.Value;
 import org.crosswalk.value.ValueException;
 import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
-import com.dynatrace.hash4j.hashing.Hashing;
 
 /** The rules of one mapping, or one offer, compiled into flat arrays. They share a body, and so one join. */
 final class Program {
@@ -125,7 +125,9 @@ final class Program {
         for (int atom = 0; atom < atoms; atom++) {
             joins[atom] = Join.from(first, atom);
             columns[atom] = atoms > 1 ? Change.HELD : 0;
-            mayEcho[atom] = target != self && written.contains(List.of(target, body.atoms().get(atom).relation().id()));
+            mayEcho[atom] = target != self
+                    && written.contains(
+                            List.of(target, body.atoms().get(atom).relation().id()));
         }
         heads = rules.stream().map(this::compile).toArray(Head[]::new);
         for (Head head : heads) {
@@ -137,17 +139,23 @@ final class Program {
         Set<List<Integer>> written = new HashSet<>();
         for (Mapping mapping : catalogue.network().mappings()) {
             for (Mapping.Atom head : mapping.target().equals(self) ? mapping.head() : List.<Mapping.Atom>of()) {
-                written.add(List.of(Ids.of(mapping.source()), catalogue.relation(self, head.table().name()).id()));
+                written.add(List.of(
+                        Ids.of(mapping.source()),
+                        catalogue.relation(self, head.table().name()).id()));
             }
         }
         List<List<Rule>> groups = new ArrayList<>();
         for (Rule rule : plan.rules()) {
-            if (rule.target() == null || groups.isEmpty() || groups.getLast().getFirst().mapping() != rule.mapping()) {
+            if (rule.target() == null
+                    || groups.isEmpty()
+                    || groups.getLast().getFirst().mapping() != rule.mapping()) {
                 groups.add(new ArrayList<>());
             }
             groups.getLast().add(rule);
         }
-        return groups.stream().map(rules -> new Program(rules, Ids.of(self), written)).toList();
+        return groups.stream()
+                .map(rules -> new Program(rules, Ids.of(self), written))
+                .toList();
     }
 
     int listCount() {
@@ -202,12 +210,15 @@ final class Program {
         Stream.concat(rule.key().stream(), rule.cells().stream().map(Rule.Cell::term))
                 .filter(term -> !term.converts())
                 .forEach(term -> told.set(term.slots().getFirst()));
-        return new Head(rule, rule.cells().stream().map(cell -> compile(rule, cell, sent)).toArray(Cell[]::new));
+        return new Head(
+                rule,
+                rule.cells().stream().map(cell -> compile(rule, cell, sent)).toArray(Cell[]::new));
     }
 
     private Cell compile(Rule rule, Rule.Cell cell, Set<Integer> sent) {
         List<Rule.Read> ordered = cell.reads().stream()
-                .sorted(Comparator.comparing((Rule.Read read) -> Guard.isParent(body, body.atoms().get(read.atom())))
+                .sorted(Comparator.comparing((Rule.Read read) ->
+                                Guard.isParent(body, body.atoms().get(read.atom())))
                         .thenComparingInt(Rule.Read::atom)
                         .thenComparingInt(Rule.Read::column))
                 .toList();
@@ -237,7 +248,8 @@ final class Program {
             head.varying.set(atom, !Body.determines(determined, body.atoms().get(atom)));
         }
         head.child = Arrays.stream(heads)
-                .filter(other -> other.rule.group() == null && other.rule.ifPlaceholder().isEmpty())
+                .filter(other ->
+                        other.rule.group() == null && other.rule.ifPlaceholder().isEmpty())
                 .filter(other -> Term.slotsOf(other.rule.key()).stream().allMatch(head.rule.structural()::get))
                 .findFirst()
                 .orElse(null);

@@ -1,11 +1,13 @@
 package org.crosswalk.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /** Decodes what a {@link Writer} wrote. */
 public final class Reader {
     private final Decoder in;

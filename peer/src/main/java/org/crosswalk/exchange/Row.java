@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
+
 /** All that a peer knows of one row, and what it shows of it. It is one record in the store, but for what is archived. */
 public final class Row {
     /** A neighbour has been sent this alias's placeholder, by work for that transaction. */
@@ -95,7 +96,9 @@ public final class Row {
 
     /** Whether it is there after a transaction, or only this peer's own cut keeps it from being so. */
     public boolean outlives(Derivation derivation, Stamp transaction) {
-        List<End> others = endsOf(derivation).stream().filter(end -> end.token != derivation.token).toList();
+        List<End> others = endsOf(derivation).stream()
+                .filter(end -> end.token != derivation.token)
+                .toList();
         Stamp death = End.death(others).stamp();
         return transaction.isBefore(death) && derivation.bornIn().isBefore(death);
     }

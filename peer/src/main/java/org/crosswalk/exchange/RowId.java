@@ -79,6 +79,7 @@ public record RowId(Kind kind, int owner, List<Value> key) {
 
     @Override
     public boolean equals(Object other) {
-        return this == other || (other instanceof RowId id && kind == id.kind && owner == id.owner && key.equals(id.key));
+        return this == other
+                || (other instanceof RowId id && kind == id.kind && owner == id.owner && key.equals(id.key));
     }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** Goes through all of a peer's rows, a few at a time, with parents before their children. */
 public final class RowWalk {
     private static final int ROWS_AT_A_TIME = 500;
@@ -16,7 +17,9 @@ public final class RowWalk {
     public RowWalk(Exchange.Parts parts) {
         rows = parts.rows();
         kinds.add(new RowId(RowId.Kind.ALIAS, 0, List.of()));
-        parts.catalogue().parentsFirst(parts.catalogue().peer(parts.policy().self())).forEach(table -> kinds.add(RowId.of(table, List.of())));
+        parts.catalogue()
+                .parentsFirst(parts.catalogue().peer(parts.policy().self()))
+                .forEach(table -> kinds.add(RowId.of(table, List.of())));
         kinds.add(new RowId(RowId.Kind.HOLDER, 0, List.of()));
     }
 

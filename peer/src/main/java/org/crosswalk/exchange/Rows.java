@@ -12,6 +12,7 @@ import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
+
 /** A peer's rows, with a cache of those that were used lately. Within a turn each row is one object. */
 public final class Rows {
     private static final int GENERATION = 2048;
@@ -51,7 +52,8 @@ public final class Rows {
 
     /** Visits the keys alone. */
     void scanKeys(Relation table, List<Value> prefix, Predicate<RowId> visitor) {
-        Encoder start = RowId.of(table, prefix).writePrefix(Space.ROW.key(), table.table().key().size());
+        Encoder start = RowId.of(table, prefix)
+                .writePrefix(Space.ROW.key(), table.table().key().size());
         batch.scan(start, start, (key, _) -> visitor.test(RowId.read(Decoder.ofKey(key))));
     }
 

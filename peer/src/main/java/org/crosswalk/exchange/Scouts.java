@@ -1,18 +1,18 @@
 package org.crosswalk.exchange;
 
-import java.util.function.IntPredicate;
-import org.crosswalk.plan.Ids;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Guard;
 import org.crosswalk.plan.Identifier;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 
@@ -133,7 +133,8 @@ final class Scouts {
     private static boolean hasGained(Relation table, Row row, long known, int column) {
         int cell = table.keyPosition(column) < 0 ? column : Relation.EXISTS;
         for (int i = 0; i < row.derivations.size(); i++) {
-            if (row.derivations.get(i).pickedAt > known && row.derivations.get(i).isPickedFor(cell)) {
+            if (row.derivations.get(i).pickedAt > known
+                    && row.derivations.get(i).isPickedFor(cell)) {
                 return true;
             }
         }

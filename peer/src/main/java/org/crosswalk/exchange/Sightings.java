@@ -7,6 +7,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
+
 /** The subjects that scouts have come for, by {@link Names#tag}. A stuck row of any other cannot concern this peer. */
 public final class Sightings {
     private static final int SUBJECT = 0;

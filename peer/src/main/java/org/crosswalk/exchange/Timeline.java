@@ -1,5 +1,7 @@
 package org.crosswalk.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,11 +12,12 @@ import java.util.function.BiPredicate;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
-import static java.util.Objects.requireNonNull;
+
 /** When one fact passes tests: its verdict in each phase in which anything near it comes or goes. */
 final class Timeline {
     /** A derivation's stay in one of the rows in which the fact is placed. */
-    record Life(Derivation derivation, RowId row, RowId spelt, Time born, Time died, List<End> ends) implements Contender {
+    record Life(Derivation derivation, RowId row, RowId spelt, Time born, Time died, List<End> ends)
+            implements Contender {
         @Override
         public Fact fact() {
             return derivation.fact;
@@ -84,7 +87,8 @@ final class Timeline {
         Time first = new Time(floor, Integer.MAX_VALUE);
         NavigableSet<Time> times = new TreeSet<>(starts);
         for (Life life : lives) {
-            for (Time time : life.died().equals(Time.NEVER) ? List.of(life.born()) : List.of(life.born(), life.died())) {
+            for (Time time :
+                    life.died().equals(Time.NEVER) ? List.of(life.born()) : List.of(life.born(), life.died())) {
                 times.addAll(List.of(time, time.next(), time.next().next()));
             }
         }
@@ -135,7 +139,8 @@ final class Timeline {
             if (!placement.standsAmong(row) || placement.isStaleAmong(row)) {
                 return Obstacle.BETTER_COPY;
             }
-            Life winner = requireNonNull(policy.winner(placement.row(), own.fact().column(), row));
+            Life winner =
+                    requireNonNull(policy.winner(placement.row(), own.fact().column(), row));
             if (mine.stream().noneMatch(life -> agree(life, winner))) {
                 return new Winner(winner.value(), winner.fact().source());
             }

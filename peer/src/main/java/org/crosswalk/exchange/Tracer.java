@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+
 /**
  * Finds out afterwards what the rules made of a transaction, by running them again on the history of its rows. So nothing
  * is stored for the sake of these questions.
@@ -42,14 +43,17 @@ public final class Tracer {
         Row row = parts.rows().get(id);
         parts.rows().thaw(row, transaction);
         Set<RowId> premises = new LinkedHashSet<>();
-        if (row.derivations.stream().noneMatch(next -> next.fact.source().equals(transaction) && witness.contains(next.token))) {
+        if (row.derivations.stream()
+                .noneMatch(next -> next.fact.source().equals(transaction) && witness.contains(next.token))) {
             return List.of();
         }
         for (Program program : programs) {
             for (int atom = 0; atom < program.body.atoms().size(); atom++) {
-                if (program.body.atoms().get(atom).relation().id() == id.owner() && parts.catalogue().mapping(program.mapping).name().equals(mapping)) {
+                if (program.body.atoms().get(atom).relation().id() == id.owner()
+                        && parts.catalogue().mapping(program.mapping).name().equals(mapping)) {
                     new Matcher(program, parts.rows(), parts.index(), (rows, _) -> {
-                                if (premises.isEmpty() && Arrays.stream(rows).allMatch(each -> isUsed(each, rows, witness))) {
+                                if (premises.isEmpty()
+                                        && Arrays.stream(rows).allMatch(each -> isUsed(each, rows, witness))) {
                                     premises.add(id);
                                     Arrays.stream(rows).forEach(each -> premises.add(each.id));
                                 }
@@ -62,8 +66,10 @@ public final class Tracer {
     }
 
     private static boolean isUsed(Row row, Row[] match, Set<Long> witness) {
-        return Arrays.stream(match).anyMatch(keeper -> keeper.derivations.stream()
-                .anyMatch(next -> (next.parent == null ? keeper.id : next.parent).equals(row.id) && witness.contains(next.token)));
+        return Arrays.stream(match)
+                .anyMatch(keeper -> keeper.derivations.stream()
+                        .anyMatch(next -> (next.parent == null ? keeper.id : next.parent).equals(row.id)
+                                && witness.contains(next.token)));
     }
 
     private static boolean isChangedBy(Delivery delivery, Stamp transaction) {

@@ -51,7 +51,8 @@ public record Transaction(Stamp stamp, List<Write> writes) {
                                             .toList(),
                                     write.hint()));
         }
-        left.forEach((row, entries) -> all.add(new Write(row, entries.stream().distinct().toList())));
+        left.forEach((row, entries) ->
+                all.add(new Write(row, entries.stream().distinct().toList())));
         return new Transaction(stamp, all);
     }
 }

@@ -10,6 +10,7 @@ import org.crosswalk.plan.Body;
 import org.crosswalk.plan.Join;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
+
 /** Which programs read each table, and at which atoms. */
 final class Triggers {
     record Trigger(Firing firing, int atom) {}
@@ -35,8 +36,12 @@ final class Triggers {
                 add(new Trigger(firing, atom));
             }
         }
-        guarded.forEach((table, groups) -> groups.values().removeIf(group -> group.size() < FEWEST_LISTED
-                && openFor(table).addAll(group.values().stream().flatMap(List::stream).toList())));
+        guarded.forEach((table, groups) -> groups.values()
+                .removeIf(group -> group.size() < FEWEST_LISTED
+                        && openFor(table)
+                                .addAll(group.values().stream()
+                                        .flatMap(List::stream)
+                                        .toList())));
     }
 
     boolean isEmpty() {
@@ -74,7 +79,8 @@ final class Triggers {
     private void fire(List<Trigger> triggers, Row row, long columns, Stamp since, Firing.Run run) {
         for (int i = 0; i < triggers.size(); i++) {
             Trigger trigger = triggers.get(i);
-            if ((trigger.firing().program.columns[trigger.atom()] & columns) != 0 && (!onlyFirst || trigger.atom() == 0)) {
+            if ((trigger.firing().program.columns[trigger.atom()] & columns) != 0
+                    && (!onlyFirst || trigger.atom() == 0)) {
                 trigger.firing().fire(row, trigger.atom(), since, run);
             }
         }
@@ -86,7 +92,10 @@ final class Triggers {
         for (Join.Lookup lookup : program.joins[trigger.atom()].lookups()) {
             Body.Atom guard = program.body.atoms().get(lookup.atom());
             int position = atom.key().indexOf(guard.key().getFirst());
-            List<Value> rest = guard.key().stream().skip(1).map(slot -> program.constants[slot]).toList();
+            List<Value> rest = guard.key().stream()
+                    .skip(1)
+                    .map(slot -> program.constants[slot])
+                    .toList();
             if (position >= 0
                     && !rest.isEmpty()
                     && rest.stream().allMatch(Objects::nonNull)

@@ -1,5 +1,8 @@
 package org.crosswalk.exchange;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,9 +17,6 @@ import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Encoder;
 import org.jspecify.annotations.Nullable;
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
-import java.nio.ByteBuffer;
 
 /**
  * Keeps the passes of tested facts, and the ends of erased ones, in line with what has come. These are the only results that a
@@ -52,16 +52,24 @@ public final class Verdicts {
         this.distinctions = distinctions;
         rows = parts.rows();
         // A pass's token covers a value, so no other peer may be able to work it out.
-        ByteBuffer key = ByteBuffer.wrap(Hashing.hmacSha256(peerKey).hashUnencodedChars("passes").asBytes());
+        ByteBuffer key = ByteBuffer.wrap(
+                Hashing.hmacSha256(peerKey).hashUnencodedChars("passes").asBytes());
         secret = Hashing.sipHash24(key.getLong(), key.getLong());
-        hasLocalRules = programs.stream().anyMatch(program -> program.target == parts.policy().self() && program.mapping != 0);
+        hasLocalRules = programs.stream()
+                .anyMatch(program -> program.target == parts.policy().self() && program.mapping != 0);
         for (Program program : programs) {
             Arrays.stream(program.heads)
                     .flatMap(head -> Arrays.stream(head.cells))
                     .flatMap(cell -> Arrays.stream(cell.reads))
                     .filter(each -> each.slot() >= 0)
                     .forEach(each -> (each.tests() ? tested : read)
-                            .computeIfAbsent(program.body.atoms().get(each.atom()).relation().id(), _ -> new BitSet())
+                            .computeIfAbsent(
+                                    program.body
+                                            .atoms()
+                                            .get(each.atom())
+                                            .relation()
+                                            .id(),
+                                    _ -> new BitSet())
                             .set(each.column()));
         }
     }
@@ -85,7 +93,10 @@ public final class Verdicts {
                 Derivation other = row.derivations.get(i);
                 if (other.parent == null && other.fact.is(Fact.ERASURE) && derivation.isLogged()) {
                     dirty.merge(new Cell(row.id, ERASURES), since, Stamp::min);
-                } else if (column == Relation.EXISTS && other.parent == null && !other.fact.is(Fact.ERASURE) && other.fact.is(Fact.PATCH | Fact.STOPGAP)) {
+                } else if (column == Relation.EXISTS
+                        && other.parent == null
+                        && !other.fact.is(Fact.ERASURE)
+                        && other.fact.is(Fact.PATCH | Fact.STOPGAP)) {
                     note(row, other.fact.column(), since);
                 }
             }
@@ -111,9 +122,10 @@ public final class Verdicts {
         dirty.clear();
         Map.Entry<Time, Map<Cell, Stamp>> first = hasRevised ? null : due.pollFirstEntry();
         if (first != null) {
-            first.getValue().forEach((cell, since) -> judge(cell, since, work).stream()
-                    .filter(revision -> !first.getKey().isBefore(revision.time()))
-                    .forEach(revision -> apply(cell, revision, work)));
+            first.getValue()
+                    .forEach((cell, since) -> judge(cell, since, work).stream()
+                            .filter(revision -> !first.getKey().isBefore(revision.time()))
+                            .forEach(revision -> apply(cell, revision, work)));
             dirty.putAll(first.getValue());
         }
         return hasRevised || first != null;
@@ -124,7 +136,8 @@ public final class Verdicts {
         for (int i = 0; i < row.derivations.size() && !isNeeded; i++) {
             Derivation other = row.derivations.get(i);
             isNeeded = other.isPickedFor(column)
-                    && (Policy.isLinked(other.fact.value()) || (other.fact.is(Fact.STOPGAP) && has(read, row.id, column)));
+                    && (Policy.isLinked(other.fact.value())
+                            || (other.fact.is(Fact.STOPGAP) && has(read, row.id, column)));
         }
         for (int i = 0; i < row.passes.size() && !isNeeded; i++) {
             isNeeded = row.passes.get(i).fact.column() == column;
@@ -174,7 +187,10 @@ public final class Verdicts {
         if (cell.column() != ERASURES) {
             work.stir(row, Change.bit(cell.column()), revision.time().stamp());
             for (RowId place : cell.row().isOfTable() ? row.places : List.<RowId>of()) {
-                work.stir(rows.get(place), Change.bit(cell.column()), revision.time().stamp());
+                work.stir(
+                        rows.get(place),
+                        Change.bit(cell.column()),
+                        revision.time().stamp());
             }
         }
     }
@@ -203,7 +219,9 @@ public final class Verdicts {
             if (fact.column() == cell.column()
                     && life.derivation().spelt == null
                     && life.row().equals(home.id)
-                    && (testsAll || (fact.is(Fact.STOPGAP) && has(read, cell.row(), cell.column())) || hasPass(home, fact))
+                    && (testsAll
+                            || (fact.is(Fact.STOPGAP) && has(read, cell.row(), cell.column()))
+                            || hasPass(home, fact))
                     && !life.died().stamp().isBefore(since)
                     && judged.stream().noneMatch(fact::saysSame)) {
                 judged.add(fact);
@@ -221,13 +239,15 @@ public final class Verdicts {
         for (Derivation next : row.derivations) {
             if ((next.isPickedFor(column) || next.isPickedFor(Relation.EXISTS)) && !next.fact.is(Fact.ERASURE)) {
                 List<End> ends = row.endsOf(next);
-                lives.add(new Timeline.Life(next, row.id, next.spelt == null ? row.id : next.spelt, next.born, End.death(ends), ends));
+                lives.add(new Timeline.Life(
+                        next, row.id, next.spelt == null ? row.id : next.spelt, next.born, End.death(ends), ends));
             }
         }
         return row.archived.horizon();
     }
 
-    private void judge(Row home, Timeline.Life own, List<Timeline.Life> lives, Stamp floor, List<Revision> revisions, Work work) {
+    private void judge(
+            Row home, Timeline.Life own, List<Timeline.Life> lives, Stamp floor, List<Revision> revisions, Work work) {
         Fact fact = own.fact();
         Relation table = home.id.isOfTable() ? parts.catalogue().relation(home.id.owner()) : null;
         Timeline timeline = new Timeline(
@@ -266,12 +286,14 @@ public final class Verdicts {
         Time from = born;
         Time until = died;
         List<Timeline.Life> near = lives.stream()
-                .filter(life -> !until.isBefore(life.born()) && !life.died().stamp().isBefore(from.stamp()))
+                .filter(life ->
+                        !until.isBefore(life.born()) && !life.died().stamp().isBefore(from.stamp()))
                 .toList();
         Time atFloor = new Time(floor, Integer.MAX_VALUE);
         boolean passedThen = passes.stream()
                 .anyMatch(pass -> pass.start.isBefore(atFloor) && atFloor.isBefore(End.death(home.endsOf(pass.token))));
-        List<Timeline.Moment> moments = timeline.play(near, floor, passedThen, passes.stream().map(pass -> pass.start).toList());
+        List<Timeline.Moment> moments = timeline.play(
+                near, floor, passedThen, passes.stream().map(pass -> pass.start).toList());
         List<Time[]> stretches = new ArrayList<>();
         for (Pass pass : passes) {
             Time stated = End.death(home.endsOf(pass.token));
@@ -283,7 +305,8 @@ public final class Verdicts {
         }
         for (int i = 0; i < moments.size(); i++) {
             Time time = moments.get(i).time();
-            if (moments.get(i).passes() && stretches.stream().noneMatch(each -> !time.isBefore(each[0]) && time.isBefore(each[1]))) {
+            if (moments.get(i).passes()
+                    && stretches.stream().noneMatch(each -> !time.isBefore(each[0]) && time.isBefore(each[1]))) {
                 Time start = i == 0 && isFirst ? Time.ALWAYS : time;
                 Pass pass = new Pass(fact, token(home, fact, start), start, work.needs);
                 stretches.add(new Time[] {start, stop(moments, start)});
@@ -293,8 +316,11 @@ public final class Verdicts {
     }
 
     /** A verdict relies on everything that it has weighed, and on the verdicts before it. */
-    private static void relyOnAll(Row home, Timeline timeline, List<Timeline.Life> lives, List<Pass> passes, Work work) {
-        boolean weighsExistence = lives.stream().anyMatch(life -> life.fact().is(Fact.PATCH) || (life.fact().column() == Relation.EXISTS && timeline.isRival(life)));
+    private static void relyOnAll(
+            Row home, Timeline timeline, List<Timeline.Life> lives, List<Pass> passes, Work work) {
+        boolean weighsExistence = lives.stream()
+                .anyMatch(life -> life.fact().is(Fact.PATCH)
+                        || (life.fact().column() == Relation.EXISTS && timeline.isRival(life)));
         for (Timeline.Life life : lives) {
             if (weighsExistence || life.fact().column() != Relation.EXISTS) {
                 work.rely(life.derivation().needs, home.id);
@@ -333,7 +359,9 @@ public final class Verdicts {
                 .toList();
         List<Revision> revisions = new ArrayList<>();
         for (Derivation erased : own) {
-            List<End> ends = row.endsOf(erased.token).stream().filter(end -> end.version != 0).toList();
+            List<End> ends = row.endsOf(erased.token).stream()
+                    .filter(end -> end.version != 0)
+                    .toList();
             Time stop = Time.NEVER;
             for (Derivation erasure : erasures) {
                 boolean takesRow = erasure.fact.column() == Relation.EXISTS
@@ -355,6 +383,7 @@ public final class Verdicts {
     }
 
     private static boolean isAimedAt(Derivation erasure, Derivation own) {
-        return erasure.fact.column() == own.fact.column() && erasure.fact.reference().equals(own.fact.source());
+        return erasure.fact.column() == own.fact.column()
+                && erasure.fact.reference().equals(own.fact.source());
     }
 }

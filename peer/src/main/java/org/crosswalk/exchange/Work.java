@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+
 /**
  * One piece of work for one transaction, its <em>carrier</em>: what it has changed, what it sends, and what it has relied on.
  *

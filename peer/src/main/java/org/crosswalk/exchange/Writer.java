@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
+
 /** Encodes rows and deliveries. Each derivation says only how it differs from the last, so a firing's cells share one witness. */
 public final class Writer {
     // What differs from the derivation before.
@@ -46,7 +47,12 @@ public final class Writer {
     void row(Row row) {
         List<Value> shown = row.shown;
         boolean hasMore = row.archived.segments() > 0
-                || row.passes.size() + row.markers.size() + row.introductions.size() + row.places.size() + row.members.size() > 0;
+                || row.passes.size()
+                                + row.markers.size()
+                                + row.introductions.size()
+                                + row.places.size()
+                                + row.members.size()
+                        > 0;
         out.octet((shown != null ? 1 : 0) | (hasMore ? 2 : 0));
         if (shown != null) {
             out.values(shown);
@@ -54,7 +60,9 @@ public final class Writer {
         items(row.derivations, row.ends);
         if (hasMore) {
             out.list(row.passes, this::pass).list(row.markers, this::marker);
-            out.list(row.introductions, introduction -> stamp(introduction.carrier()).fixed32(introduction.neighbour()));
+            out.list(
+                    row.introductions,
+                    introduction -> stamp(introduction.carrier()).fixed32(introduction.neighbour()));
             rowIds(row.places);
             rowIds(row.members);
             stamp(row.archived.horizon());
@@ -128,10 +136,12 @@ public final class Writer {
     private static int differences(Derivation a, Derivation b) {
         Fact one = a.fact;
         Fact other = b.fact;
-        boolean sameStamps =
-                one.source().equals(other.source()) && one.reference().equals(other.reference()) && a.born.equals(b.born);
-        boolean sameKind =
-                one.flags() == other.flags() && one.conversions() == other.conversions() && one.depth() == other.depth();
+        boolean sameStamps = one.source().equals(other.source())
+                && one.reference().equals(other.reference())
+                && a.born.equals(b.born);
+        boolean sameKind = one.flags() == other.flags()
+                && one.conversions() == other.conversions()
+                && one.depth() == other.depth();
         return (sameStamps ? 0 : STAMPS)
                 | (sameKind ? 0 : KIND)
                 | (Arrays.equals(a.shared, b.shared) ? 0 : SHARED)

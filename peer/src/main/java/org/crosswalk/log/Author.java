@@ -1,17 +1,17 @@
 package org.crosswalk.log;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.crosswalk.exchange.Fact;
-import org.crosswalk.exchange.Transaction;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Tables;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
 import org.crosswalk.protocol.Edit;
 
 /** Makes a transaction of a client's edits. */
@@ -41,7 +41,8 @@ public record Author(String self, Exchange.Parts parts, Tables tables, Admission
         editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor.overlay));
         Map<RowId, List<Entry>> entries = new LinkedHashMap<>();
         runs.begin();
-        editor.drafts.forEach((row, draft) -> draft.addEntries(row, stamp, admission.inspect(row), parts.policy(), runs, entries));
+        editor.drafts.forEach(
+                (row, draft) -> draft.addEntries(row, stamp, admission.inspect(row), parts.policy(), runs, entries));
         editor.bindings.forEach((placeholder, value) ->
                 Draft.add(entries, RowId.alias(placeholder), Entry.of(Fact.BINDING, Entry.Kind.VALUE, value, stamp)));
         List<Transaction.Write> writes = new ArrayList<>(entries.size());

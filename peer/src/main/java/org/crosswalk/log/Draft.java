@@ -14,6 +14,7 @@ import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
+
 /** The net effect of a local transaction on one row. */
 final class Draft {
     final Relation relation;
@@ -44,7 +45,9 @@ final class Draft {
     List<Integer> spoilt(@Nullable List<Value> shown) {
         List<Value> row = after;
         if (row == null || shown == null) {
-            boolean isSpoilt = row == null ? shown != null : isNamed && relation.keyOf(row).stream().noneMatch(Names::isBindable);
+            boolean isSpoilt = row == null
+                    ? shown != null
+                    : isNamed && relation.keyOf(row).stream().noneMatch(Names::isBindable);
             return isSpoilt ? List.of(Relation.EXISTS) : List.of();
         }
         return row.equals(shown)
@@ -61,7 +64,8 @@ final class Draft {
     }
 
     /** Adds the entries that the transaction logs for this row, given what its author could see there, to the rows that they go to. */
-    void addEntries(RowId id, Stamp stamp, Inspection visible, Policy policy, Runs runs, Map<RowId, List<Entry>> entries) {
+    void addEntries(
+            RowId id, Stamp stamp, Inspection visible, Policy policy, Runs runs, Map<RowId, List<Entry>> entries) {
         List<Value> row = after;
         if (row != null && before != null && !isInserted && visible.awaitsOwnDelete()) {
             // Or else the earlier delete would take the edited row with it when its hold lifts.
@@ -79,10 +83,15 @@ final class Draft {
         BitSet overridden = new BitSet();
         for (Spell spell : seen) {
             // The rows that an own id has drawn here go back to their placeholder when that id is deleted.
-            boolean leaves = row == null && existence != null && isOwnRow && existence.spelt().equals(id) && !spell.spelt().equals(id);
+            boolean leaves = row == null
+                    && existence != null
+                    && isOwnRow
+                    && existence.spelt().equals(id)
+                    && !spell.spelt().equals(id);
             if (!leaves && overrides(spell, row)) {
                 boolean isRemote = !policy.isOwn(spell.fact().source());
-                boolean erases = spell.column() == Relation.EXISTS ? row == null : !isInserted && clears(spell.column());
+                boolean erases =
+                        spell.column() == Relation.EXISTS ? row == null : !isInserted && clears(spell.column());
                 add(entries, spell.spelt(), Entry.ending(spell.fact(), erases && policy.mayErase() && isRemote));
                 overridden.set(spell.column() + 1, overridden.get(spell.column() + 1) || isRemote);
             }
@@ -96,10 +105,21 @@ final class Draft {
             boolean isExistence = column == Relation.EXISTS;
             boolean isGiven = isExistence || written.get(column);
             if (isExistence || ((isGiven || isInserted) && relation.keyPosition(column) < 0 && !clears(column))) {
-                Stamp reference = isPatch ? latest : runs.since(relation, column, id, row, overridden.get(column + 1), stamp);
-                boolean replaces = !isInserted && before != null && before.get(column).isReal();
+                Stamp reference =
+                        isPatch ? latest : runs.since(relation, column, id, row, overridden.get(column + 1), stamp);
+                boolean replaces =
+                        !isInserted && before != null && before.get(column).isReal();
                 Entry.Kind kind = isGiven ? Entry.Kind.VALUE : Entry.Kind.DEFAULT;
-                add(entries, home, new Entry(column, kind, isExistence ? Entry.TRUE : row.get(column), reference, isPatch, replaces));
+                add(
+                        entries,
+                        home,
+                        new Entry(
+                                column,
+                                kind,
+                                isExistence ? Entry.TRUE : row.get(column),
+                                reference,
+                                isPatch,
+                                replaces));
             }
         }
     }
@@ -111,7 +131,11 @@ final class Draft {
             return column == Relation.EXISTS || spell.isEnteredHere();
         }
         // A real value beats a linked placeholder anyway, and binds it if that stays.
-        boolean binds = column != Relation.EXISTS && written.get(column) && row.get(column).isReal() && Policy.isLinked(spell.fact().value()) && !spell.isEnteredHere();
+        boolean binds = column != Relation.EXISTS
+                && written.get(column)
+                && row.get(column).isReal()
+                && Policy.isLinked(spell.fact().value())
+                && !spell.isEnteredHere();
         return !binds && (isInserted || (column != Relation.EXISTS && written.get(column)));
     }
 

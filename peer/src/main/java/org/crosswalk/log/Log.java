@@ -1,6 +1,5 @@
 package org.crosswalk.log;
 
-import org.crosswalk.exchange.Transaction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;

@@ -1,7 +1,5 @@
 package org.crosswalk.log;
 
-import org.crosswalk.admission.Spell;
-import org.crosswalk.exchange.Transaction;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,12 +7,14 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Inspection;
+import org.crosswalk.admission.Spell;
 import org.crosswalk.admission.Tables;
 import org.crosswalk.admission.Violation;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
 import org.crosswalk.protocol.Outcome;
 import org.jspecify.annotations.Nullable;
 

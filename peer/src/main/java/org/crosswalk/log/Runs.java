@@ -21,6 +21,7 @@ import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Says since when this peer has stated a value that mappings gather. Ten thousand exams that each state their course's credits are
  * then one source where the course is a row, and not ten thousand that would each be joined with all the others.
@@ -39,7 +40,8 @@ public final class Runs {
     public Runs(Batch batch, Admission admission, Supplier<CellFlows> flows, String self) {
         this.batch = batch;
         this.admission = admission;
-        gatherings = Suppliers.memoize(() -> Map.copyOf(Maps.filterKeys(flows.get().gatherings(), cell -> cell.table().peer().equals(self))));
+        gatherings = Suppliers.memoize(() -> Map.copyOf(Maps.filterKeys(
+                flows.get().gatherings(), cell -> cell.table().peer().equals(self))));
     }
 
     void begin() {
@@ -65,7 +67,8 @@ public final class Runs {
 
     /** Keeps what the transaction has stated. */
     void keep() {
-        stated.forEach((group, run) -> batch.put(key(group), run.last().write(run.first().write(run.since().write(new Encoder().value(run.value()))))));
+        stated.forEach((group, run) -> batch.put(
+                key(group), run.last().write(run.first().write(run.since().write(new Encoder().value(run.value()))))));
     }
 
     private @Nullable Run standing(Group group) {
@@ -77,7 +80,9 @@ public final class Runs {
         Run run = new Run(in.value(), Stamp.read(in), RowId.read(in), RowId.read(in));
         return shows(run.first(), group.column(), run)
                 ? run
-                : shows(run.last(), group.column(), run) ? new Run(run.value(), run.since(), run.last(), run.last()) : null;
+                : shows(run.last(), group.column(), run)
+                        ? new Run(run.value(), run.since(), run.last(), run.last())
+                        : null;
     }
 
     private boolean shows(RowId row, int column, Run run) {
@@ -85,7 +90,10 @@ public final class Runs {
         Spell shown = inspection.shown(column);
         return shown != null
                 && shown.value().equals(run.value())
-                && inspection.seen().stream().anyMatch(spell -> spell.column() == column && spell.isEnteredHere() && spell.fact().reference().equals(run.since()));
+                && inspection.seen().stream()
+                        .anyMatch(spell -> spell.column() == column
+                                && spell.isEnteredHere()
+                                && spell.fact().reference().equals(run.since()));
     }
 
     private static Encoder key(Group group) {

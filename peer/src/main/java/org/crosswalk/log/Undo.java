@@ -1,5 +1,7 @@
 package org.crosswalk.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,7 +17,7 @@ import org.crosswalk.network.Trust;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.value.Value;
-import static java.util.Objects.requireNonNull;
+
 /** Takes back a logged transaction: its values end, and what it overrode or deleted counts again. */
 record Undo(String self, Exchange.Parts parts, Admission admission) {
     static final String REFUSED = "cannot_undo";
@@ -36,7 +38,8 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
             }
         }
         if (writes.isEmpty()) {
-            throw refusal(edit.transaction() + " has left nothing to undo" + (edit.table() == null ? "" : " in that row"));
+            throw refusal(
+                    edit.transaction() + " has left nothing to undo" + (edit.table() == null ? "" : " in that row"));
         }
         return rehearsal.apply(new Transaction(stamp, writes), (_, run) -> {
             run.newlyHeld().forEach(held -> refuseFor(requireNonNull(admission.holdOn(held)), held.equals(stamp)));
@@ -63,11 +66,15 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
             return true;
         }
         RowId chosen = RowId.of(parts.catalogue().relation(self, table.name()), edit.key());
-        return logged.equals(chosen) || parts.rows().get(logged).places().stream().anyMatch(place -> place.equals(chosen) || (!logged.isOfTable() && chosen.key().equals(place.key())));
+        return logged.equals(chosen)
+                || parts.rows().get(logged).places().stream()
+                        .anyMatch(place -> place.equals(chosen)
+                                || (!logged.isOfTable() && chosen.key().equals(place.key())));
     }
 
     private boolean isUndone(RowId row, Stamp transaction) {
-        return parts.rows().get(row).markers().stream().anyMatch(marker -> marker.isUndo() && marker.target().equals(transaction));
+        return parts.rows().get(row).markers().stream()
+                .anyMatch(marker -> marker.isUndo() && marker.target().equals(transaction));
     }
 
     private void requireUndoable(Entry entry, String id) {

@@ -1,12 +1,12 @@
 package org.crosswalk.log;
 
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.exchange.Transaction;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;

@@ -1,5 +1,7 @@
 package org.crosswalk.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.network.Mapping;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /** How the rules of the whole network make each cell from others. */
 public final class CellFlows {
     /** A column of a table, or its existence. */
@@ -40,16 +42,19 @@ public final class CellFlows {
         Map<Body, List<Head>> drafts = new LinkedHashMap<>();
         for (Mapping mapping : catalogue.network().mappings()) {
             Body body = Body.of(mapping, catalogue);
-            drafts.computeIfAbsent(body, _ -> new ArrayList<>()).addAll(Heads.of(mapping, body, catalogue, Inventor.Key::term));
+            drafts.computeIfAbsent(body, _ -> new ArrayList<>())
+                    .addAll(Heads.of(mapping, body, catalogue, Inventor.Key::term));
         }
         flows = new Flows(drafts);
-        drafts.forEach((body, heads) -> heads.stream().filter(head -> flows.fires(body, head)).forEach(head -> {
-            Rule rule = Rules.compile(0, 0, body, head, Toll.NONE, Set.of());
-            for (Rule.Cell cell : rule.cells()) {
-                makings.computeIfAbsent(new Cell(head.relation(), cell.column()), _ -> new ArrayList<>())
-                        .add(new Making(rule, cell, head));
-            }
-        }));
+        drafts.forEach((body, heads) -> heads.stream()
+                .filter(head -> flows.fires(body, head))
+                .forEach(head -> {
+                    Rule rule = Rules.compile(0, 0, body, head, Toll.NONE, Set.of());
+                    for (Rule.Cell cell : rule.cells()) {
+                        makings.computeIfAbsent(new Cell(head.relation(), cell.column()), _ -> new ArrayList<>())
+                                .add(new Making(rule, cell, head));
+                    }
+                }));
     }
 
     /**
@@ -62,7 +67,8 @@ public final class CellFlows {
         makings.values().stream()
                 .flatMap(List::stream)
                 .filter(making -> making.cell().sharing() == Rule.Sharing.ANY_SOURCE)
-                .forEach(making -> narrow(making, making.head().relation().table().key(), groups, changed));
+                .forEach(making ->
+                        narrow(making, making.head().relation().table().key(), groups, changed));
         for (Cell cell = changed.poll(); cell != null; cell = changed.poll()) {
             List<Integer> group = List.copyOf(requireNonNull(groups.get(cell)));
             makingsOf(cell).forEach(making -> narrow(making, group, groups, changed));
@@ -72,7 +78,8 @@ public final class CellFlows {
 
     /** Whether a chain of mappings carries the values of one cell into another. */
     public boolean carries(Cell from, Cell to) {
-        return carried.computeIfAbsent(to, _ -> closure(List.of(to), this::carriers)).contains(from);
+        return carried.computeIfAbsent(to, _ -> closure(List.of(to), this::carriers))
+                .contains(from);
     }
 
     /** Whether a cell can decide what comes to a table, other than by being carried there. */
@@ -130,9 +137,12 @@ public final class CellFlows {
     }
 
     private Stream<Cell> tests(Cell cell) {
-        Stream<Cell> ofRules = makingsOf(cell).stream().flatMap(making -> making.cell().reads().stream()
-                .filter(read -> !read.equals(making.cell().carrier()) || (read.slot() >= 0 && making.rule().structural().get(read.slot())))
-                .map(making::read));
+        Stream<Cell> ofRules = makingsOf(cell).stream()
+                .flatMap(making -> making.cell().reads().stream()
+                        .filter(read -> !read.equals(making.cell().carrier())
+                                || (read.slot() >= 0
+                                        && making.rule().structural().get(read.slot())))
+                        .map(making::read));
         return cell.column() == Relation.EXISTS ? Stream.concat(ofRules, evidence(cell.table())) : ofRules;
     }
 
@@ -140,15 +150,18 @@ public final class CellFlows {
     private Stream<Cell> evidence(Relation table) {
         return bindable(table).findAny().isEmpty()
                 ? Stream.of()
-                : catalogue.relationsOf(table.peer()).stream().flatMap(other -> bindable(other).flatMap(column -> {
-                    if (other.keyPosition(column) < 0) {
-                        return Stream.of(new Cell(other, column));
-                    }
-                    Stream<Integer> unique = other.table().uniques().stream().flatMap(List::stream);
-                    return other.table().uniques().isEmpty()
-                            ? Stream.of()
-                            : Stream.concat(Stream.of(Relation.EXISTS), unique).map(each -> new Cell(other, each));
-                }));
+                : catalogue.relationsOf(table.peer()).stream()
+                        .flatMap(other -> bindable(other).flatMap(column -> {
+                            if (other.keyPosition(column) < 0) {
+                                return Stream.of(new Cell(other, column));
+                            }
+                            Stream<Integer> unique =
+                                    other.table().uniques().stream().flatMap(List::stream);
+                            return other.table().uniques().isEmpty()
+                                    ? Stream.of()
+                                    : Stream.concat(Stream.of(Relation.EXISTS), unique)
+                                            .map(each -> new Cell(other, each));
+                        }));
     }
 
     private Stream<Integer> bindable(Relation table) {
@@ -158,6 +171,8 @@ public final class CellFlows {
     }
 
     private static Set<Cell> closure(List<Cell> start, Function<Cell, Stream<Cell>> before) {
-        return Sets.newHashSet(com.google.common.graph.Traverser.<Cell>forGraph(cell -> before.apply(cell).toList()).breadthFirst(start));
+        return Sets.newHashSet(com.google.common.graph.Traverser.<Cell>forGraph(
+                        cell -> before.apply(cell).toList())
+                .breadthFirst(start));
     }
 }

@@ -100,8 +100,8 @@ final class Rules {
         Body body = Body.reading(relation, name.slots());
         Term value = new Term.Computed(new Expression.Variable(id), relation.type(id), 0);
         Rules rules = new Rules(body, new Head(relation, new TreeMap<>(), Set.of(), List.of()), List.of(name));
-        Rule.Cell cell =
-                new Rule.Cell(0, value, rules.reads(new Read(0, EXISTS, -1), value), false, false, true, Rule.Sharing.NONE);
+        Rule.Cell cell = new Rule.Cell(
+                0, value, rules.reads(new Read(0, EXISTS, -1), value), false, false, true, Rule.Sharing.NONE);
         return new Rule(
                 0,
                 0,

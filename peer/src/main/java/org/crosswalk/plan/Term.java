@@ -30,7 +30,8 @@ public sealed interface Term {
             Value value = expression.evaluate(slots);
             if (value instanceof Value.Placeholder && converts()) {
                 // What is made from a placeholder that may be replaced has to follow it.
-                List<Value> arguments = slots().stream().map(slot -> slots[slot]).toList();
+                List<Value> arguments =
+                        slots().stream().map(slot -> slots[slot]).toList();
                 boolean follows = arguments.stream().anyMatch(Names::isBindable);
                 return names.name(follows ? Names.Sort.NAMED : Names.Sort.LOOSE, role, arguments);
             }

@@ -3,6 +3,7 @@ package org.crosswalk.recovery;
 import java.util.List;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
+
 /**
  * Starts every frame but a hello. A frame of completion may follow it.
  *
@@ -18,7 +19,11 @@ record Envelope(long session, long turn, long confirmed, List<Deposit> deposits)
     }
 
     byte[] wrap(byte[] frame) {
-        Encoder out = new Encoder(frame.length + 32).octet(KIND).number(session).number(turn).number(confirmed);
+        Encoder out = new Encoder(frame.length + 32)
+                .octet(KIND)
+                .number(session)
+                .number(turn)
+                .number(confirmed);
         return out.list(deposits, deposit -> deposit.write(out)).raw(frame).toBytes();
     }
 }

@@ -1,5 +1,7 @@
 package org.crosswalk.recovery;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -10,7 +12,7 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
-import static com.google.common.base.Preconditions.checkArgument;
+
 /** The things that recovery sends as messages, so that they are durable and keep their place among the others. */
 final class Errands {
     private static final int RETURN = 1;
@@ -80,7 +82,11 @@ final class Errands {
     private BooleanSupplier sweeping(Predicate<Derivation> isLeftOver, Stamp carrier, int depth) {
         RowWalk walk = new RowWalk(parts.shared());
         return () -> {
-            parts.completion().spread(carrier, depth + 1, parts.exchange().inventory().withdraw(walk.next(), isLeftOver, carrier));
+            parts.completion()
+                    .spread(
+                            carrier,
+                            depth + 1,
+                            parts.exchange().inventory().withdraw(walk.next(), isLeftOver, carrier));
             return walk.isDone();
         };
     }

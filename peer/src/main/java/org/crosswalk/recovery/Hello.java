@@ -2,6 +2,7 @@ package org.crosswalk.recovery;
 
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
+
 /**
  * Opens a connection, and is sent again when its progress changes.
  *
@@ -29,12 +30,26 @@ record Hello(long session, long definition, long run, Version seen, long clock, 
             throw new IllegalArgumentException("the neighbour speaks another version of the protocol");
         }
         return new Hello(
-                in.number(), in.fixed64(), in.fixed64(), Version.read(in), in.number(), in.integer(), new Progress(in.fixed64(), Stage.of(in.octet()), in.number()));
+                in.number(),
+                in.fixed64(),
+                in.fixed64(),
+                Version.read(in),
+                in.number(),
+                in.integer(),
+                new Progress(in.fixed64(), Stage.of(in.octet()), in.number()));
     }
 
     byte[] toBytes() {
-        Encoder out = new Encoder().octet(KIND).octet(FORMAT).number(session).fixed64(definition).fixed64(run);
+        Encoder out = new Encoder()
+                .octet(KIND)
+                .octet(FORMAT)
+                .number(session)
+                .fixed64(definition)
+                .fixed64(run);
         seen.write(out).number(clock).number(inventorySeen);
-        return out.fixed64(progress.life()).octet(progress.stage().code()).number(progress.firstNumber()).toBytes();
+        return out.fixed64(progress.life())
+                .octet(progress.stage().code())
+                .number(progress.firstNumber())
+                .toBytes();
     }
 }

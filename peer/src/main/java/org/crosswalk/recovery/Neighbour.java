@@ -1,10 +1,10 @@
 package org.crosswalk.recovery;
 
-import org.crosswalk.completion.Link;
 import static java.util.Objects.requireNonNull;
 
 import java.util.EnumMap;
 import java.util.Map;
+import org.crosswalk.completion.Link;
 import org.crosswalk.network.Peer;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Batch;
@@ -86,5 +86,4 @@ final class Neighbour {
     Session open() {
         return session != null && session.isOpen ? session : null;
     }
-
 }

@@ -11,6 +11,7 @@ import org.crosswalk.exchange.Transaction;
 import org.crosswalk.exchange.Verdicts;
 import org.crosswalk.log.Log;
 import org.crosswalk.store.Batch;
+
 /**
  * This peer's own recovery, through each {@link Stage} in turn. It sends everything again under one repair, which its neighbours
  * mostly know already, so nobody further on notices. Under a second they end what it has not sent. A restart begins the stage again.
@@ -86,7 +87,10 @@ final class Rebuild {
     }
 
     List<String> waitingFor() {
-        return neighbours.stream().filter(this::isAwaited).map(neighbour -> neighbour.name).toList();
+        return neighbours.stream()
+                .filter(this::isAwaited)
+                .map(neighbour -> neighbour.name)
+                .toList();
     }
 
     /** Whether there is work that waits for no neighbour. */
@@ -95,7 +99,9 @@ final class Rebuild {
             return false;
         }
         return stage() == Stage.GATHERING
-                || (stage() == Stage.SENDING ? !hasReleased || completion.hasLanded(repair(RESENT)) : !hasPosted || completion.hasLanded(repair(SWEPT)));
+                || (stage() == Stage.SENDING
+                        ? !hasReleased || completion.hasLanded(repair(RESENT))
+                        : !hasPosted || completion.hasLanded(repair(SWEPT)));
     }
 
     void work(long wallMs) {
@@ -155,7 +161,8 @@ final class Rebuild {
         } else if (!hasReleased) {
             neighbours.stream()
                     .filter(neighbour -> neighbour.is(Neighbour.Fact.IS_FELLOW))
-                    .forEach(fellow -> completion.order(repair, new Stamp(fellow.get(Neighbour.Fact.GIVEN), fellow.id)));
+                    .forEach(
+                            fellow -> completion.order(repair, new Stamp(fellow.get(Neighbour.Fact.GIVEN), fellow.id)));
             completion.hold(repair, false);
             hasReleased = true;
         } else {
@@ -165,7 +172,8 @@ final class Rebuild {
 
     private void sweep() {
         if (!hasPosted) {
-            neighbours.forEach(neighbour -> completion.post(neighbour.link, repair(SWEPT), Errands.sweep(neighbour.link.inventory())));
+            neighbours.forEach(neighbour ->
+                    completion.post(neighbour.link, repair(SWEPT), Errands.sweep(neighbour.link.inventory())));
             completion.hold(repair(SWEPT), false);
             hasPosted = true;
         } else if (!hasReleased) {
@@ -181,7 +189,8 @@ final class Rebuild {
             case SENDING ->
                 !hasPosted
                         ? !neighbour.link.isReady()
-                        : !neighbour.link.hasAcknowledged(self) || (neighbour.is(Neighbour.Fact.IS_FELLOW) && !neighbour.is(Neighbour.Fact.GIVEN));
+                        : !neighbour.link.hasAcknowledged(self)
+                                || (neighbour.is(Neighbour.Fact.IS_FELLOW) && !neighbour.is(Neighbour.Fact.GIVEN));
             case SWEEPING -> hasPosted && !hasReleased && !neighbour.link.hasAcknowledged(self);
         };
     }

@@ -1,13 +1,12 @@
 package org.crosswalk.recovery;
 
-import java.util.function.BooleanSupplier;
-import org.crosswalk.exchange.Row;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -15,24 +14,19 @@ import org.crosswalk.admission.Admission;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Escort;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;
-import org.crosswalk.plan.Ids;
 import org.crosswalk.recovery.Neighbour.Fact;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
-import org.jspecify.annotations.Nullable;
 
 /** Stands between the links and completion: it greets neighbours, wraps every frame, and runs recoveries, its own and theirs. */
 public final class Recovery {
     /** The parts of a peer that recovery works with. */
     public record Parts(
-            Exchange.Parts shared,
-            Exchange exchange,
-            Completion completion,
-            Log log,
-            Admission admission) {}
+            Exchange.Parts shared, Exchange exchange, Completion completion, Log log, Admission admission) {}
 
     /**
      * One opening of a peer's store.
@@ -163,8 +157,7 @@ public final class Recovery {
 
     /** Whether there is work that waits for no input. */
     public boolean isDue() {
-        return rebuild.isDue()
-                || neighbours.values().stream().anyMatch(supply::isDue);
+        return rebuild.isDue() || neighbours.values().stream().anyMatch(supply::isDue);
     }
 
     public boolean isIdle() {
@@ -289,7 +282,7 @@ public final class Recovery {
                             start.nonce(),
                             neighbour.seen(),
                             log.clock(),
- neighbour.link.inventorySeen(),
+                            neighbour.link.inventorySeen(),
                             progress)
                     .toBytes());
         }
@@ -302,9 +295,7 @@ public final class Recovery {
         }
         for (byte[] frame : session.frames) {
             long theirs = requireNonNull(session.heard).session();
-            send.accept(new Envelope(
-                            theirs, lineage.current().turn(), session.kept, session.deposits)
-                    .wrap(frame));
+            send.accept(new Envelope(theirs, lineage.current().turn(), session.kept, session.deposits).wrap(frame));
             session.deposits.clear();
             session.keptTold = session.kept;
         }

@@ -1,12 +1,9 @@
 package org.crosswalk.recovery;
 
 import java.util.Set;
-import org.crosswalk.exchange.Rows;
 import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;
 import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Ids;
-import org.crosswalk.recovery.Neighbour.Fact;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Chunks;
 import org.crosswalk.store.Decoder;

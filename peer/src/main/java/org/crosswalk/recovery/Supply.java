@@ -8,6 +8,7 @@ import org.crosswalk.completion.Completion;
 import org.crosswalk.exchange.RowWalk;
 import org.crosswalk.exchange.Stamp;
 import org.jspecify.annotations.Nullable;
+
 /** Serves a neighbour that has started over: first its deposits, and then all that the rules give it, as fast as it takes them. */
 final class Supply {
     /** A restart begins it again, which does no harm. */
@@ -59,10 +60,14 @@ final class Supply {
                 completion.post(neighbour.link, carrier, Errands.giveBack(deposits));
             }
         } else if (!walk.isDone() && !isGathering.getAsBoolean()) {
-            completion.spread(carrier, 1, parts.exchange().inventory().give(walk.next(), peer -> peer == neighbour.id, carrier));
+            completion.spread(
+                    carrier, 1, parts.exchange().inventory().give(walk.next(), peer -> peer == neighbour.id, carrier));
         } else {
             completion.spread(carrier, 1, parts.exchange().inventory().renamed(neighbour.id));
-            completion.post(neighbour.link, carrier, Errands.supplied(neighbour.get(Neighbour.Fact.LIFE), isGathering.getAsBoolean()));
+            completion.post(
+                    neighbour.link,
+                    carrier,
+                    Errands.supplied(neighbour.get(Neighbour.Fact.LIFE), isGathering.getAsBoolean()));
             neighbour.set(Neighbour.Fact.IS_OWED_SUPPLY, 0);
             jobs.remove(neighbour);
         }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.CancellationException;
 import org.crosswalk.process.NativeLibraries;
 import org.crosswalk.store.Store;
 import org.crosswalk.store.Store.Write;
