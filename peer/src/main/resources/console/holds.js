@@ -1,9 +1,15 @@
 // The transactions that this peer does not show yet, and what would lift each.
 import {get} from './api.js';
 import {button, grid, html, note, tag} from './dom.js';
-import {keyText, whyLink} from './values.js';
+import {rowLink, tableLink} from './values.js';
+import {holdReason, inPlainWords} from './wording.js';
 
 const PAGE_HOLDS = 50;
+
+/** A transaction that waits for a peer names no row if none of its rows has come yet. */
+const place = hold => Object.keys(hold.key).length
+  ? rowLink(hold)
+  : [html('a', {href: tableLink(hold.table)}, hold.table), html('small', {}, 'Its rows have not come yet.')];
 
 export function holdsView(_, refresh) {
   const cursors = [];
@@ -19,9 +25,9 @@ export function holdsView(_, refresh) {
     return [
       grid(['Transaction', 'Reason', 'Row', 'What is wrong', 'It lifts by itself when'], held.map(hold => [
         hold.transaction,
-        tag(hold.reason.replaceAll('_', ' '), 'held'),
-        html('a', {href: whyLink(hold.table, hold.key)}, `${hold.table}: ${keyText(hold.key)}`),
-        hold.message,
+        tag(holdReason(hold.reason), 'held'),
+        place(hold),
+        inPlainWords(hold.message),
         hold.lifts_when,
       ])),
       html('div', {class: 'bar', 'data-next': next},
@@ -30,5 +36,5 @@ export function holdsView(_, refresh) {
     ];
   }
 
-  return {head: html('h1', {}, 'Held transactions'), load};
+  return {head: html('h1', {}, 'Held transactions'), load, hasHeldRows: true};
 }

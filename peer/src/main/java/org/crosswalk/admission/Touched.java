@@ -2,6 +2,7 @@ package org.crosswalk.admission;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -21,7 +22,7 @@ final class Touched {
         this.batch = batch;
     }
 
-    void add(Map<Stamp, Set<RowId>> rows) {
+    void add(Map<Stamp, List<RowId>> rows) {
         rows.forEach((stamp, ids) -> {
             Encoder out = new Encoder();
             byte[] bytes = out.list(ids, id -> id.write(out)).toBytes();

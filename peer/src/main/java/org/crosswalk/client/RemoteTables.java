@@ -16,6 +16,7 @@ import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.value.Value;
 
 /**
  * A peer's tables, read and edited through its API in values instead of JSON.
@@ -66,6 +67,22 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
             out.writeEndObject();
         });
         return Answer.of(client.send("POST", "/v1/query", request).at("/results/0"));
+    }
+
+    /** Up to {@link #MAX_IDS} new ids for a generated column. */
+    public List<Value> reserveIds(Table table, int column, int count) throws IOException {
+        byte[] request = Json.bytes(out -> {
+            out.writeStartObject();
+            out.writeStringField("table", table.name());
+            out.writeStringField("column", table.columns().get(column).name());
+            out.writeNumberField("count", count);
+            out.writeEndObject();
+        });
+        return client.send("POST", "/v1/ids", request)
+                .path("ids")
+                .valueStream()
+                .map(Answer::value)
+                .toList();
     }
 
     /**

@@ -6,8 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.crosswalk.admission.Admission;
-import org.crosswalk.exchange.Advert;
-import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.value.Value;
@@ -41,16 +40,15 @@ public record Conflicts(
     }
 
     /** Nothing can have lost in a row without a marker and with one value for each cell, and most rows are such. */
-    private static boolean isPlain(Row row) {
+    static boolean isPlain(Row row) {
         Map<Integer, Value> values = new HashMap<>();
-        for (Advert advert : row.adverts()) {
-            Entry entry = advert.entry();
-            if (entry.isMarker()
-                    || !values.computeIfAbsent(entry.column(), _ -> entry.value())
-                            .equals(entry.value())) {
+        for (Derivation next : row.derivations()) {
+            Value value = next.fact().value();
+            if (next.parent() == null
+                    && !values.computeIfAbsent(next.fact().column(), _ -> value).equals(value)) {
                 return false;
             }
         }
-        return true;
+        return row.markers().isEmpty() && row.members().isEmpty();
     }
 }

@@ -3,6 +3,8 @@ package org.crosswalk.engine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Step;
@@ -47,12 +49,10 @@ final class Steps {
         return batch.counter(LAST);
     }
 
-    Step add(Showing showing) {
-        List<String> transactions = showing.transactions().stream()
-                .sorted()
-                .map(stamp -> stamp.name(catalogue))
-                .toList();
-        Step step = new Step(batch.count(LAST, 1), transactions, showing.changes());
+    Step add(SortedSet<Stamp> shown, List<Step.Change> changes) {
+        List<String> transactions =
+                shown.stream().map(stamp -> stamp.name(catalogue)).toList();
+        Step step = new Step(batch.count(LAST, 1), transactions, changes);
         Encoder out = new Encoder();
         out.list(transactions, out::text).list(step.changes(), change -> {
             List<Value> row = change.row();

@@ -1,6 +1,7 @@
 package org.crosswalk.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
 import org.crosswalk.credentials.Keyring;
@@ -24,12 +25,22 @@ record Router(List<Route> routes, Keyring keyring) {
         throw new IllegalArgumentException(old.path());
     }
 
+    /** What the request's token allows. */
+    static Access access(Keyring keyring, HttpHeaders headers) {
+        return keyring.access(tokenOf(headers));
+    }
+
+    /** Empty if the request has none. */
+    static String tokenOf(HttpHeaders headers) {
+        String header = headers.get(HttpHeaderNames.AUTHORIZATION, "");
+        return header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? header.substring(BEARER.length()).strip()
+                : "";
+    }
+
     Route admit(HttpRequest request, String path) {
         String method = request.method().name();
-        String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        Access access = header.regionMatches(true, 0, BEARER, 0, BEARER.length())
-                ? keyring.access(header.substring(BEARER.length()).strip())
-                : Access.NONE;
+        Access access = access(keyring, request.headers());
         Route found = null;
         for (Route route : routes) {
             if (found == null && route.matches(path) && route.methods().contains(method)) {
@@ -40,7 +51,12 @@ record Router(List<Route> routes, Keyring keyring) {
             return found;
         }
         if (access == Access.NONE) {
-            throw new ApiError(401, "unauthorized", "send this peer's token as 'Authorization: Bearer TOKEN'");
+            throw new ApiError(
+                    401,
+                    "unauthorized",
+                    keyring.isReplaced()
+                            ? "this peer's tokens have been replaced; copy its new folder under secrets/ to its machine"
+                            : "send this peer's token as 'Authorization: Bearer TOKEN'");
         }
         if (found != null) {
             throw new ApiError(403, "read_only", "this token may only read");

@@ -2,13 +2,11 @@ package org.crosswalk.rocks;
 
 import java.nio.ByteBuffer;
 import org.crosswalk.store.Store;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.DirectSlice;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.Snapshot;
 
 /**
  * An iterator that serves one scan after another, on the store as it was when the cursor was made. Its upper bound
@@ -16,15 +14,18 @@ import org.rocksdb.Snapshot;
  * that follow its range.
  */
 final class Cursor implements AutoCloseable {
+    /** The empty key before it is {@link PackedBatch#NUMBER_KEY}. */
+    private static final byte[] FIRST_KEY = {0};
+
     private final ByteBuffer boundBytes;
     private final DirectSlice bound;
     private final ReadOptions options;
     private final RocksIterator iterator;
 
-    Cursor(RocksDB db, int longestBound, @Nullable Snapshot snapshot) {
+    Cursor(RocksDB db, int longestBound) {
         boundBytes = ByteBuffer.allocateDirect(Math.max(256, longestBound));
         bound = new DirectSlice(boundBytes, 0);
-        options = new ReadOptions().setIterateUpperBound(bound).setSnapshot(snapshot);
+        options = new ReadOptions().setIterateUpperBound(bound);
         iterator = db.newIterator(options);
     }
 
@@ -40,7 +41,7 @@ final class Cursor implements AutoCloseable {
     void scan(byte[] from, byte[] to, Store.Visitor visitor) throws RocksDBException {
         boundBytes.put(0, to);
         bound.setLength(to.length);
-        for (iterator.seek(from); iterator.isValid(); iterator.next()) {
+        for (iterator.seek(from.length == 0 ? FIRST_KEY : from); iterator.isValid(); iterator.next()) {
             if (!visitor.visit(iterator.key(), iterator.value())) {
                 return;
             }

@@ -4,8 +4,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A power cut keeps a prefix of the writes, and at least those before the last sync. */
-public interface Store extends Contents {
-    /** A null value deletes the key. */
+public interface Store {
+    byte @Nullable [] get(byte[] key);
+
+    /** Visits the keys from {@code from} up to, but not including, {@code to}, in unsigned order. */
+    void scan(byte[] from, byte[] to, Visitor visitor);
+
+    /** The key is not empty. A null value deletes it. */
     @SuppressWarnings("ArrayRecordComponent")
     record Write(byte[] key, byte @Nullable [] value) {}
 
@@ -14,16 +19,9 @@ public interface Store extends Contents {
         boolean visit(byte[] key, byte[] value);
     }
 
-    /** The store as it once was, for one thread, which need not be the one that writes. */
-    interface Snapshot extends Contents {
-        void close();
-    }
-
-    Snapshot snapshot();
-
     /** Applies all the writes, in order, or none. Reads see them at once. */
     void write(List<Write> writes);
 
-    /** Makes all earlier writes durable. It may be called from another thread than the one that writes. */
+    /** Makes all earlier writes durable. */
     void sync();
 }
