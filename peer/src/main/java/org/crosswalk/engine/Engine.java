@@ -110,7 +110,7 @@ public final class Engine {
         try {
             Recovery.Reception reception = core.recovery.read(neighbour, frame);
             return events.add(() -> {
-                if (!reception.takeInto(core.recovery)) {
+                while (!reception.takeInto(core.recovery)) {
                     startOver();
                 }
             });
