@@ -2,6 +2,7 @@ package org.crosswalk.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -133,7 +134,7 @@ public final class Admission {
             Encoder out = spell.fact().source().write(new Encoder().value(spell.value()));
             Unit end = spell.end();
             (end == null ? Stamp.LAST : end.stamp()).write(spell.start().stamp().write(out));
-            digest += com.dynatrace.hash4j.hashing.Hashing.komihash5_0().hashBytesToLong(out.toBytes());
+            digest += Hashing.komihash5_0().hashBytesToLong(out.toBytes());
         }
         List<Value> shown = digest == 0 ? null : List.of(new Value.Int(digest));
         boolean isNew = !Objects.equals(shown, alias.row.shown());

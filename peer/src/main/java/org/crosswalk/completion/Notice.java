@@ -1,5 +1,6 @@
 package org.crosswalk.completion;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Decoder;
@@ -32,7 +33,7 @@ sealed interface Notice permits Claim, Notice.After {
         @Override
         public Encoder writeId(Encoder out) {
             return out.octet(AFTER)
-                    .fixed64(com.dynatrace.hash4j.hashing.Hashing.komihash5_0()
+                    .fixed64(Hashing.komihash5_0()
                             .hashBytesToLong(write(new Encoder()).toBytes()));
         }
 

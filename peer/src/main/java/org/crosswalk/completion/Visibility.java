@@ -281,7 +281,7 @@ public final class Visibility implements Opening.Shown {
         Stamp blocker = decision.blocker(next.stamp);
         Pending before = blocker == null ? null : find(blocker);
         if (next.state != Pending.State.LATE && (next.obstacle != null || blocker != null)) {
-            waiting.list(next, blocker, before);
+            waiting.list(next, blocker, before, cause(next, decision));
             next.state = Pending.State.WAITING;
             unsaved.add(next);
         }
@@ -298,6 +298,23 @@ public final class Visibility implements Opening.Shown {
                 ask.accept(page);
             }
         }
+    }
+
+    /** Why it waits, or the first in the line of those that it is after. */
+    private String cause(Pending next, Decision decision) {
+        Pending first = next;
+        // A blocker was decided before those that follow it, so the line has an end.
+        for (Stamp blocker = decision.blocker(first.stamp); first.obstacle == null && blocker != null; blocker = decision.blocker(first.stamp)) {
+            Pending before = find(blocker);
+            if (before == null || (before.obstacle == null && decision.blocker(blocker) == null && before.cause.isEmpty())) {
+                return waiting.incomplete(blocker);
+            }
+            first = before;
+            if (before.stamp.isBefore(next.stamp) && !before.cause.isEmpty()) {
+                break;
+            }
+        }
+        return first.obstacle == null ? first.cause : waiting.stuck(first.obstacle);
     }
 
     private void remove(Pending done) {

@@ -32,16 +32,20 @@ record Waiting(Exchange.Parts parts, Holds holds) {
         });
     }
 
+    String stuck(Relevance.Obstacle obstacle) {
+        Catalogue catalogue = parts.catalogue();
+        return "a part of it is stuck between %s and %s"
+                .formatted(catalogue.peer(obstacle.claim().sender), catalogue.peer(obstacle.claim().addressee));
+    }
+
+    String incomplete(Stamp blocker) {
+        return parts.catalogue().peer(blocker.origin()) + " has not completed it";
+    }
+
     /** It is stuck, or else after the blocker, which may be pending too. */
-    void list(Pending next, @Nullable Stamp blocker, @Nullable Pending before) {
+    void list(Pending next, @Nullable Stamp blocker, @Nullable Pending before, String cause) {
         Catalogue catalogue = parts.catalogue();
         Relevance.Obstacle obstacle = next.obstacle;
-        String cause = obstacle != null
-                ? "a part of it is stuck between %s and %s"
-                        .formatted(catalogue.peer(obstacle.claim().sender), catalogue.peer(obstacle.claim().addressee))
-                : before != null && !before.cause.isEmpty()
-                        ? before.cause
-                        : catalogue.peer(requireNonNull(blocker).origin()) + " has not completed it";
         if (cause.equals(next.cause)) {
             return;
         }

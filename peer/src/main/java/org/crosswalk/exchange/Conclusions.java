@@ -209,7 +209,10 @@ final class Conclusions {
         Rule rule = head.rule;
         boolean restates = (cell.flags & Fact.RESTATED) != 0 && !carrier.is(Fact.PATCH);
         Stamp source = restates ? carrier.reference() : carrier.source();
-        if (context.policy().distrusts(table, source) || !isWanted(spelt)) {
+        boolean returnsErasure = carrier.is(Fact.ERASURE)
+                && source.origin() == program.target
+                && program.target != context.policy().self();
+        if (returnsErasure || context.policy().distrusts(table, source) || !isWanted(spelt)) {
             return null;
         }
         int depth = 0;

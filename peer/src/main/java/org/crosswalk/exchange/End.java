@@ -68,6 +68,17 @@ public final class End {
         return token == other.token && other.version != 0 && version > other.version;
     }
 
+    /** Whether every reader who sees this cut sees one of those that is no later, as when one marker cuts two derivations. */
+    boolean isMatchedAmong(List<End> others, Marks marks) {
+        for (int i = 0; i < others.size(); i++) {
+            End other = others.get(i);
+            if (version == 0 && other.version == 0 && !time.isBefore(other.time) && marks.areAmong(other.needs, needs)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** The earliest of these ends that had come by then and was not revised, or null. */
     static @Nullable End deciding(List<End> ends, long addedBy) {
         End first = null;

@@ -135,6 +135,7 @@ public final class Exchange {
     /** Takes in a neighbour's items. They may have come before, and in any order. */
     public Result receive(Stamp carrier, int sender, int inventory, List<Delivery> deliveries) {
         Work work = begin(carrier, carrier.isRepair() || isMuted);
+        work.isExhaustive = isMuted;
         work.isReturn = parts.policy().isOwn(carrier);
         for (Delivery delivery : deliveries) {
             for (Derivation next : delivery.derivations) {

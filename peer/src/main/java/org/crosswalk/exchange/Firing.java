@@ -195,7 +195,8 @@ final class Firing implements Matcher.Sink {
                     || (read.slot() >= 0 && !program.bind(slots, read.slot(), premise.derivation.value))) {
                 continue;
             }
-            Shadow shadow = k == 0 ? Shadow.NONE : shadow(candidates, k, read, isCarrier, mode, count);
+            boolean isExempt = k == 0 || (run.work().isExhaustive && !premise.derivation.is(Derivation.COPY));
+            Shadow shadow = isExempt ? Shadow.NONE : shadow(candidates, k, read, isCarrier, mode, count);
             if (shadow != Shadow.STRONG && premise.derivation.is(Derivation.IDLE)) {
                 premise.derivation.state &= ~Derivation.IDLE;
                 store.touch(premise.row);
@@ -242,7 +243,8 @@ final class Firing implements Matcher.Sink {
         Shadow deepest = Shadow.NONE;
         for (int j = 0; j < k && deepest != Shadow.STRONG; j++) {
             Premise other = candidates.get(j);
-            if (meets(other, read, isCarrier, mode) && givesSame(other, premise, read, isCarrier)) {
+            if (meets(other, read, isCarrier, mode) && givesSame(other, premise, read, isCarrier)
+ && !other.restsOn(premise.derivation.token)) {
                 Shadow shadow = shadow(other, premise, born, needs, count);
                 deepest = shadow.compareTo(deepest) > 0 ? shadow : deepest;
             }
@@ -265,7 +267,7 @@ final class Firing implements Matcher.Sink {
             if (isShared(end, count)) {
                 continue;
             }
-            if (premise.restsOn(end.token)) {
+            if (premise.restsOn(end.token) || end.isMatchedAmong(premise.ends, marks)) {
                 shadow = Shadow.WEAK;
             } else if (end.addedAt <= run.since() && marks.areStable(end.needs)) {
                 return Shadow.NONE;

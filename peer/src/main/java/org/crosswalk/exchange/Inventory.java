@@ -26,6 +26,7 @@ public final class Inventory {
     /** Makes all that these rows give the chosen peers, with their whole history. */
     public Exchange.Result give(List<Row> rows, IntPredicate isChosen, Stamp carrier) {
         Work work = exchange.begin(carrier, true);
+        work.isExhaustive = true;
         Firing.Run run = new Firing.Run(work, -1, false);
         Triggers triggers = exchange.triggers(isChosen);
         for (Row row : rows) {

@@ -198,6 +198,9 @@ final class Picker {
             if (next.restsOn(old.token)) {
                 return false;
             }
+            if (work.isExhaustive && !next.is(Derivation.LOCAL | Derivation.COPY)) {
+                continue;
+            }
             List<End> ends = row.endsOf(old);
             picks += ends.isEmpty() ? 1 : 0;
             if (!next.born.isBefore(old.born) && !End.death(ends).isBefore(death) && !old.restsOn(next.token)) {
@@ -221,7 +224,7 @@ final class Picker {
         Stamp[] all = work.marks.union(certain, old.needs);
         boolean endsApart = false;
         for (End end : oldEnds) {
-            if (!next.restsOn(end.token)) {
+            if (!next.restsOn(end.token) && !end.isMatchedAmong(nextEnds, work.marks)) {
                 endsApart = true;
                 all = work.marks.union(all, end.needs);
             }

@@ -29,6 +29,9 @@ final class Work {
     /** Whether it is for an own transaction that a neighbour has sent back. */
     boolean isReturn;
 
+    /** Whether it leaves out no derivation for another, since it has to make again whichever were sent before. */
+    boolean isExhaustive;
+
     final Mail mail = new Mail();
     final List<Change> changes = new ArrayList<>();
     final Queue<Change> unsettled = new ArrayDeque<>();

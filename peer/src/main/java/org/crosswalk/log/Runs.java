@@ -1,5 +1,6 @@
 package org.crosswalk.log;
 
+import java.util.HashSet;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
@@ -37,6 +38,9 @@ public final class Runs {
     private final Supplier<Map<CellFlows.Cell, Set<Integer>>> gatherings;
     private final Map<Group, Run> stated = new LinkedHashMap<>();
 
+    /** The groups for which this transaction states several values. None of those runs goes on, so a later one settles it. */
+    private final Set<Group> contradicted = new HashSet<>();
+
     public Runs(Batch batch, Admission admission, Supplier<CellFlows> flows, String self) {
         this.batch = batch;
         this.admission = admission;
@@ -46,6 +50,7 @@ public final class Runs {
 
     void begin() {
         stated.clear();
+        contradicted.clear();
     }
 
     /** Since when the value that a transaction writes in a cell of this row has been said. */
@@ -57,6 +62,9 @@ public final class Runs {
         Group group = new Group(table.id(), column, Relation.project(values, List.copyOf(columns)));
         Value value = column == Relation.EXISTS ? Entry.TRUE : values.get(column);
         Run run = stated.get(group);
+        if (run != null && !run.value().equals(value)) {
+            contradicted.add(group);
+        }
         run = run == null ? standing(group) : run;
         run = run == null || overrides || !run.value().equals(value)
                 ? new Run(value, transaction, row, row)
@@ -69,6 +77,7 @@ public final class Runs {
     void keep() {
         stated.forEach((group, run) -> batch.put(
                 key(group), run.last().write(run.first().write(run.since().write(new Encoder().value(run.value()))))));
+        contradicted.forEach(group -> batch.delete(key(group)));
     }
 
     private @Nullable Run standing(Group group) {
