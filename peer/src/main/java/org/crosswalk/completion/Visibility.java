@@ -304,9 +304,12 @@ public final class Visibility implements Opening.Shown {
     private String cause(Pending next, Decision decision) {
         Pending first = next;
         // A blocker was decided before those that follow it, so the line has an end.
-        for (Stamp blocker = decision.blocker(first.stamp); first.obstacle == null && blocker != null; blocker = decision.blocker(first.stamp)) {
+        for (Stamp blocker = decision.blocker(first.stamp);
+                first.obstacle == null && blocker != null;
+                blocker = decision.blocker(first.stamp)) {
             Pending before = find(blocker);
-            if (before == null || (before.obstacle == null && decision.blocker(blocker) == null && before.cause.isEmpty())) {
+            if (before == null
+                    || (before.obstacle == null && decision.blocker(blocker) == null && before.cause.isEmpty())) {
                 return waiting.incomplete(blocker);
             }
             first = before;

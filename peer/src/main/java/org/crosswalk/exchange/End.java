@@ -72,7 +72,10 @@ public final class End {
     boolean isMatchedAmong(List<End> others, Marks marks) {
         for (int i = 0; i < others.size(); i++) {
             End other = others.get(i);
-            if (version == 0 && other.version == 0 && !time.isBefore(other.time) && marks.areAmong(other.needs, needs)) {
+            if (version == 0
+                    && other.version == 0
+                    && !time.isBefore(other.time)
+                    && marks.areAmong(other.needs, needs)) {
                 return true;
             }
         }

@@ -243,8 +243,9 @@ final class Firing implements Matcher.Sink {
         Shadow deepest = Shadow.NONE;
         for (int j = 0; j < k && deepest != Shadow.STRONG; j++) {
             Premise other = candidates.get(j);
-            if (meets(other, read, isCarrier, mode) && givesSame(other, premise, read, isCarrier)
- && !other.restsOn(premise.derivation.token)) {
+            if (meets(other, read, isCarrier, mode)
+                    && givesSame(other, premise, read, isCarrier)
+                    && !other.restsOn(premise.derivation.token)) {
                 Shadow shadow = shadow(other, premise, born, needs, count);
                 deepest = shadow.compareTo(deepest) > 0 ? shadow : deepest;
             }

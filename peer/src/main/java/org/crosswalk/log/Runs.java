@@ -1,8 +1,8 @@
 package org.crosswalk.log;
 
-import java.util.HashSet;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
