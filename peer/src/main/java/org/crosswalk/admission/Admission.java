@@ -114,6 +114,11 @@ public final class Admission {
         return explain(shown(row), witness);
     }
 
+    /** Where a row shows, once the placeholders in its key are replaced by what they stand for. */
+    public RowId resolve(RowId row) {
+        return new Histories(court).resolve(row, holds::has);
+    }
+
     /** The rows whose history names a transaction. */
     public List<RowId> rowsOf(Stamp transaction) {
         return List.copyOf(court.touched().from(transaction, false).getOrDefault(transaction, Set.of()));

@@ -95,7 +95,7 @@ public final class Inquiry {
                 .filter(found -> !found.isEmpty())
                 .limit(1)
                 .flatMap(List::stream)
-                .map(row -> core.admission.explain(row, witness))
+                .map(row -> core.admission.explain(core.admission.resolve(row), witness))
                 .toList();
     }
 }

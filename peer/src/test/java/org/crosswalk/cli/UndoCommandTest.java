@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import org.crosswalk.client.PeerClient;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,19 @@ class UndoCommandTest extends WithConsortium {
     }
 
     @Test
+    void aKeyThatWasFilledInIsAPlaceholderAgain() {
+        List<String> before = registry.rows("south", "SELECT course, mark FROM exam");
+        String fill = registry.commit("south", "UPDATE course SET id = 501");
+        assertThat(registry.rows("south", "SELECT course, mark FROM exam")).containsExactly("501,70");
+
+        registry.ok("undo", fill);
+        registry.ok("wait");
+
+        assertThat(registry.rows("south", "SELECT course, mark FROM exam")).isEqualTo(before);
+        assertThat(registry.rows("west", "SELECT * FROM result")).containsExactly("1,LAW1,B");
+    }
+
+    @Test
     void whatCannotBeUndoneIsRefusedWithTheCause() throws IOException {
         assertThat(registry.failure("undo", "north:5")).contains("north has committed no transaction north:5");
         assertThat(registry.failure("undo", grade, "exam")).contains("name one row of exam");
@@ -59,8 +73,6 @@ class UndoCommandTest extends WithConsortium {
         assertThatThrownBy(() -> south.commit(("{\"edits\": [" + edit + "," + edit + "]}").getBytes(UTF_8)))
                 .hasMessageContaining("the only edit");
 
-        String binding = registry.commit("south", "UPDATE course SET id = 501");
-        assertThat(registry.failure("undo", binding)).contains("change that key instead");
         String struck = registry.commit("laptop", "DELETE FROM grade");
         assertThat(registry.failure("undo", struck)).contains("north accepts the deletes of laptop");
     }
