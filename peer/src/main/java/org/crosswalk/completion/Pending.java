@@ -59,9 +59,10 @@ final class Pending {
     long sealedAtMs = Long.MAX_VALUE;
 
     /** Its rows, or null if they are on disk alone. */
-    private @Nullable List<RowId> rows = new ArrayList<>();
+    private @Nullable Set<RowId> rows = new LinkedHashSet<>();
 
-    private int saved;
+    private final List<RowId> unsaved = new ArrayList<>();
+
     private int records;
     private boolean isDirty;
 
@@ -80,35 +81,41 @@ final class Pending {
 
     /** Returns whether it had nothing to save before. */
     boolean add(Collection<RowId> more, Collection<Stamp> needed, Batch batch) {
-        rows = rows(batch);
-        rows.addAll(more);
-        earlier.addAll(needed);
+        Set<RowId> all = rows(batch);
+        rows = all;
+        for (RowId row : more) {
+            if (all.add(row)) {
+                unsaved.add(row);
+            }
+        }
+        if (earlier.addAll(needed) && unsaved.isEmpty()) {
+            unsaved.add(more.iterator().next());
+        }
         isJudged = false;
         boolean wasClean = !isDirty;
         isDirty = true;
         return wasClean;
     }
 
-    List<RowId> rows(Batch batch) {
+    Set<RowId> rows(Batch batch) {
         if (rows != null) {
             return rows;
         }
-        List<RowId> all = new ArrayList<>();
+        Set<RowId> all = new LinkedHashSet<>();
         for (int record = 0; record < records; record++) {
             Decoder in = new Decoder(requireNonNull(batch.get(key(record))));
             in.list(() -> Stamp.read(in));
             all.addAll(in.list(() -> RowId.read(in)));
         }
-        saved = all.size();
         return all;
     }
 
     void save(Batch batch) {
-        if (isDirty && rows != null) {
+        if (isDirty && !unsaved.isEmpty()) {
             Encoder out = new Encoder();
-            out.list(earlier, stamp -> stamp.write(out)).list(rows.subList(saved, rows.size()), row -> row.write(out));
+            out.list(earlier, stamp -> stamp.write(out)).list(unsaved, row -> row.write(out));
             batch.put(key(records++), out);
-            saved = rows.size();
+            unsaved.clear();
         }
         isDirty = false;
         rows = state == State.WAITING ? null : rows;

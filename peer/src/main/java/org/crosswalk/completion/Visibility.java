@@ -151,12 +151,12 @@ public final class Visibility implements Opening.Shown {
     }
 
     /** Returns the transactions whose turn has come, with their rows. They are to show in one step. */
-    public Map<Stamp, List<RowId>> decide(long nowMs) {
+    public Map<Stamp, Set<RowId>> decide(long nowMs) {
         hasNews = false;
         wakeAtMs = Long.MAX_VALUE;
         NavigableMap<Stamp, Pending> members = members(nowMs);
         Decision decision = new Decision(members, new Outside(), nowMs);
-        Map<Stamp, List<RowId>> shown = new LinkedHashMap<>();
+        Map<Stamp, Set<RowId>> shown = new LinkedHashMap<>();
         Map<Integer, Long> keptBack = new HashMap<>();
         for (Pending next : members.values()) {
             Decision.Outcome outcome = decision.of(next.stamp);
