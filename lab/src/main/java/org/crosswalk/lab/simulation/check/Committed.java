@@ -13,6 +13,7 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
+import org.crosswalk.plan.Ids;
 
 /** The transactions in all logs, as of each peer's last turn. They are known while their origin is down, or has lost them. */
 final class Committed {
@@ -38,10 +39,11 @@ final class Committed {
         return known.values().stream().map(Known::transaction).toList();
     }
 
-    /** Whether it may be gone for good with a disk, and so have reached nobody. */
-    boolean isDoubtful(Transaction transaction) {
+    /** Whether it may be gone for good with a disk; or, for its origin, whether that is an old copy which lacks it. */
+    boolean isDoubtful(Transaction transaction, String peer) {
         return missing.contains(transaction.stamp())
-                && attemptOf(transaction).map(Attempt::mayBeLost).orElse(true);
+                && (transaction.stamp().origin() == Ids.of(peer)
+                        || attemptOf(transaction).map(Attempt::mayBeLost).orElse(true));
     }
 
     /** To be called after each turn of the peer. */

@@ -109,7 +109,7 @@ final class Lookout implements Checker {
         List<Transaction> pending = new ArrayList<>();
         for (Transaction transaction : committed.all()) {
             boolean shows = host.engine().shows(transaction.stamp());
-            if (!committed.isDoubtful(transaction)) {
+            if (!committed.isDoubtful(transaction, host.name())) {
                 (shows ? shown : pending).add(transaction);
             } else if (shows) {
                 doubtful.add(transaction);
