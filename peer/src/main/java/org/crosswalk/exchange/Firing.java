@@ -245,7 +245,8 @@ final class Firing implements Matcher.Sink {
             Premise other = candidates.get(j);
             if (meets(other, read, isCarrier, mode)
                     && givesSame(other, premise, read, isCarrier)
-                    && !other.restsOn(premise.derivation.token)) {
+                    && (other.derivation.token == premise.derivation.token
+                            || !other.restsOn(premise.derivation.token))) {
                 Shadow shadow = shadow(other, premise, born, needs, count);
                 deepest = shadow.compareTo(deepest) > 0 ? shadow : deepest;
             }

@@ -95,6 +95,7 @@ public final class Verdicts {
                     dirty.merge(new Cell(row.id, ERASURES), since, Stamp::min);
                 } else if (column == Relation.EXISTS
                         && other.parent == null
+                        && other.fact.column() != Relation.EXISTS
                         && !other.fact.is(Fact.ERASURE)
                         && other.fact.is(Fact.PATCH | Fact.STOPGAP)) {
                     note(row, other.fact.column(), since);
