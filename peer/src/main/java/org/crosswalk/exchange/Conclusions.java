@@ -74,7 +74,7 @@ final class Conclusions {
             isPlaced |= chosen[i].derivation.spelt != null;
             isDue |= chosen[i].isFresh || chosen[i].hasFreshEnd;
         }
-        if (!isDue || !holds(chosen, reads, count, slots, isPlaced)) {
+        if (!isDue || (head.rule.target() == null && isOfferedAtHome(chosen, count)) || !holds(chosen, reads, count, slots, isPlaced)) {
             return;
         }
         Value[] spelt = isPlaced ? spell(cell, carrier, chosen, reads, count) : slots;
@@ -89,7 +89,7 @@ final class Conclusions {
             Value name = evaluate(head.rule.key().getFirst(), slots);
             Bindings.Pair pair = fact.is(Fact.FAILED | Fact.ERASURE) ? null : Bindings.unify(id, name);
             if (pair != null) {
-                bind(pair, fact.source(), null, due(combination, chosen, count, isFreed, isShadowed, about), 0, run);
+                bind(pair, fact.source(), null, due(combination, chosen, count, isFreed, isShadowed, about), run);
             }
             return;
         }
@@ -118,6 +118,17 @@ final class Conclusions {
         if (due != Combination.Due.NOTHING && isPlaced) {
             pairNames(cell, fact.source(), carrier, spelt, slots, due, run);
         }
+    }
+
+    /** An offer takes its id as spelt, so it gains nothing by reading the facts of one row in another that they are placed in. */
+    private static boolean isOfferedAtHome(Premise[] chosen, int count) {
+        RowId home = chosen[0].spelt();
+        for (int i = 0; i < count; i++) {
+            if (!chosen[i].spelt().equals(home) || home.key().contains(chosen[i].fact().value())) {
+                return false;
+            }
+        }
+        return !home.equals(chosen[0].row.id);
     }
 
     private static Combination.Due due(
@@ -421,7 +432,7 @@ final class Conclusions {
             Term term = terms.get(i);
             Bindings.Pair pair = term.converts() ? Bindings.unify(evaluate(term, spelt), evaluate(term, slots)) : null;
             if (pair != null) {
-                bind(pair, source, carrier.derivation, due, (long) i << Integer.SIZE | (cell.rule.column() + 1), run);
+                bind(pair, source, carrier.derivation, due, run);
             }
         }
     }
@@ -432,7 +443,6 @@ final class Conclusions {
             Stamp source,
             @Nullable Derivation carrier,
             Combination.Due due,
-            long step,
             Firing.Run run) {
         if (due == Combination.Due.NOTHING) {
             return;
@@ -443,10 +453,14 @@ final class Conclusions {
                 .mail
                 .to(program.target, carrier == null ? alias : holder(alias, Tokens.writeOf(carrier.root())));
         if (due == Combination.Due.EVERYTHING) {
-            Derivation next = run.combination().conclude(Fact.binding(pair.low(), source), Tokens.mix(head.hash, step));
+            // The heads and cells of a firing mostly give the same pairs, and then the same derivation.
+            long step = Tokens.mix(Tokens.mix(Tokens.mix(program.mapping, alias.fingerprint()), RowId.alias(pair.low()).fingerprint()), source);
+            Derivation next = run.combination().conclude(Fact.binding(pair.low(), source), step);
             next.parent = parent;
             next.route = carrier == null ? next.route : route(carrier.route);
-            delivery.derivations.add(next);
+            if (delivery.derivations.stream().noneMatch(other -> other.token == next.token)) {
+                delivery.derivations.add(next);
+            }
         }
         run.combination().sendEnds(due, delivery, parent);
     }

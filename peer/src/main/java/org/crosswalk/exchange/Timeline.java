@@ -62,9 +62,9 @@ final class Timeline {
         return life.fact().saysSame(own.fact()) && life.spelt().equals(own.spelt());
     }
 
-    /** A converted value waits a phase, which makes a worse copy of a value unobservable. */
+    /** A converted value waits a phase, which makes a worse copy of it unobservable. So does a binding to a name, or names could nest for ever. */
     boolean waits() {
-        return own.fact().conversions() > 0 || own.fact().is(Fact.STOPGAP);
+        return own.fact().conversions() > 0 || own.fact().is(Fact.STOPGAP) || (!own.row().isOfTable() && !own.value().isReal());
     }
 
     /** Whether another life could be an obstacle for some reader. */
@@ -108,7 +108,7 @@ final class Timeline {
             stops = time.stamp().equals(transaction) ? stops : 0;
             passes = (wasThere && found.equals(obstacle)) || time.phase() > Verdicts.MAX_PHASE
                     ? passed
-                    : found == Obstacle.NONE || (passed && stops >= MAX_STOPS);
+                    : found == Obstacle.NONE || (passed && (stops >= MAX_STOPS || isSameThing(found)));
             stops += passed && !passes ? 1 : 0;
             obstacle = found;
             transaction = time.stamp();
@@ -118,6 +118,11 @@ final class Timeline {
             }
         }
         return moments;
+    }
+
+    /** Two placeholders that one is bound to are bound to each other, so neither takes back what came of the other. */
+    private boolean isSameThing(Object obstacle) {
+        return !own.row().isOfTable() && obstacle instanceof Winner winner && !winner.value().isReal();
     }
 
     private static List<Life> at(List<Life> lives, Time time) {

@@ -128,7 +128,10 @@ final class Firing {
         boolean isEcho = (fact.column() == Relation.EXISTS || fact.is(Fact.STOPGAP))
                 && depth > 0
                 && rule.echoes().contains(origin);
-        return isEcho
+        boolean returnsErasure = fact.is(Fact.ERASURE)
+                && Ids.of(target.peer()) == origin
+                && !rule.body().atoms().getFirst().relation().peer().equals(target.peer());
+        return isEcho || returnsErasure
                 || depth > Rule.MAX_DEPTH
                 || fact.conversions() > Fact.MAX_CONVERSIONS
                 || catalogue
