@@ -25,14 +25,12 @@ final class Cuts {
             row.markers = row.markers.contains(marker) ? row.markers : Row.plus(row.markers, marker);
         }
         work.arrived(row);
-        boolean isGathered = false;
         for (Derivation next : List.copyOf(row.derivations)) {
             if (next.isAtHome() && concerns(markers, next)) {
-                isGathered |= next.is(Derivation.COPY);
                 apply(row, row, next, work);
             }
         }
-        if (isGathered) {
+        if (row.isGathered) {
             index.findHolders(row.id, 0, id -> {
                 Row holder = rows.get(id);
                 rows.thaw(holder, markers.stream().anyMatch(Marker::isUndo) ? Stamp.FIRST : work.carrier);

@@ -70,9 +70,9 @@ final class Picker {
                 pick(row, next, isLate, work);
             }
         }
-        for (Derivation copy : shortened) {
-            if (copy.is(Derivation.COPY)) {
-                replace(row, copy, work);
+        for (Derivation ended : shortened) {
+            if (row.isGathered && ended.isAtHome()) {
+                replace(row, ended, work);
             }
         }
     }
@@ -148,6 +148,10 @@ final class Picker {
         if (parent != null) {
             work.stir(row, Change.HELD, since);
             Row gathered = rows.get(parent);
+            if (!gathered.isGathered) {
+                gathered.isGathered = true;
+                rows.touch(gathered);
+            }
             List<End> ends = row.endsOf(pick);
             rows.thaw(gathered, since);
             // What only dies sooner is covered as it was.
@@ -235,7 +239,7 @@ final class Picker {
         return all.length == certain.length ? Marks.NO_NEEDS : Arrays.copyOfRange(all, certain.length, all.length);
     }
 
-    /** Looks among the children for what a copy has covered until its end. */
+    /** Looks among the children for what a derivation has covered until its end. */
     private void replace(Row row, Derivation ended, Work work) {
         End end = End.deciding(row.endsOf(ended), Long.MAX_VALUE);
         if (end == null || isReplaced(row, ended, end.time, work)) {

@@ -30,6 +30,7 @@ public final class Reader {
         Row row = new Row(id);
         int parts = in.octet();
         row.shown = (parts & 1) != 0 ? in.values() : null;
+        row.isGathered = (parts & 4) != 0;
         row.ends = items(row.derivations);
         if ((parts & 2) != 0) {
             row.passes = in.list(this::pass);

@@ -31,6 +31,9 @@ public final class Row {
 
     Archive.Top archived = Archive.Top.EMPTY;
 
+    /** Whether other rows hold derivations of it. */
+    boolean isGathered;
+
     private long fingerprint;
     boolean isStored;
     boolean isDirty;

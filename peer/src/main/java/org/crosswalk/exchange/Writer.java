@@ -53,7 +53,7 @@ public final class Writer {
                                 + row.places.size()
                                 + row.members.size()
                         > 0;
-        out.octet((shown != null ? 1 : 0) | (hasMore ? 2 : 0));
+        out.octet((shown != null ? 1 : 0) | (hasMore ? 2 : 0) | (row.isGathered ? 4 : 0));
         if (shown != null) {
             out.values(shown);
         }

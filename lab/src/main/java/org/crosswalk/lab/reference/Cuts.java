@@ -37,6 +37,8 @@ final class Cuts {
     /** For each row whose own existence was erased, the stamp before which all its own facts are cut. */
     private final Map<RowId, Stamp> erasedRows = new HashMap<>();
 
+    private final Set<Statement> logged = new HashSet<>();
+
     Cuts(Site site) {
         this.site = site;
     }
@@ -44,9 +46,14 @@ final class Cuts {
     Cuts(Cuts earlier) {
         site = earlier.site;
         markers.putAll(earlier.markers);
+        logged.addAll(earlier.logged);
         accepted.putAll(earlier.accepted);
         existences.addAll(earlier.existences);
         erasedRows.putAll(earlier.erasedRows);
+    }
+
+    void log(Statement own) {
+        logged.add(own);
     }
 
     void log(Stamp transaction, RowId row, Entry marker) {
@@ -62,7 +69,7 @@ final class Cuts {
         boolean cutsMore = false;
         for (Statement statement : facts.statements()) {
             Fact fact = statement.fact();
-            if (statement.isExistence() && site.isOwn(fact.source())) {
+            if (statement.isExistence() && logged.contains(statement)) {
                 existences.add(Aim.at(statement));
             } else if (isAcceptable(statement)) {
                 for (Placement placement : facts.of(statement)) {
@@ -112,7 +119,7 @@ final class Cuts {
     private boolean isErased(Statement statement) {
         Fact fact = statement.fact();
         return !accepted.isEmpty()
-                && site.isOwn(fact.source())
+                && logged.contains(statement)
                 && !fact.is(Fact.ERASURE)
                 && !(fact.value() instanceof Value.Null)
                 && (accepted.containsKey(Aim.at(statement))

@@ -56,6 +56,8 @@ final class Lookout implements Checker {
     private final Committed committed;
     private final Map<String, Watch> watches = new HashMap<>();
 
+    private final Stragglers stragglers = new Stragglers();
+
     Lookout(Scene scene, List<Checker> checkers) {
         this.scene = scene;
         this.checkers = checkers;
@@ -67,6 +69,7 @@ final class Lookout implements Checker {
         Host host = scene.cluster().host(peer);
         Status status = engine.status();
         committed.read(host, status.activity());
+        stragglers.watch(scene.network(), status, scene.cluster().nowMs());
         if (status.state().equals("recovering")) {
             watches.remove(peer);
             return;
@@ -77,7 +80,7 @@ final class Lookout implements Checker {
             watches.put(peer, watch);
         }
         watch.follow(engine);
-        boolean isExact = engine.isExact();
+        boolean isExact = engine.isExact() && !stragglers.hasAny();
         if (!steps.isEmpty() || (isExact && !watch.wasExact)) {
             Sight sight = look(host, watch.latest, isExact);
             watch.latest = sight.shown().stream().map(Transaction::stamp).collect(Collectors.toSet());
@@ -101,6 +104,7 @@ final class Lookout implements Checker {
     @Override
     public void settled(long workMs) {
         committed.forgetLost();
+ stragglers.forget();
     }
 
     private Sight look(Host host, Set<Stamp> shownBefore, boolean isExact) {
