@@ -74,7 +74,9 @@ final class Conclusions {
             isPlaced |= chosen[i].derivation.spelt != null;
             isDue |= chosen[i].isFresh || chosen[i].hasFreshEnd;
         }
-        if (!isDue || (head.rule.target() == null && isOfferedAtHome(chosen, count)) || !holds(chosen, reads, count, slots, isPlaced)) {
+        if (!isDue
+                || (head.rule.target() == null && isOfferedAtHome(chosen, count))
+                || !holds(chosen, reads, count, slots, isPlaced)) {
             return;
         }
         Value[] spelt = isPlaced ? spell(cell, carrier, chosen, reads, count) : slots;
@@ -124,7 +126,8 @@ final class Conclusions {
     private static boolean isOfferedAtHome(Premise[] chosen, int count) {
         RowId home = chosen[0].spelt();
         for (int i = 0; i < count; i++) {
-            if (!chosen[i].spelt().equals(home) || home.key().contains(chosen[i].fact().value())) {
+            if (!chosen[i].spelt().equals(home)
+                    || home.key().contains(chosen[i].fact().value())) {
                 return false;
             }
         }
@@ -439,11 +442,7 @@ final class Conclusions {
 
     /** With a carrier, it is one of many matches that may give the binding. */
     private void bind(
-            Bindings.Pair pair,
-            Stamp source,
-            @Nullable Derivation carrier,
-            Combination.Due due,
-            Firing.Run run) {
+            Bindings.Pair pair, Stamp source, @Nullable Derivation carrier, Combination.Due due, Firing.Run run) {
         if (due == Combination.Due.NOTHING) {
             return;
         }
@@ -454,7 +453,11 @@ final class Conclusions {
                 .to(program.target, carrier == null ? alias : holder(alias, Tokens.writeOf(carrier.root())));
         if (due == Combination.Due.EVERYTHING) {
             // The heads and cells of a firing mostly give the same pairs, and then the same derivation.
-            long step = Tokens.mix(Tokens.mix(Tokens.mix(program.mapping, alias.fingerprint()), RowId.alias(pair.low()).fingerprint()), source);
+            long step = Tokens.mix(
+                    Tokens.mix(
+                            Tokens.mix(program.mapping, alias.fingerprint()),
+                            RowId.alias(pair.low()).fingerprint()),
+                    source);
             Derivation next = run.combination().conclude(Fact.binding(pair.low(), source), step);
             next.parent = parent;
             next.route = carrier == null ? next.route : route(carrier.route);

@@ -64,7 +64,9 @@ final class Timeline {
 
     /** A converted value waits a phase, which makes a worse copy of it unobservable. So does a binding to a name, or names could nest for ever. */
     boolean waits() {
-        return own.fact().conversions() > 0 || own.fact().is(Fact.STOPGAP) || (!own.row().isOfTable() && !own.value().isReal());
+        return own.fact().conversions() > 0
+                || own.fact().is(Fact.STOPGAP)
+                || (!own.row().isOfTable() && !own.value().isReal());
     }
 
     /** Whether another life could be an obstacle for some reader. */
@@ -122,7 +124,9 @@ final class Timeline {
 
     /** Two placeholders that one is bound to are bound to each other, so neither takes back what came of the other. */
     private boolean isSameThing(Object obstacle) {
-        return !own.row().isOfTable() && obstacle instanceof Winner winner && !winner.value().isReal();
+        return !own.row().isOfTable()
+                && obstacle instanceof Winner winner
+                && !winner.value().isReal();
     }
 
     private static List<Life> at(List<Life> lives, Time time) {

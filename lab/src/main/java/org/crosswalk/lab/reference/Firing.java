@@ -131,7 +131,8 @@ final class Firing {
         boolean returnsErasure = fact.is(Fact.ERASURE)
                 && Ids.of(target.peer()) == origin
                 && !rule.body().atoms().getFirst().relation().peer().equals(target.peer());
-        return isEcho || returnsErasure
+        return isEcho
+                || returnsErasure
                 || depth > Rule.MAX_DEPTH
                 || fact.conversions() > Fact.MAX_CONVERSIONS
                 || catalogue

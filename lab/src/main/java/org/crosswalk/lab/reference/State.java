@@ -90,7 +90,7 @@ final class State {
                 }
                 if (entry.travels()) {
                     logged.add(new Statement(write.row(), entry.fact(transaction.stamp())));
- cuts.log(logged.getLast());
+                    cuts.log(logged.getLast());
                 }
             }
         }

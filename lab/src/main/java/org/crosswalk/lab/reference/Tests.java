@@ -63,10 +63,13 @@ final class Tests {
             }
             Verdict last = verdict(statement);
             Obstacle obstacle = next.obstacle(statement);
-            boolean yieldsToName = !statement.row().isOfTable() && obstacle instanceof Winner winner && !winner.value().isReal();
+            boolean yieldsToName = !statement.row().isOfTable()
+                    && obstacle instanceof Winner winner
+                    && !winner.value().isReal();
             boolean passes = (isBeyondLimit || obstacle.equals(last.obstacle()))
                     ? last.passes()
-                    : obstacle == Plain.NONE || (last.passes() && (stops.getOrDefault(statement, 0) >= MOST_STOPS || yieldsToName));
+                    : obstacle == Plain.NONE
+                            || (last.passes() && (stops.getOrDefault(statement, 0) >= MOST_STOPS || yieldsToName));
             if (last.passes() && !passes) {
                 stops.merge(statement, 1, Integer::sum);
             }
@@ -92,7 +95,10 @@ final class Tests {
     private Obstacle obstacle(Statement statement) {
         List<Placement> placements = before.of(statement);
         if (placements.isEmpty()) {
-            if (statement.fact().conversions() > 0 || statement.fact().is(Fact.STOPGAP) || (!statement.row().isOfTable() && !statement.fact().value().isReal())) {
+            if (statement.fact().conversions() > 0
+                    || statement.fact().is(Fact.STOPGAP)
+                    || (!statement.row().isOfTable()
+                            && !statement.fact().value().isReal())) {
                 return Plain.TOO_NEW;
             }
             List<Placement> row = new ArrayList<>(before.in(statement.row()));

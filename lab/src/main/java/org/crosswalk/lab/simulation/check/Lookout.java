@@ -104,7 +104,7 @@ final class Lookout implements Checker {
     @Override
     public void settled(long workMs) {
         committed.forgetLost();
- stragglers.forget();
+        stragglers.forget();
     }
 
     private Sight look(Host host, Set<Stamp> shownBefore, boolean isExact) {

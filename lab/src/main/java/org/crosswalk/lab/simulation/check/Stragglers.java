@@ -20,7 +20,8 @@ final class Stragglers {
             if (link.backlog() == 0) {
                 owedSinceMs.remove(link.peer());
             } else if (givesBack(network, link.peer())) {
-                hasAny |= nowMs - owedSinceMs.computeIfAbsent(link.peer(), _ -> nowMs) >= BEHIND_MS || !link.connected();
+                hasAny |=
+                        nowMs - owedSinceMs.computeIfAbsent(link.peer(), _ -> nowMs) >= BEHIND_MS || !link.connected();
             }
         }
     }
@@ -37,6 +38,7 @@ final class Stragglers {
         return network.peers().containsKey(peer)
                 && network.peer(peer).link() == null
                 && network.neighbours(peer).size() == 1
-                && network.mappings().stream().anyMatch(mapping -> mapping.source().equals(peer));
+                && network.mappings().stream()
+                        .anyMatch(mapping -> mapping.source().equals(peer));
     }
 }
