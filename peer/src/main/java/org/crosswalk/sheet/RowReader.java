@@ -168,7 +168,10 @@ final class RowReader {
                 // An apostrophe is how a spreadsheet keeps an id a text.
                 Value number = numbers.read(text.startsWith("'") ? text.substring(1) : text);
                 if (number == null) {
-                    throw new ValueException(quoted(text) + " is not a number");
+                    throw new ValueException(quoted(text) + " is not a number"
+                            + (text.matches("\\D{1,12}")
+                                    ? "; if it stands for an empty cell, say so with --null"
+                                    : ""));
                 }
                 yield number;
             }

@@ -51,6 +51,9 @@ final class SheetText extends ProxyReader {
     }
 
     static void checkEncoding(String text, long line, SheetOptions options) {
+        if (line > 1 && text.contains("\0") && !text.contains(UNDECODABLE)) {
+            throw new SheetException(line, "it has a NUL character, as a damaged file does; take that out");
+        }
         if (text.contains(UNDECODABLE) || text.contains("\0")) {
             throw new SheetException(
                     line,

@@ -1,5 +1,8 @@
 package org.crosswalk.value;
 
+import java.util.Arrays;
+import java.util.Comparator;
+
 /**
  * SQL's LIKE, by code point.
  *
@@ -39,6 +42,14 @@ public record Like(int escape, boolean ignoresCase) {
             p++;
         }
         return p == pattern.length();
+    }
+
+    /** A part of the pattern that every matching text contains, case aside. */
+    public String longestWord(String pattern) {
+        String plain = escape == NO_ESCAPE ? pattern : pattern.replace(Character.toString(escape), "%");
+        return Arrays.stream(plain.split("[%_]", -1))
+                .max(Comparator.comparingInt(String::length))
+                .orElseThrow();
     }
 
     private int symbol(String pattern, int at) {

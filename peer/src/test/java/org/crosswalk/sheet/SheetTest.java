@@ -102,6 +102,7 @@ class SheetTest {
             student_id,name~1,"a~b"~~2,x~1,y       | line 6: the key (1) is on line 2 too
             student_id,name~1,a~2,"b~3,c           | line 3: a quote is never closed
             student_id,mark~1,8~Average,8          | line 3: student_id: 'Average' is not a number
+            student_id,mark~1,n/a                  | line 2: mark: 'n/a' is not a number; if it stands for an empty cell
             student_id~1.23457E+11                 | line 2: student_id: '1.23457E+11' has lost digits
             student_id,name~,Ada                   | line 2: student_id: it is empty
             Title~student_id,grade~1,8             | line 2: grade has no column 'grade'
@@ -143,6 +144,8 @@ class SheetTest {
                 .isEqualTo(ROWS);
         assertThatThrownBy(() -> lines(CLEAN.getBytes(ISO_8859_1), PLAIN))
                 .hasMessageStartingWith("line 2: this is not UTF-8 text");
+        assertThatThrownBy(() -> lines(CLEAN.replace("Bo", "B\0").getBytes(UTF_8), PLAIN))
+                .hasMessageStartingWith("line 3: it has a NUL character");
     }
 
     @Test

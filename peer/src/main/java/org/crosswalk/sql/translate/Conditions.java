@@ -138,7 +138,17 @@ record Conditions(Expressions expressions, boolean filtering) {
             }
             return new Value.Bool(matcher.matches(text, pattern));
         });
-        return Term.condition(matches.sql(), sides);
+        if (matcher.ignoresCase()
+                || sides.getFirst().form() != Term.Form.COLUMN
+                || !(sides.getLast().constant() instanceof Value.Text(String pattern))) {
+            return Term.condition(matches.sql(), sides);
+        }
+        // Most rows lack the pattern's longest word, which SQLite sees several times as fast.
+        String word = Term.of(new Value.Text(matcher.longestWord(pattern))).sql();
+        return Term.condition(
+                "CASE instr(" + sides.getFirst().orNull().sql() + ", " + word + ") WHEN 0 THEN 0 ELSE " + matches.sql()
+                        + " END",
+                sides);
     }
 
     private Conditions exact() {
