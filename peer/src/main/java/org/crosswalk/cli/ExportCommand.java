@@ -7,16 +7,14 @@ import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.io.Reader;
 import java.io.Writer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.client.RemoteTables;
+import org.crosswalk.credentials.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,18 +70,15 @@ final class ExportCommand implements Callable<Integer> {
         if (Files.exists(file) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
             throw new IOException(file + " is not a plain file; leave FILE out to write to standard output");
         }
-        Path partial = Files.createTempFile(folder, "export", ".partial");
-        partial.toFile().deleteOnExit();
-        long rows;
-        try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE);
-                Writer out = Channels.newWriter(channel, UTF_8)) {
-            // Without a byte order mark, Excel does not read UTF-8.
-            out.write('\uFEFF');
-            rows = writeTo(out);
-            out.flush();
-            channel.force(true);
-        }
-        Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-        return rows;
+        AtomicLong rows = new AtomicLong();
+        PrivateFiles.write(file, draft -> {
+            draft.toFile().deleteOnExit();
+            try (Writer out = Files.newBufferedWriter(draft)) {
+                // Without a byte order mark, Excel does not read UTF-8.
+                out.write('\uFEFF');
+                rows.set(writeTo(out));
+            }
+        });
+        return rows.get();
     }
 }

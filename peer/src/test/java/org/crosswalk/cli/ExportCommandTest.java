@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.crosswalk.client.PeerClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -35,8 +36,10 @@ class ExportCommandTest extends WithRegistry {
     }
 
     @Test
-    void finishedExportsMakeRoomForOthers() {
+    void finishedAndAbandonedExportsMakeRoomForOthers() throws IOException {
+        PeerClient north = PeerClient.of(registry.folder, registry.network.peer("north"));
         for (int i = 0; i < 20; i++) {
+            north.export("account").csv().close();
             assertThat(registry.ok("export", "north", "account")).isEqualTo("number,amount,rate\r\n");
         }
     }
