@@ -32,6 +32,14 @@ public final class Starter {
     private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(100);
 
+    /** Each of many peers sees little work, and at the usual thresholds would interpret much of it for minutes. */
+    private static final List<String> FIRST_COMPILER_EARLY = List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:Tier0InvokeNotifyFreqLog=4",
+            "-XX:Tier3InvocationThreshold=30",
+            "-XX:Tier3MinInvocationThreshold=15",
+            "-XX:Tier3CompileThreshold=400");
+
     /** How it went for one peer. */
     public sealed interface Result {
         record Started() implements Result {}
@@ -69,7 +77,7 @@ public final class Starter {
         new Applied(networkFolder).updateAtStart(Sources.of(networkFolder), network, hasData);
         issuer.ensure(peers);
         List<String> shared = ClassCache.addTo(Installation.peerOptions(), peers.size());
-        List<String> plain = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1"));
+        List<String> plain = new ArrayList<>(FIRST_COMPILER_EARLY);
         plain.addAll(shared);
         // Each peer would optimise the same code for itself, which on a crowded machine pays only for the busiest.
         Map<String, Integer> neighbours = new HashMap<>();
