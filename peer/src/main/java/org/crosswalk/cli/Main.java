@@ -36,6 +36,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             OnlineCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            SalvageCommand.class,
             ApplyCommand.class,
             LaptopCommand.class,
             BundleCommand.class,

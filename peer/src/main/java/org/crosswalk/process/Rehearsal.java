@@ -16,6 +16,7 @@ import org.crosswalk.client.PeerClient;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
 
 /** Runs two throw-away peers through a little of everything, while the JVM of one records the classes that it needs. */
 final class Rehearsal {
@@ -92,7 +93,9 @@ final class Rehearsal {
             Path peer = Files.createDirectories(folder.resolve("peers").resolve(name));
             Files.writeString(peer.resolve("schema.sql"), SCHEMA);
             Files.writeString(
-                    peer.resolve("peer.toml"), "api = \"" + freeAddress() + "\"\nlink = \"" + freeAddress() + "\"\n");
+                    peer.resolve("peer.toml"),
+                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n"
+                            .formatted(freeAddress().port(), freeAddress().port()));
         }
         Files.writeString(
                 Files.createDirectories(folder.resolve("mappings")).resolve("both.map"),
@@ -100,9 +103,9 @@ final class Rehearsal {
         return NetworkReader.read(folder);
     }
 
-    private static String freeAddress() throws IOException {
+    static Peer.Address freeAddress() throws IOException {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-            return "127.0.0.1:" + socket.getLocalPort();
+            return new Peer.Address("127.0.0.1", socket.getLocalPort());
         }
     }
 }

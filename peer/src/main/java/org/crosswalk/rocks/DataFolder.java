@@ -47,6 +47,10 @@ public final class DataFolder implements AutoCloseable {
         return Files.exists(path.resolve(Label.FILE));
     }
 
+    public static boolean holdsData(Path path) {
+        return isOne(path) && Files.exists(path.resolve(STORE));
+    }
+
     /** Makes the folder if there is none. */
     public static DataFolder open(Path path, String peer) throws IOException {
         if (Files.isRegularFile(path)) {
@@ -82,7 +86,7 @@ public final class DataFolder implements AutoCloseable {
 
     /** Call it before credentials are made: new ones would only be in the way of the right ones. */
     public static void requireCredentials(Path path, Credentials credentials) throws IOException {
-        if (isOne(path) && Files.exists(path.resolve(STORE)) && !credentials.exist()) {
+        if (holdsData(path) && !credentials.exist()) {
             throw wrongKeys(path, credentials.folder() + " is missing");
         }
     }
@@ -90,7 +94,7 @@ public final class DataFolder implements AutoCloseable {
     private static IOException wrongKeys(Path path, String cause) {
         return new IOException(
                 ("%s holds data that needs the keys it was written with, and %s. Put back the secrets/ that it"
-                                + " ran with, or, to start afresh, move the data of all peers away")
+                                + " ran with. If that is lost, 'crosswalk salvage' reads the rows out")
                         .formatted(path, cause));
     }
 
@@ -133,6 +137,18 @@ public final class DataFolder implements AutoCloseable {
             throw wrongKeys(path, credentials.folder() + " has others");
         }
         tied.writeTo(path);
+    }
+
+    /** Makes another data folder with this store, which must be closed, and ties that to other keys. */
+    public void copyTo(Path other, Credentials credentials) throws IOException {
+        try (DataFolder copy = open(other, Label.of(path).peer());
+                Stream<Path> files = Files.list(store())) {
+            copy.tieTo(credentials);
+            PrivateFiles.createFolder(copy.store());
+            for (Path file : files.toList()) {
+                Files.copy(file, copy.store().resolve(file.getFileName()));
+            }
+        }
     }
 
     public Path path() {

@@ -145,6 +145,30 @@ class EarlierReleaseTest {
     }
 
     @Test
+    void unsentEditsAreSalvagedWithoutTheKeysAndTheDataStillStartsWithThem() throws Exception {
+        Path mislaid = Files.move(site.net().resolve("secrets"), folder.resolve("mislaid"));
+        for (String peer : List.of("laptop", "south")) {
+            run(
+                    0,
+                    "salvage",
+                    site.net(),
+                    peer,
+                    folder.resolve(peer),
+                    "--data",
+                    site.data().resolve(peer));
+        }
+        assertThat(folder.resolve("laptop").toFile().list()).containsExactly("grade.csv");
+        assertThat(Files.readAllLines(folder.resolve("laptop/grade.csv")))
+                .containsExactly("\uFEFFstudent,course,grade", "1,LAW1,7", "2,LAW1,10", "3,LAW1,5", "4,LAW2,3");
+        assertThat(Files.readAllLines(folder.resolve("south/student.csv"))).contains("1,Ada L.");
+
+        Files.move(mislaid, site.net().resolve("secrets"));
+        site.up();
+        site.settle();
+        assertOverridesHoldsAndPlaceholders();
+    }
+
+    @Test
     void bundlesWorkAsTheyAreAndARenewalBringsThemUpToDate() throws Exception {
         List<Credentials> bundled = new ArrayList<>();
         for (String peer : List.of("north", "south", "west")) {

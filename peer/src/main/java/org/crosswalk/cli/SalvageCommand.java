@@ -1,0 +1,39 @@
+package org.crosswalk.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.crosswalk.process.Logs;
+import org.crosswalk.process.Salvage;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code crosswalk salvage}. */
+@Command(name = "salvage", description = "Writes the tables of a data folder whose keys are lost as CSV files.")
+final class SalvageCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private PeerArguments peer;
+
+    @Parameters(index = "2", paramLabel = "FOLDER", description = "The folder to make.")
+    private Path folder;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "The peer's own data folder.")
+    private Path data;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Logs.start();
+        Salvage.run(peer.network.read(), peer.name(), data, folder)
+                .forEach((table, rows) -> spec.commandLine()
+                        .getOut()
+                        .println("Salvaged " + rows + (rows == 1 ? " row of " : " rows of ") + table + "."));
+        return 0;
+    }
+}

@@ -1,0 +1,73 @@
+package org.crosswalk.process;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.crosswalk.client.PeerClient;
+import org.crosswalk.credentials.Credentials;
+import org.crosswalk.credentials.Issuer;
+import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
+import org.crosswalk.rocks.DataFolder;
+
+/** Reads the rows out of a data folder whose keys are lost, by running a copy of it alone under throw-away keys. */
+public final class Salvage {
+    private Salvage() {}
+
+    /** Writes each table as CSV into a new folder, and returns how many rows each has. */
+    public static SortedMap<String, Long> run(Network network, String name, Path data, Path to)
+            throws IOException, InterruptedException {
+        if (!DataFolder.holdsData(data)) {
+            throw new IOException(data + " holds no peer's data");
+        }
+        if (Files.exists(to)) {
+            throw new IOException(to + " exists already; name a new folder");
+        }
+        Network alone = onLoopback(network);
+        Path work = PrivateFiles.createFolder(to.resolve(".copy"));
+        try (DataFolder original = DataFolder.open(data, name)) {
+            new Issuer(work, alone).ensure(List.of(name));
+            original.copyTo(work.resolve("data"), Credentials.of(work, name));
+            try (RunningPeer _ = RunningPeer.start(work, alone, name, work.resolve("data"))) {
+                return export(PeerClient.of(work, alone.peer(name)), alone.peer(name), to);
+            }
+        } finally {
+            PrivateFiles.deleteAll(work);
+        }
+    }
+
+    private static SortedMap<String, Long> export(PeerClient client, Peer peer, Path to) throws IOException {
+        SortedMap<String, Long> rows = new TreeMap<>();
+        for (String table : peer.tables().keySet()) {
+            PeerClient.Export export = client.export(table);
+            PrivateFiles.write(to.resolve(table.replace("%", "%25").replace("/", "%2F") + ".csv"), draft -> {
+                try (InputStream in = export.csv();
+                        OutputStream out = Files.newOutputStream(draft)) {
+                    // Without a byte order mark, Excel does not read UTF-8.
+                    out.write("\uFEFF".getBytes(StandardCharsets.UTF_8));
+                    in.transferTo(out);
+                }
+            });
+            rows.put(table, export.rows());
+        }
+        return rows;
+    }
+
+    /** Nobody can be dialled at port 0. */
+    private static Network onLoopback(Network network) throws IOException {
+        Peer.Address api = Rehearsal.freeAddress();
+        Peer.Address nowhere = new Peer.Address(api.host(), 0);
+        SortedMap<String, Peer> peers = new TreeMap<>();
+        network.peers()
+                .forEach((name, peer) -> peers.put(
+                        name, new Peer(name, api, peer.link() == null ? null : nowhere, peer.tables(), peer.trust())));
+        return new Network(peers, network.mappings());
+    }
+}
