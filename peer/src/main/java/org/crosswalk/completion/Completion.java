@@ -135,7 +135,8 @@ public final class Completion {
                 .filter(page -> wantsAll || visibility.awaits(page))
                 .forEach(gossip::ask);
         if (board.openClaims() <= limits.fewClaims()) {
-            board.allOpenClaims().forEach(claim -> gossip.follow(claim.carrier().origin()));
+            board.allOpenClaims()
+                    .forEach(claim -> gossip.overhear(claim.carrier().origin()));
         }
     }
 
@@ -544,7 +545,9 @@ public final class Completion {
                 Link.Connection connection = link.connection;
                 if (connection != null) {
                     if (isForAll) {
-                        connection.gossip.follow(notice.carrier().origin());
+                        connection.gossip.overhear(notice.carrier().origin());
+                    } else if (board.openClaims() > limits.fewClaims()) {
+                        connection.gossip.dropOverheard();
                     }
                     connection.gossip.noticed(notice, link == from);
                 }

@@ -26,7 +26,7 @@ final class Excuses {
             for (Derivation next : row.derivations()) {
                 int table = Objects.requireNonNullElse(next.parent(), row.id()).owner();
                 for (long token : row.outlives(next, transaction) ? next.witness() : new long[0]) {
-                    if (token == next.root() || Tokens.isEditOf(transaction, token)) {
+                    if (token == next.root() || Tokens.isEditOf(transaction, token) || Tokens.isOfExistence(token)) {
                         arrivals.add(new Arrival(table, next.fact().column(), Part.editOf(transaction, token)));
                         arrivals.add(new Arrival(table, ANY, Part.editOf(transaction, token)));
                     }

@@ -14,6 +14,9 @@ import org.crosswalk.exchange.Stamp;
 final class Gossip {
     private final Board board;
     private final BitSet followed = new BitSet();
+    /** Those among them that it follows only while there are few claims. */
+    private final BitSet overheard = new BitSet();
+
     private final BitSet asked = new BitSet();
     private final BitSet untoldSeals = new BitSet();
     private final long[] told;
@@ -43,11 +46,26 @@ final class Gossip {
 
     void follow(int origin) {
         Board.Page page = board.page(origin);
-        if (page != null && !followed.get(page.index)) {
-            followed.set(page.index);
-            untoldSeals.set(page.index, page.sealed > board.stable(page));
-            page.notices.values().forEach(notices -> notices.forEach(this::tell));
+        if (page != null) {
+            overheard.clear(page.index);
+            begin(page);
         }
+    }
+
+    /** Follows an origin that is of no known concern to the neighbour, until {@link #dropOverheard}. */
+    void overhear(int origin) {
+        Board.Page page = board.page(origin);
+        if (page != null && !followed.get(page.index)) {
+            overheard.set(page.index);
+            begin(page);
+        }
+    }
+
+    /** The neighbour gets no further seal of those origins, so it draws no conclusion from what it lacks. */
+    void dropOverheard() {
+        followed.andNot(overheard);
+        untoldSeals.andNot(overheard);
+        overheard.clear();
     }
 
     /** The neighbour has something that needs this transaction. */
@@ -55,8 +73,7 @@ final class Gossip {
         int index = board.marks.indexOf(transaction.origin());
         if (index >= 0) {
             follow(transaction.origin());
-            awaited[index] = Math.max(awaited[index], transaction.clock());
-            isUrgent |= told[index] < transaction.clock() && board.isSealed(transaction);
+            expect(index, transaction);
         }
     }
 
@@ -77,7 +94,7 @@ final class Gossip {
     void noticed(Notice notice, boolean isFromHere) {
         int index = board.marks.indexOf(notice.carrier().origin());
         if (isFromHere) {
-            follow(notice.carrier().origin());
+            overhear(notice.carrier().origin());
         } else if (followed.get(index)) {
             tell(notice);
         }
@@ -123,10 +140,23 @@ final class Gossip {
         isUrgent = false;
     }
 
+    private void begin(Board.Page page) {
+        if (!followed.get(page.index)) {
+            followed.set(page.index);
+            untoldSeals.set(page.index, page.sealed > board.stable(page));
+            page.notices.values().forEach(notices -> notices.forEach(this::tell));
+        }
+    }
+
+    private void expect(int index, Stamp transaction) {
+        awaited[index] = Math.max(awaited[index], transaction.clock());
+        isUrgent |= told[index] < transaction.clock() && board.isSealed(transaction);
+    }
+
     private void tell(Notice notice) {
         untold.add(notice);
         isUrgent = true;
-        await(notice.carrier());
+        expect(board.marks.indexOf(notice.carrier().origin()), notice.carrier());
         if (notice instanceof Notice.After after) {
             await(after.on());
         }

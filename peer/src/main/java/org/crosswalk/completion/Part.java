@@ -1,5 +1,7 @@
 package org.crosswalk.completion;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Tokens;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 
@@ -50,6 +53,10 @@ record Part(int table, List<Integer> key, boolean isRestated, List<Effect> effec
                 for (long edit : editsOf(carrier, next)) {
                     effects.computeIfAbsent(row, _ -> new LinkedHashSet<>())
                             .add(new Effect(next.fact().column(), edit));
+                }
+                if (next.parent() == null && next.fact().column() == Relation.EXISTS) {
+                    // One edit may let many rows through, and none that has arrived stands for another.
+                    requireNonNull(effects.get(row)).add(new Effect(Relation.EXISTS, editOf(carrier, next.root())));
                 }
                 if (next.parent() == null || next.fact().source().equals(carrier)) {
                     stated.add(row);

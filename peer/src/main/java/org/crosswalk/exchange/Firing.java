@@ -43,6 +43,7 @@ final class Firing implements Matcher.Sink {
     private Value[] slots = {};
     private Run run;
     private int trigger;
+    private Stamp since = Stamp.FIRST;
     private boolean hasFreshEnd;
 
     /**
@@ -81,7 +82,8 @@ final class Firing implements Matcher.Sink {
         chosenFor = new Program.Read[most];
     }
 
-    void fire(Row row, int atom, Stamp since, Run current) {
+    void fire(Row row, int atom, Stamp from, Run current) {
+        since = from;
         run = current;
         trigger = atom;
         matcher.from(row, atom, since);
@@ -272,7 +274,8 @@ final class Firing implements Matcher.Sink {
             if (premise.restsOn(end.token) || end.isMatchedAmong(premise.ends, marks)) {
                 shadow = Shadow.WEAK;
             } else if (end.addedAt <= run.since() && marks.areStable(end.needs)) {
-                return Shadow.NONE;
+                // What had ended before it may have been archived when this end came, and so was not sent then.
+                return hasFreshEnd && !cover.isFresh && since.isBefore(end.time.stamp()) ? Shadow.LIFTED : Shadow.NONE;
             } else {
                 endsApart = true;
             }

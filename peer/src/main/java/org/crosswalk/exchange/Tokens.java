@@ -42,6 +42,10 @@ public final class Tokens {
         return (int) offset(transaction, edit) & ((1 << HINT_BITS) - 1);
     }
 
+    public static boolean isOfExistence(long token) {
+        return (token & COLUMN_MASK) == 0;
+    }
+
     /** The same for all the cells of one write. */
     public static long writeOf(long edit) {
         return edit & ~COLUMN_MASK;

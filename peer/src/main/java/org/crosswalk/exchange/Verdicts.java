@@ -300,7 +300,9 @@ public final class Verdicts {
             Time stated = End.death(home.endsOf(pass.token));
             Time stop = stated.isBefore(atFloor) ? stated : stop(moments, pass.start);
             stretches.add(new Time[] {pass.start, stop});
-            if (!stop.equals(stated)) {
+            // A stop that the fact no longer lives to see does no harm, and taking it back would keep it from the
+            // archive.
+            if (!stop.equals(stated) && (stated.isBefore(died) || !stop.equals(Time.NEVER))) {
                 revisions.add(new Revision(stop.min(stated), pass.token, null, stop, stated));
             }
         }
