@@ -22,6 +22,8 @@ final class Cuts {
         }
         rows.thaw(row, work.carrier);
         for (Marker marker : markers) {
+            // What has ended may linger behind a hold, and then be overridden.
+            rows.thaw(row, new Stamp(marker.target().clock() + 1, 0));
             row.markers = row.markers.contains(marker) ? row.markers : Row.plus(row.markers, marker);
         }
         work.arrived(row);

@@ -110,7 +110,7 @@ final class Timeline {
             stops = time.stamp().equals(transaction) ? stops : 0;
             passes = (wasThere && found.equals(obstacle)) || time.phase() > Verdicts.MAX_PHASE
                     ? passed
-                    : found == Obstacle.NONE || (passed && (stops >= MAX_STOPS || isSameThing(found)));
+                    : found == Obstacle.NONE || (passed && (stops >= MAX_STOPS || time.phase() > Verdicts.LAST_STOP || isSameThing(found)));
             stops += passed && !passes ? 1 : 0;
             obstacle = found;
             transaction = time.stamp();

@@ -26,6 +26,9 @@ public final class Verdicts {
     /** Beyond this phase of a transaction no verdict changes. */
     public static final int MAX_PHASE = 1000;
 
+    /** Beyond this one nothing is stopped, so a wrong guess cannot go round a cycle ahead of its correction for long. */
+    public static final int LAST_STOP = 32;
+
     /** A counter that must not go back, even with a lost disk. */
     public static final String VERSION = "verdict version";
 

@@ -130,9 +130,21 @@ final class Work {
         arrived(row);
     }
 
+    /** No reader will see an end without the one that has revised it. */
+    private void dropRevised(Row row) {
+        for (int i = 0; i < row.ends.size(); i++) {
+            End fresh = row.ends.get(i);
+            if (fresh.addedAt > startedAt && fresh.version != 0) {
+                row.ends.removeIf(old -> fresh.revises(old) && old.state == fresh.state && marks.areAmong(fresh.needs, old.needs));
+                i = row.ends.indexOf(fresh);
+            }
+        }
+    }
+
     void close() {
         for (Change change : changes) {
             change.row.change = null;
+            dropRevised(change.row);
         }
     }
 }

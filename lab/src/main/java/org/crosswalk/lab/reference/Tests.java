@@ -69,7 +69,7 @@ final class Tests {
             boolean passes = (isBeyondLimit || obstacle.equals(last.obstacle()))
                     ? last.passes()
                     : obstacle == Plain.NONE
-                            || (last.passes() && (stops.getOrDefault(statement, 0) >= MOST_STOPS || yieldsToName));
+                            || (last.passes() && (stops.getOrDefault(statement, 0) >= MOST_STOPS || phase > Verdicts.LAST_STOP || yieldsToName));
             if (last.passes() && !passes) {
                 stops.merge(statement, 1, Integer::sum);
             }

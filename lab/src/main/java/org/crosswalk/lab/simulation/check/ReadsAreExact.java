@@ -30,6 +30,9 @@ record ReadsAreExact(Scene scene) implements Checker {
     private String difference(Sight sight, List<Transaction> shown) {
         List<Hold> ofConstraints = sight.holds().stream()
                 .filter(hold -> !hold.reason().equals("waiting_for_peer"))
+                // So is listed one that edits a row whose insert waits.
+                .filter(hold -> !hold.reason().equals("row_held")
+                        || sight.pending().stream().map(scene::id).noneMatch(hold.transaction()::equals))
                 .toList();
         return Difference.between(scene.meaning(shown, sight.peer()), sight.tables(), ofConstraints);
     }
