@@ -61,7 +61,7 @@ final class Combination {
             return Due.EVERYTHING;
         }
         End before = End.deciding(ends, since);
-        boolean isRevised = hasFreshEnd && isRevised();
+        boolean isRevised = hasFreshEnd && End.isAnyRevised(ends, since);
         if (!isFresh && (before == null || born.isBefore(before.time))) {
             boolean isMasked = before != null && !now.time.isBefore(before.time) && work.marks.areStable(before.needs);
             return isRevised ? Due.ALL_ENDS : isMasked ? Due.NOTHING : Due.FRESH_ENDS;
@@ -153,17 +153,6 @@ final class Combination {
         for (int i = 0; i < count; i++) {
             if (premises[i].isFresh) {
                 return true;
-            }
-        }
-        return false;
-    }
-
-    private boolean isRevised() {
-        for (End end : ends) {
-            for (int i = 0; end.addedAt > since && i < ends.size(); i++) {
-                if (end.revises(ends.get(i))) {
-                    return true;
-                }
             }
         }
         return false;

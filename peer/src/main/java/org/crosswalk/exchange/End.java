@@ -97,6 +97,18 @@ public final class End {
         return first;
     }
 
+    /** Whether one that has come since then revises another. */
+    static boolean isAnyRevised(List<End> ends, long since) {
+        for (End end : ends) {
+            for (int i = 0; end.addedAt > since && end.version != 0 && i < ends.size(); i++) {
+                if (end.revises(ends.get(i))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     static Time death(List<End> ends) {
         End first = ends.isEmpty() ? null : deciding(ends, Long.MAX_VALUE);
         return first == null ? Time.NEVER : first.time;

@@ -45,6 +45,7 @@ final class Firing implements Matcher.Sink {
     private int trigger;
     private Stamp since = Stamp.FIRST;
     private boolean hasFreshEnd;
+    private boolean hasRevision;
 
     /**
      * One pass over changed rows.
@@ -119,26 +120,28 @@ final class Firing implements Matcher.Sink {
         }
         boolean isFresh = false;
         hasFreshEnd = false;
+        hasRevision = false;
         for (int i = 0; i < cell.reads.length && (isPlain || kinds != 0); i++) {
             List<Premise> candidates = candidates(cell.reads[i]);
             for (int k = 0; k < candidates.size(); k++) {
                 isFresh |= candidates.get(k).isFresh;
                 hasFreshEnd |= candidates.get(k).hasFreshEnd;
+                hasRevision |= candidates.get(k).hasFreshEnd && End.isAnyRevised(candidates.get(k).ends, run.since());
             }
         }
         if (!isFresh && !hasFreshEnd) {
             return;
         }
         if (isPlain) {
-            choose(cell, Mode.PLAIN, 0, 0, Shadow.NONE);
+            choose(cell, Mode.PLAIN, 0, 0, Shadow.NONE, hasRevision ? 2 : 1);
         }
         if ((kinds & Fact.PATCH) != 0) {
-            choose(cell, Mode.PATCH, 0, 0, Shadow.NONE);
+            choose(cell, Mode.PATCH, 0, 0, Shadow.NONE, hasRevision ? 2 : 1);
         }
         boolean isOfExistence = cell.reads[cell.carrier].column() == Relation.EXISTS;
         if ((kinds & Fact.ERASURE) != 0
                 && (!isOfExistence || (cell.rule.column() == Relation.EXISTS && head.rule.erases()))) {
-            choose(cell, Mode.ERASURE, 0, 0, Shadow.NONE);
+            choose(cell, Mode.ERASURE, 0, 0, Shadow.NONE, hasRevision ? 2 : 1);
         }
     }
 
@@ -168,8 +171,14 @@ final class Firing implements Matcher.Sink {
         return rows[atom] != row;
     }
 
-    /** Chooses a premise for each read from the given one on. {@code worst} is the deepest shadow on those chosen so far. */
-    private void choose(Program.Cell cell, Mode mode, int next, int count, Shadow worst) {
+    /**
+     * Chooses a premise for each read from the given one on.
+     *
+     * @param worst the deepest shadow on those chosen so far
+     * @param spare how many more may be shadowed. An end needs only one combination to take it to a row; a revision needs one
+     *     with each other end
+     */
+    private void choose(Program.Cell cell, Mode mode, int next, int count, Shadow worst, int spare) {
         if (next == cell.reads.length) {
             conclusions.draw(
                     cell,
@@ -186,7 +195,7 @@ final class Firing implements Matcher.Sink {
         Program.Read read = cell.reads[next];
         boolean isCarrier = next == cell.carrier;
         if (mode != Mode.PLAIN && !isCarrier && read.slot() < 0 && read.atom() == cell.reads[cell.carrier].atom()) {
-            choose(cell, mode, next + 1, count, worst);
+            choose(cell, mode, next + 1, count, worst, spare);
             return;
         }
         List<Premise> candidates = candidates(read);
@@ -197,17 +206,24 @@ final class Firing implements Matcher.Sink {
                     || (read.slot() >= 0 && !program.bind(slots, read.slot(), premise.derivation.value))) {
                 continue;
             }
-            boolean isExempt = k == 0 || (run.work().isExhaustive && !premise.derivation.is(Derivation.COPY));
-            Shadow shadow = isExempt ? Shadow.NONE : shadow(candidates, k, read, isCarrier, mode, count);
+            Shadow shadow = candidates.size() == 1 ? Shadow.NONE : shadow(candidates, k, read, isCarrier, mode, count);
             if (shadow != Shadow.STRONG && premise.derivation.is(Derivation.IDLE)) {
                 premise.derivation.state &= ~Derivation.IDLE;
                 store.touch(premise.row);
             }
-            // What is shadowed now may have been sent before, so its ends still go.
-            if (!isShadowed(shadow) || (hasFreshEnd && !premise.derivation.is(Derivation.IDLE))) {
-                chosen[count] = premise;
-                chosenFor[count] = read;
-                choose(cell, mode, next + 1, count + 1, shadow.compareTo(worst) > 0 ? shadow : worst);
+            chosen[count] = premise;
+            chosenFor[count] = read;
+            if (!isShadowed(shadow)) {
+                choose(cell, mode, next + 1, count + 1, shadow.compareTo(worst) > 0 ? shadow : worst, spare);
+            } else if (!premise.derivation.is(Derivation.IDLE)) {
+                // What is shadowed now may have been sent before, so its ends still go.
+                boolean isGiven = run.work().isExhaustive && !premise.derivation.is(Derivation.COPY);
+                Shadow deepest = isGiven ? worst : shadow;
+                if (read.namesHolder() && (hasFreshEnd || isGiven)) {
+                    choose(cell, mode, next + 1, count + 1, deepest, spare);
+                } else if (spare > 0 && (isGiven || premise.hasFreshEnd || (hasRevision && !premise.ends.isEmpty()))) {
+                    choose(cell, mode, next + 1, count + 1, deepest, spare - 1);
+                }
             }
             if (read.slot() >= 0) {
                 slots[read.slot()] = before;
@@ -243,17 +259,32 @@ final class Firing implements Matcher.Sink {
             needs = chosen[i].addNeeds(needs, marks);
         }
         Shadow deepest = Shadow.NONE;
-        for (int j = 0; j < k && deepest != Shadow.STRONG; j++) {
+        boolean isFree = isFree(premise, born, needs, count);
+        for (int j = 0; j < candidates.size() && deepest != Shadow.STRONG; j++) {
             Premise other = candidates.get(j);
-            if (meets(other, read, isCarrier, mode)
+            if (j != k
+                    && meets(other, read, isCarrier, mode)
                     && givesSame(other, premise, read, isCarrier)
                     && (other.derivation.token == premise.derivation.token
                             || !other.restsOn(premise.derivation.token))) {
                 Shadow shadow = shadow(other, premise, born, needs, count);
+                // A later one covers only if it is better, or each could be left out for the other.
+                shadow =
+                        j < k || shadow == Shadow.LIFTED || (shadow == Shadow.STRONG && !isFree) ? shadow : Shadow.NONE;
                 deepest = shadow.compareTo(deepest) > 0 ? shadow : deepest;
             }
         }
         return deepest;
+    }
+
+    /** Whether it adds no later birth, need or end to those of the chosen premises. */
+    private boolean isFree(Premise premise, Time born, Stamp[] needs, int count) {
+        for (int i = 0; i < premise.ends.size(); i++) {
+            if (!isShared(premise.ends.get(i), count)) {
+                return false;
+            }
+        }
+        return !born.isBefore(premise.born) && premise.addNeeds(needs, run.work().marks).length == needs.length;
     }
 
     /** How one premise covers another, beside chosen ones with this birth and these needs. */
@@ -296,7 +327,7 @@ final class Firing implements Matcher.Sink {
         Fact one = cover.fact();
         Fact other = premise.fact();
         boolean hasSameValue = cover.derivation.value.equals(premise.derivation.value)
-                && one.value().equals(other.value());
+                && (!read.spellsValue() || one.value().equals(other.value()));
         boolean isAsGood = isCarrier
                 ? one.dominates(other)
                         && (hasSameValue || (!read.isStructural() && one.conversions() < other.conversions()))

@@ -2,7 +2,6 @@ package org.crosswalk.exchange;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,8 +36,19 @@ final class Program {
      * @param list where the candidates for it are kept during a match
      * @param isStructural whether it decides the head's row, so that all cells of that rest on it
      * @param spelling the positions of its atom's key whose spelling reaches the head, as bits
+     * @param spellsValue whether that of its value does
+     * @param namesHolder whether the entry that it starts from decides where a gathered head is kept
      */
-    record Read(int atom, int column, int slot, boolean tests, boolean isStructural, int list, int spelling) {}
+    record Read(
+            int atom,
+            int column,
+            int slot,
+            boolean tests,
+            boolean isStructural,
+            int list,
+            int spelling,
+            boolean spellsValue,
+            boolean namesHolder) {}
 
     /** One cell of a head. Children are read before parents, so that the derivations which they bring can be preferred. */
     static final class Cell {
@@ -129,9 +139,11 @@ final class Program {
                     && written.contains(
                             List.of(target, body.atoms().get(atom).relation().id()));
         }
-        heads = rules.stream().map(this::compile).toArray(Head[]::new);
+        heads = rules.stream().map(rule -> compile(rule, rules)).toArray(Head[]::new);
         for (Head head : heads) {
-            gather(head);
+            IntStream.range(0, atoms).filter(atom -> varies(head.rule, atom)).forEach(head.varying::set);
+            Rule child = childOf(head.rule, rules);
+            head.child = child == null ? null : heads[rules.indexOf(child)];
         }
     }
 
@@ -202,8 +214,12 @@ final class Program {
         }
     }
 
-    private Head compile(Rule rule) {
+    private Head compile(Rule rule, List<Rule> siblings) {
         Set<Integer> sent = new HashSet<>(Term.slotsOf(rule.key()));
+        Rule child = childOf(rule, siblings);
+        if (child != null) {
+            sent.addAll(Term.slotsOf(child.key()));
+        }
         sent.addAll(Term.slotsOf(rule.ifPlaceholder()));
         sent.addAll(rule.toll().reinvented());
         rule.cells().forEach(cell -> sent.addAll(cell.term().slots()));
@@ -212,10 +228,12 @@ final class Program {
                 .forEach(term -> told.set(term.slots().getFirst()));
         return new Head(
                 rule,
-                rule.cells().stream().map(cell -> compile(rule, cell, sent)).toArray(Cell[]::new));
+                rule.cells().stream()
+                        .map(cell -> compile(rule, cell, sent, child == null))
+                        .toArray(Cell[]::new));
     }
 
-    private Cell compile(Rule rule, Rule.Cell cell, Set<Integer> sent) {
+    private Cell compile(Rule rule, Rule.Cell cell, Set<Integer> sent, boolean isChildless) {
         List<Rule.Read> ordered = cell.reads().stream()
                 .sorted(Comparator.comparing((Rule.Read read) ->
                                 Guard.isParent(body, body.atoms().get(read.atom())))
@@ -223,34 +241,63 @@ final class Program {
                         .thenComparingInt(Rule.Read::column))
                 .toList();
         Read[] reads = new Read[ordered.size()];
+        Map<Integer, Rule.Read> spellers = spellers(cell);
         for (int i = 0; i < reads.length; i++) {
             Rule.Read read = ordered.get(i);
             boolean isStructural = read.slot() < 0 || rule.structural().get(read.slot());
             boolean tests = read.slot() >= 0 && (isStructural || !read.equals(cell.carrier()));
             List<Integer> key = body.atoms().get(read.atom()).key();
             int spelling = IntStream.range(0, key.size())
-                    .filter(position -> sent.contains(key.get(position)))
+                    .filter(position ->
+                            sent.contains(key.get(position)) && read.equals(spellers.get(key.get(position))))
                     .reduce(0, (bits, position) -> bits | 1 << position);
             int list = lists.computeIfAbsent(List.of(read.atom(), read.column(), tests), _ -> lists.size());
-            reads[i] = new Read(read.atom(), read.column(), read.slot(), tests, isStructural, list, spelling);
+            reads[i] = new Read(
+                    read.atom(),
+                    read.column(),
+                    read.slot(),
+                    tests,
+                    isStructural,
+                    list,
+                    spelling,
+                    read.equals(cell.carrier())
+                            || (sent.contains(read.slot()) && read.equals(spellers.get(read.slot()))),
+                    read.equals(cell.carrier())
+                            || (isChildless
+                                    && varies(rule, read.atom())
+                                    && (i == 0 || reads[i - 1].atom() != read.atom())));
             columns[read.atom()] |= Change.bit(read.column());
         }
         return new Cell(cell, reads, ordered.indexOf(cell.carrier()));
     }
 
-    private void gather(Head head) {
-        List<Integer> group = head.rule.group();
-        if (group == null) {
-            return;
+    /** For each slot, the read whose fact gives its spelling. */
+    private Map<Integer, Rule.Read> spellers(Rule.Cell cell) {
+        Map<Integer, Rule.Read> spellers = new HashMap<>();
+        int first = cell.carrier().atom();
+        for (int turn = -1; turn < body.atoms().size(); turn++) {
+            int atom = turn < 0 ? first : turn;
+            Rule.Read ofKey = atom == first ? cell.carrier() : new Rule.Read(atom, Relation.EXISTS, -1);
+            body.atoms().get(atom).key().forEach(slot -> spellers.putIfAbsent(slot, ofKey));
+            cell.reads().stream()
+                    .filter(read -> read.atom() == atom)
+                    .forEach(read -> spellers.putIfAbsent(read.slot(), read));
         }
-        BitSet determined = body.closure(group);
-        for (int atom = 0; atom < body.atoms().size(); atom++) {
-            head.varying.set(atom, !Body.determines(determined, body.atoms().get(atom)));
-        }
-        head.child = Arrays.stream(heads)
-                .filter(other ->
-                        other.rule.group() == null && other.rule.ifPlaceholder().isEmpty())
-                .filter(other -> Term.slotsOf(other.rule.key()).stream().allMatch(head.rule.structural()::get))
+        return spellers;
+    }
+
+    private boolean varies(Rule rule, int atom) {
+        List<Integer> group = rule.group();
+        return group != null
+                && !Body.determines(body.closure(group), body.atoms().get(atom));
+    }
+
+    private static @Nullable Rule childOf(Rule rule, List<Rule> siblings) {
+        return siblings.stream()
+                .filter(other -> rule.group() != null
+                        && other.group() == null
+                        && other.ifPlaceholder().isEmpty())
+                .filter(other -> Term.slotsOf(other.key()).stream().allMatch(rule.structural()::get))
                 .findFirst()
                 .orElse(null);
     }

@@ -64,9 +64,7 @@ final class Timeline {
 
     /** A converted value waits a phase, which makes a worse copy of it unobservable. So does a binding to a name, or names could nest for ever. */
     boolean waits() {
-        return own.fact().conversions() > 0
-                || own.fact().is(Fact.STOPGAP)
-                || (!own.row().isOfTable() && !own.value().isReal());
+        return own.fact().conversions() > 0 || own.fact().is(Fact.STOPGAP) || bindsToName();
     }
 
     /** Whether another life could be an obstacle for some reader. */
@@ -110,7 +108,8 @@ final class Timeline {
             stops = time.stamp().equals(transaction) ? stops : 0;
             passes = (wasThere && found.equals(obstacle)) || time.phase() > Verdicts.MAX_PHASE
                     ? passed
-                    : found == Obstacle.NONE || (passed && (stops >= MAX_STOPS || time.phase() > Verdicts.LAST_STOP || isSameThing(found)));
+                    : found == Obstacle.NONE
+                            || (passed && (stops >= MAX_STOPS || time.phase() > Verdicts.LAST_STOP || bindsToName()));
             stops += passed && !passes ? 1 : 0;
             obstacle = found;
             transaction = time.stamp();
@@ -122,11 +121,9 @@ final class Timeline {
         return moments;
     }
 
-    /** Two placeholders that one is bound to are bound to each other, so neither takes back what came of the other. */
-    private boolean isSameThing(Object obstacle) {
-        return !own.row().isOfTable()
-                && obstacle instanceof Winner winner
-                && !winner.value().isReal();
+    /** What a placeholder is bound to besides is bound to the same in the end, and may well rest on this binding. */
+    private boolean bindsToName() {
+        return !own.row().isOfTable() && !own.value().isReal();
     }
 
     private static List<Life> at(List<Life> lives, Time time) {

@@ -135,7 +135,8 @@ final class Work {
         for (int i = 0; i < row.ends.size(); i++) {
             End fresh = row.ends.get(i);
             if (fresh.addedAt > startedAt && fresh.version != 0) {
-                row.ends.removeIf(old -> fresh.revises(old) && old.state == fresh.state && marks.areAmong(fresh.needs, old.needs));
+                row.ends.removeIf(old ->
+                        fresh.revises(old) && old.state == fresh.state && marks.areAmong(fresh.needs, old.needs));
                 i = row.ends.indexOf(fresh);
             }
         }

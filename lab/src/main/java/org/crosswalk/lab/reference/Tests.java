@@ -63,13 +63,13 @@ final class Tests {
             }
             Verdict last = verdict(statement);
             Obstacle obstacle = next.obstacle(statement);
-            boolean yieldsToName = !statement.row().isOfTable()
-                    && obstacle instanceof Winner winner
-                    && !winner.value().isReal();
             boolean passes = (isBeyondLimit || obstacle.equals(last.obstacle()))
                     ? last.passes()
                     : obstacle == Plain.NONE
-                            || (last.passes() && (stops.getOrDefault(statement, 0) >= MOST_STOPS || phase > Verdicts.LAST_STOP || yieldsToName));
+                            || (last.passes()
+                                    && (stops.getOrDefault(statement, 0) >= MOST_STOPS
+                                            || phase > Verdicts.LAST_STOP
+                                            || bindsToName(statement)));
             if (last.passes() && !passes) {
                 stops.merge(statement, 1, Integer::sum);
             }
@@ -95,10 +95,7 @@ final class Tests {
     private Obstacle obstacle(Statement statement) {
         List<Placement> placements = before.of(statement);
         if (placements.isEmpty()) {
-            if (statement.fact().conversions() > 0
-                    || statement.fact().is(Fact.STOPGAP)
-                    || (!statement.row().isOfTable()
-                            && !statement.fact().value().isReal())) {
+            if (statement.fact().conversions() > 0 || statement.fact().is(Fact.STOPGAP) || bindsToName(statement)) {
                 return Plain.TOO_NEW;
             }
             List<Placement> row = new ArrayList<>(before.in(statement.row()));
@@ -130,6 +127,10 @@ final class Tests {
             }
         }
         return new Winner(winner.value(), winner.fact().source());
+    }
+
+    private static boolean bindsToName(Statement statement) {
+        return !statement.row().isOfTable() && !statement.fact().value().isReal();
     }
 
     private static boolean agree(Placement a, Placement b) {
