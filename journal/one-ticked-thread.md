@@ -1,11 +1,29 @@
 # One ticked thread, with a log of its own
 
-**Problem.** A frame woke three threads in turn: the sockets', the engine's and the one that synced. A peer woke up seven times for each
-turn, and a turn carried about one frame. The sockets and the syncs took a quarter of all processor time. A prototype without joins
+**Problem.** A frame woke three threads in turn: the sockets', the engine's and the one that synced. A peer woke up seven or eight times for each
+turn, and a turn carried about one frame. The threads of the sockets and the syncs took a quarter of all processor time. A prototype without joins
 had fallen from 634 to 211 µs a row with one thread, a 50 ms tick and its own log, so the second core is to run on such a host.
 
-**In short:** under the first core this host has 40% fewer wake-ups and half the cost of a sync, and that saves next to no processor time. That core
-saturates the machine at 15 turns a second for each peer, before a tick has much to gather. The one clear gain came from the compiler's thresholds.
+## All of it together
+
+Grading week with the first core: 100 peers on 8 cores of a quiet AMD EPYC, 100,000 rows, and 250 edits/s for 30 s. Medians and ranges of three runs each, taken in turn. Every final row was right, and no link went silent.
+
+| | before (658f626) | after (e9c7d5e) |
+|---|---|---|
+| processor time for each derived row | 5,049 µs (4,763 to 5,149) | 3,938 µs (3,872 to 4,432) |
+| the same in the load | 2,944 µs (2,849 to 3,039) | 2,859 µs (2,757 to 2,935) |
+| turns | 48,583 | 38,698 |
+| syncs | 23,677 | 20,632 |
+| wake-ups of all threads | 349,762 | 169,783 |
+| acknowledged, p99 | 435 ms (384 to 493) | 441 ms (364 to 558) |
+| shown everywhere, p99 | 931 ms (694 to 1,071) | 1,072 ms (996 to 1,305) |
+| memory of all | 8.04 GiB | 9.30 GiB |
+
+The guess was that the thread and the tick would bring most of the gain. The runs below say that it came from the compiler's thresholds, as did most of the added memory.
+The first core fills the machine at about 15 turns a second for each peer, before a tick has much to gather, so what the tick is worth must be measured again with the second.
+
+The aim of acknowledging within 250 ms at p99 is missed, before as after. Most edits come in sheets, which take the first core long. A status request, which waits for
+the tick, a turn and a sync but brings no work, took 13 ms at p50 and 183 ms at p99 under that load (650 requests in one run on a busy machine; 14 and 138 ms before).
 
 ## Each change by itself
 
@@ -42,7 +60,7 @@ The engine runs on Netty's loop. After a turn that took frames, the loop parks u
 if the engine has more to do, or after a turn for clients alone: a client that waits for each answer would get 20 commits a second, and nothing would gather.
 
 Its length follows the time that the thread has queued for a core, as Linux reports it: none below a tenth of its running time, and 50 ms from four tenths.
-The runs above had 2 to 4 times. Two other measures were weighed and not built. Counting the definition's peers on this host misses containers, and counts peers that are not running.
+The runs above had 1.5 to 5 times. Two other measures were weighed and not built. Counting the definition's peers on this host misses containers, and counts peers that are not running.
 The lateness of a timer also shows the collector's pauses.
 
 At first nothing could end a rest. A backup waits for each piece to be sent, and would have gone at one piece a tick. Tasks of other threads now run during a rest, though no turn does.
