@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,9 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.NewColumns;
 import org.crosswalk.exchange.Opening;
+import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.protocol.Explanation;
@@ -37,12 +40,14 @@ public final class Admission {
     private final Collisions collisions;
     private final Trial.Court court;
 
+    private boolean isStale;
+
     public Admission(Exchange.Parts parts, Tables tables, Holds holds) {
         this.parts = parts;
         this.holds = holds;
         disputes = new Disputes(parts.batch());
         collisions = new Collisions(parts.batch());
-        court = new Trial.Court(parts, tables, new Touched(parts.batch()));
+        court = new Trial.Court(parts, tables, new Touched(parts.batch()), new NewColumns(parts));
     }
 
     /** Decides the holds around the rows whose history has grown, and changes the tables. */
@@ -68,7 +73,7 @@ public final class Admission {
             // Where there is a fault, the past decides who is held and what shows instead.
             if (!trial.accused().isEmpty() && histories.thaw()) {
                 histories = new Histories(court);
-            } else if (!reopen(trial, named.keySet(), rows, wereHeld)) {
+            } else if (!reopen(trial, named.keySet(), rows, wereHeld) && !(isStale && rows.addAll(changed(views)))) {
                 break;
             }
         }
@@ -87,11 +92,35 @@ public final class Admission {
                 newlyHeld);
     }
 
-    /** Forgets all that it has decided. No row may show. */
-    public void startOver() {
-        disputes.all().forEach(id -> disputes.remove(id).held().forEach(holds::remove));
-        court.tables().startOver();
-        collisions.clear();
+    /** Decides again what these rows show, and the holds around them. */
+    public Result readmit(List<Row> rows) {
+        Map<RowId, Opening.Opened> opened = new LinkedHashMap<>();
+        rows.stream().map(Row::id).filter(RowId::isOfTable).forEach(row -> opened.put(row, new Opening.Opened()));
+        return admit(opened);
+    }
+
+    /** Whether any row may show what an earlier definition made of it. */
+    public boolean isStale() {
+        return isStale;
+    }
+
+    public void setStale(boolean stale) {
+        isStale = stale;
+    }
+
+    /** For when the UNIQUE rules have changed. All rows must be {@linkplain #listUniques listed} before any is admitted. */
+    public void forgetUniques() {
+        court.tables().forgetUniques();
+    }
+
+    /** Lists these rows under their UNIQUE values, and hides those whose values are taken until they are admitted again. */
+    public List<Step.Change> listUniques(List<Row> rows) {
+        Tables tables = court.tables();
+        return rows.stream()
+                .map(Row::id)
+                .filter(row -> row.isOfTable() && !tables.listUniques(row))
+                .map(row -> new Step.Change(tables.relation(row).table(), row.key(), null))
+                .toList();
     }
 
     /** Why the edits of an own transaction are held; null if they are not. */
@@ -130,6 +159,14 @@ public final class Admission {
         Set<RowId> affected = new LinkedHashSet<>();
         rows.forEach(row -> histories.addAffected(row, affected));
         return List.copyOf(affected);
+    }
+
+    /** A stale row changes even if a trial has only looked at it, and so has to be inspected too. */
+    private List<RowId> changed(Map<RowId, View> views) {
+        return views.values().stream()
+                .filter(view -> !Objects.equals(view.values(), court.tables().get(view.id)))
+                .map(view -> view.id)
+                .toList();
     }
 
     /** A further derivation of a binding changes nothing, and many rows may name its placeholder. An alias shows a digest of its spells. */

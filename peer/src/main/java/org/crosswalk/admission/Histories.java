@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.crosswalk.exchange.Index;
+import org.crosswalk.exchange.NewColumns;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
@@ -25,19 +26,28 @@ final class Histories {
     final Policy policy;
     private final Rows rows;
     private final Index index;
+    private final NewColumns newColumns;
     private final Map<RowId, History> known = new HashMap<>();
 
     Histories(Trial.Court court) {
         tables = court.tables();
         policy = court.parts().policy();
         rows = court.parts().rows();
+        newColumns = court.newColumns();
         index = court.parts().index();
     }
 
     History of(RowId row) {
         History history = known.get(row);
         if (history == null) {
+            boolean mayLackDefaults = row.isOfTable() && !newColumns.isEmpty();
+            if (mayLackDefaults) {
+                rows.thaw(rows.get(row));
+            }
             history = new History(rows.get(row), policy);
+            if (mayLackDefaults) {
+                history.suppose(newColumns);
+            }
             known.put(row, history);
         }
         return history;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.NewColumns;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.Stamp;
@@ -48,6 +49,23 @@ final class History {
                 add(next, next.bornIn(), row.visibleEnd(next));
             } else if (isFirst) {
                 addAmongKin(next);
+            }
+        }
+    }
+
+    /** Adds the defaults of new columns that have yet to come. Edits have cut them as they would the facts themselves. */
+    void suppose(NewColumns newColumns) {
+        for (Derivation existence : row.derivations()) {
+            if (existence.fact().column() != EXISTS || !counts(existence)) {
+                continue;
+            }
+            for (Derivation next : newColumns.supposed(row, existence)) {
+                Stamp until = row.cutters(next.fact(), false).stream().reduce(row.visibleEnd(next), Stamp::min);
+                add(
+                        next,
+                        next.bornIn(),
+                        until,
+                        next.isLogged() && row.cutters(existence.fact(), true).contains(until));
             }
         }
     }
@@ -154,6 +172,10 @@ final class History {
     }
 
     private void add(Derivation derivation, Stamp from, Stamp until) {
+        add(derivation, from, until, false);
+    }
+
+    private void add(Derivation derivation, Stamp from, Stamp until, boolean goesWithOwnDelete) {
         if (!from.isBefore(until)) {
             return;
         }
@@ -162,7 +184,7 @@ final class History {
         Unit source = fact.is(Fact.RESTATED) ? null : new Unit(fact.source(), policy.isOwn(fact.source()));
         Unit end = until.equals(Stamp.LAST)
                 ? null
-                : new Unit(until, row.cutters(fact, true).contains(until));
+                : new Unit(until, goesWithOwnDelete || row.cutters(fact, true).contains(until));
         spells.add(new Spell(this, derivation, fact.value(), source, start, end));
     }
 }

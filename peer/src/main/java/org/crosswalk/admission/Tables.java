@@ -152,10 +152,23 @@ public final class Tables {
         return slots;
     }
 
-    /** For when all rows have been taken away. */
-    void startOver() {
+    void forgetUniques() {
         Chunks.clear(batch, Space.UNIQUE.key());
-        batch.setCounter(PLACEHOLDERS, 0);
+    }
+
+    /** Enters a row in its UNIQUE slots again. If another has taken one, it hides the row instead, and returns false. */
+    boolean listUniques(RowId row) {
+        List<Value> values = get(row);
+        for (List<Integer> unique : relation(row).table().uniques()) {
+            Slot slot = Slot.of(relation(row), unique, values);
+            if (slot != null && batch.get(slot.write(Space.UNIQUE.key())) != null) {
+                batch.count(PLACEHOLDERS, -placeholders(values));
+                rows.show(rows.get(row), null);
+                return false;
+            }
+        }
+        index(row, values, null, true);
+        return true;
     }
 
     /** Makes these rows show as given, and returns what that changes. */

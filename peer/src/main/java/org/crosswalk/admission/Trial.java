@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.NewColumns;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -25,7 +26,7 @@ import org.crosswalk.exchange.Stamp;
  */
 final class Trial {
     /** What every trial works with. */
-    record Court(Exchange.Parts parts, Tables tables, Touched touched) {
+    record Court(Exchange.Parts parts, Tables tables, Touched touched, NewColumns newColumns) {
         Policy policy() {
             return parts.policy();
         }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Catalogue;
 import org.jspecify.annotations.Nullable;
 
 /** Claims this peer's stuck messages, acts for neighbours that have vanished, and closes the claims on its own links. */
@@ -99,6 +100,19 @@ final class Claims {
     /** After a restart, and when closings may be published again. */
     void followAll() {
         board.allOpenClaims().forEach(this::follow);
+    }
+
+    /** Closes the claims on links that the definition no longer has or reaches, since no end of those may ever do so. */
+    void closeFormer(Catalogue catalogue) {
+        for (Claim claim : board.allOpenClaims()) {
+            if (board.page(claim.sender) == null
+                    || !catalogue
+                            .network()
+                            .neighbours(catalogue.peer(claim.sender))
+                            .contains(catalogue.peer(claim.addressee))) {
+                close(claim);
+            }
+        }
     }
 
     private void close(Claim claim) {

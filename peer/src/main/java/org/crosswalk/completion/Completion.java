@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,12 +22,14 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.crosswalk.admission.Holds;
 import org.crosswalk.exchange.Delivery;
+import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Network;
 import org.crosswalk.plan.CellFlows;
 import org.crosswalk.plan.Ids;
+import org.crosswalk.plan.Inlets;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -57,6 +61,7 @@ public final class Completion {
     private final Launcher launcher;
     private final Visibility visibility;
     private final Customs customs;
+    private final Function<Stamp, List<RowId>> shownRows;
     private final long markEveryMs;
 
     /** The stable marks as they were when others' were last looked at. */
@@ -100,7 +105,8 @@ public final class Completion {
         Relevance relevance = new Relevance(parts.catalogue(), name, exchange.sightings(), flows);
         visibility = new Visibility(
                 parts, board, relevance, holds, shownRows, page -> forEachGossip(gossip -> gossip.ask(page)));
-        customs = new Customs(parts.catalogue(), name);
+        customs = new Customs(parts, name);
+        this.shownRows = shownRows;
         markEveryMs = Math.max(SOONEST_MARK_MS, MARK_MS_PER_PEER * parts.marks().size());
         marksBefore = new long[parts.marks().size()];
         links.values()
@@ -112,7 +118,27 @@ public final class Completion {
 
     /** To be called once recovery has said how it stands. */
     public void open() {
+        Outbox.dropAllBut(links.keySet(), parts.batch());
         claims.followAll();
+        claims.closeFormer(parts.catalogue());
+    }
+
+    /** What was made for a peer so far may hold what the rules no longer select. */
+    public void outdate(int neighbour) {
+        Link.outdate(neighbour, parts.batch());
+    }
+
+    public Inlets inlets() {
+        return customs.inlets;
+    }
+
+    /** Whether a neighbour has sent this, and the definition no longer allows that. */
+    public boolean declines(RowId keeper, Derivation derivation) {
+        return !derivation.isLocal() && customs.declines(derivation.sender(), keeper, derivation);
+    }
+
+    public boolean isConnected() {
+        return links.values().stream().anyMatch(link -> link.connection != null);
     }
 
     public Visibility visibility() {
@@ -147,11 +173,7 @@ public final class Completion {
     /** Sends an own transaction, or a repair that is all made, on its way. */
     public void commit(Stamp transaction, Exchange.Result result) {
         publish(transaction, result);
-        launcher.commit(
-                transaction,
-                letters(transaction, 1, result.outgoing()),
-                links.values().stream().anyMatch(link -> link.connection != null),
-                nowMs);
+        launcher.commit(transaction, letters(transaction, 1, result.outgoing()), isConnected(), nowMs);
     }
 
     /** Sends what has come of work under a transaction that is in flight, as its wave of this depth. */
@@ -163,9 +185,9 @@ public final class Completion {
         }
     }
 
-    /** Sends a neighbour an errand, as a message of an own repair. */
-    public void post(Link link, Stamp repair, Encoder errand) {
-        post(new Launcher.Letter(
+    /** Sends a neighbour an errand, as a message of an own repair, and returns its number. */
+    public long post(Link link, Stamp repair, Encoder errand) {
+        return post(new Launcher.Letter(
                 link.id, new Message(repair, 0, 1, link.inventory(), List.of(), true, errand.toBytes())));
     }
 
@@ -372,6 +394,9 @@ public final class Completion {
             connection.errands.add(() -> errand.getAsBoolean() && taken(link, connection, message, true));
             return;
         }
+        for (Delivery delivery : deliveries) {
+            delivery.derivations().removeIf(next -> customs.declines(link.id, delivery.row(), next));
+        }
         // Nobody has waited for a laptop that was away, so what comes of its work is a transaction of its own.
         boolean isDetached = link.isLaptop
                 && withheld == null
@@ -472,7 +497,8 @@ public final class Completion {
     private Frame frame(Link link, Link.Connection connection, boolean sends, Escort escort) {
         Frame frame = new Frame();
         if (sends) {
-            link.outbox.send(nowMs, frame.messages::add);
+            link.outbox.send(nowMs, next -> frame.messages.add(link.isOutdated(next) ? translate(link, next) : next));
+            link.translator = link.outbox.hasUnsent() ? link.translator : null;
         }
         long lastOwn = 0;
         for (Message message : frame.messages) {
@@ -500,8 +526,21 @@ public final class Completion {
         return frame;
     }
 
+    private Message translate(Link link, Message old) {
+        if (link.translator == null) {
+            link.translator = exchange.inventory()
+                    .translator(
+                            link.id,
+                            stamp -> Sets.union(
+                                    new LinkedHashSet<>(shownRows.apply(stamp)), visibility.hiddenRows(stamp)));
+        }
+        List<Delivery> deliveries = link.translator.translate(old.carrier(), old.deliveries());
+        return Message.of(old.carrier(), old.depth(), old.inventory(), deliveries, parts.marks())
+                .numbered(old.number());
+    }
+
     private boolean mayLaunch() {
-        return launcher.mayLaunch(nowMs) && links.values().stream().anyMatch(link -> link.connection != null);
+        return launcher.mayLaunch(nowMs) && (isConnected() || links.isEmpty());
     }
 
     /** Marks go to every peer, so each origin's advances only now and then. */

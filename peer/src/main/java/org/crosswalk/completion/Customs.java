@@ -2,9 +2,13 @@ package org.crosswalk.completion;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.Objects;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Derivation;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Inlets;
 import org.crosswalk.plan.Names;
@@ -14,10 +18,15 @@ import org.crosswalk.value.Value;
 /** Refuses what a neighbour's mappings cannot give, so that a faulty peer cannot bring this one down. */
 final class Customs {
     private final Catalogue catalogue;
-    private final Inlets inlets;
+    private final Exchange.Parts parts;
+    private final String self;
 
-    Customs(Catalogue catalogue, String self) {
-        this.catalogue = catalogue;
+    final Inlets inlets;
+
+    Customs(Exchange.Parts parts, String self) {
+        this.parts = parts;
+        this.self = self;
+        catalogue = parts.catalogue();
         inlets = new Inlets(catalogue, self);
     }
 
@@ -28,7 +37,6 @@ final class Customs {
         for (RowId parent : delivery.parents()) {
             check(sender, parent);
         }
-        int lastOrigin = sender;
         for (Derivation next : delivery.derivations()) {
             RowId parent = next.parent();
             if (parent != null) {
@@ -41,13 +49,30 @@ final class Customs {
                 Relation table = catalogue.relation(target.owner());
                 checkArgument(column == Relation.EXISTS
                         || (column >= 0 && column < table.table().columns().size() && table.keyPosition(column) < 0));
+                Value value = next.fact().is(Fact.FAILED) ? null : next.fact().value();
+                checkArgument(inlets.makes(sender, next.mapping(), table.id(), target.key(), column, value));
             } else {
                 checkArgument(next.mayBind(target));
             }
-            int origin = next.fact().source().origin();
-            checkArgument(origin == lastOrigin || !catalogue.hasPeer(origin) || inlets.relays(sender, origin));
-            lastOrigin = origin;
         }
+    }
+
+    /**
+     * Whether the definition no longer lets a sender give this. An honest one may not have taken it back yet, so it is only dropped.
+     * That is noted, since the sender has to give it again should the definition allow that.
+     */
+    boolean declines(int sender, RowId keeper, Derivation next) {
+        RowId row = Objects.requireNonNullElse(next.parent(), keeper);
+        Stamp source = next.fact().source();
+        boolean declines = !inlets.writes(sender, row.owner())
+                || !inlets.relays(sender, source.origin())
+                || (row.isOfTable()
+                        ? parts.policy().distrusts(catalogue.relation(row.owner()), source)
+                        : parts.policy().distrusts(self, source));
+        if (declines) {
+            parts.batch().setCounter(Link.declinedCounter(sender), 1);
+        }
+        return declines;
     }
 
     private void check(int sender, RowId row) {

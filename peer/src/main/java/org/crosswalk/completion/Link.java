@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import org.crosswalk.exchange.Translator;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Batch;
 import org.jspecify.annotations.Nullable;
@@ -64,11 +65,16 @@ public final class Link {
     @Nullable
     Connection connection;
 
+    /** It is there while messages leave that were made under rules which are gone. */
+    @Nullable
+    Translator translator;
+
     private final Batch batch;
     private final int receiptBytes;
     private final Map<Integer, String> takenCounters = new HashMap<>();
     private final String inventoryCounter;
     private final String seenCounter;
+    private final String outdatedCounter;
     private boolean isGathering;
 
     /** It has been stuck, and has taken nothing since. */
@@ -83,7 +89,8 @@ public final class Link {
         this.isLaptop = isLaptop;
         this.batch = batch;
         id = Ids.of(name);
-        inventoryCounter = "inventory for " + id;
+        inventoryCounter = inventoryCounter(id);
+        outdatedCounter = outdatedCounter(id);
         seenCounter = "inventory of " + id;
         receiptBytes = limits.untakenBytes() / 4;
         outbox = new Outbox(batch, id, limits.untakenBytes(), debts);
@@ -123,6 +130,33 @@ public final class Link {
     /** The latest that the neighbour has begun for this peer. */
     public int inventorySeen() {
         return (int) batch.counter(seenCounter);
+    }
+
+    /** Whether this peer has dropped or taken back anything of the neighbour's that its definition did not allow. */
+    public boolean hasDeclined() {
+        return !batch.hasNone(declinedCounter(id));
+    }
+
+    public void forgetDeclined() {
+        batch.setCounter(declinedCounter(id), 0);
+    }
+
+    /** Whether a message has not been acknowledged. */
+    public boolean isQueued(int origin, long number) {
+        return outbox.has(origin, number);
+    }
+
+    static String declinedCounter(int neighbour) {
+        return "declined of " + neighbour;
+    }
+
+    /** All messages that have been made for a peer so far are to be translated before they leave. */
+    static void outdate(int neighbour, Batch batch) {
+        batch.setCounter(outdatedCounter(neighbour), batch.count(inventoryCounter(neighbour), 1));
+    }
+
+    boolean isOutdated(Message message) {
+        return message.inventory() < batch.counter(outdatedCounter) && !message.isErrand();
     }
 
     void connect(@Nullable Connection next, long nowMs) {
@@ -204,6 +238,14 @@ public final class Link {
         return current.owed > 0 || (mayHear && current.gossip.hasNews())
                 ? Math.min(dueMs, current.toldAtMs + LEISURE_MS)
                 : dueMs;
+    }
+
+    private static String inventoryCounter(int neighbour) {
+        return "inventory for " + neighbour;
+    }
+
+    private static String outdatedCounter(int neighbour) {
+        return "outdated for " + neighbour;
     }
 
     private String takenCounter(int origin) {

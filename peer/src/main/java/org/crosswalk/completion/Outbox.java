@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.crosswalk.store.Batch;
+import org.crosswalk.store.Chunks;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
@@ -60,6 +61,24 @@ final class Outbox {
         this.window = window;
         this.debts = debts;
         batch.forEach(Space.OUTBOX.key().fixed32(neighbour), (_, value) -> list(Message.read(new Decoder(value)), 0));
+    }
+
+    /** Frees what was queued for peers that are no longer neighbours. */
+    static void dropAllBut(Set<Integer> neighbours, Batch batch) {
+        Encoder first = Space.OUTBOX.key();
+        for (List<Integer> found = new ArrayList<>(); ; found.clear()) {
+            batch.scan(
+                    Space.OUTBOX.key(),
+                    first,
+                    (key, _) -> !found.add(Decoder.ofKey(key).fixed32()));
+            if (found.isEmpty()) {
+                return;
+            }
+            if (!neighbours.contains(found.getFirst())) {
+                Chunks.clear(batch, Space.OUTBOX.key().fixed32(found.getFirst()));
+            }
+            first = Space.OUTBOX.key().fixed32(found.getFirst()).fixed32(-1).fixed64(-1);
+        }
     }
 
     long size() {

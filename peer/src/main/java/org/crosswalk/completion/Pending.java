@@ -71,6 +71,13 @@ final class Pending {
         this.state = state;
     }
 
+    /** The rows in one stored record. */
+    static List<RowId> rowsIn(byte[] record) {
+        Decoder in = new Decoder(record);
+        in.list(() -> Stamp.read(in));
+        return in.list(() -> RowId.read(in));
+    }
+
     /** Takes note of a record that was found on opening. */
     void load(byte[] record) {
         Decoder in = new Decoder(record);
@@ -103,9 +110,7 @@ final class Pending {
         }
         Set<RowId> all = new LinkedHashSet<>();
         for (int record = 0; record < records; record++) {
-            Decoder in = new Decoder(requireNonNull(batch.get(key(record))));
-            in.list(() -> Stamp.read(in));
-            all.addAll(in.list(() -> RowId.read(in)));
+            all.addAll(rowsIn(requireNonNull(batch.get(key(record)))));
         }
         return all;
     }

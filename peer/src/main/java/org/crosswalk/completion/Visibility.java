@@ -78,9 +78,18 @@ public final class Visibility implements Opening.Shown {
             found.state = Pending.State.WAITING;
             reopened.add(found);
         });
-        batch.forEach(
-                Space.PENDING.key(),
-                (key, value) -> pending(Stamp.readByOrigin(Decoder.ofKey(key))).load(value));
+        List<RowId> ofRetired = new ArrayList<>();
+        batch.forEach(Space.PENDING.key(), (key, value) -> {
+            Stamp stamp = Stamp.readByOrigin(Decoder.ofKey(key));
+            if (board.page(stamp.origin()) == null) {
+                ofRetired.addAll(Pending.rowsIn(value));
+                batch.delete(key);
+            } else {
+                pending(stamp).load(value);
+            }
+        });
+        add(Stamp.sealedRepair(parts.policy().self()), ofRetired, List.of());
+        save();
         undecided.set(0, pending.size());
         board.listen(new News());
     }
@@ -135,6 +144,18 @@ public final class Visibility implements Opening.Shown {
                         .noneMatch(claim ->
                                 (hasShown(claim.carrier()) || parts.policy().isOwn(claim.carrier()))
                                         && isAwaited(claim));
+    }
+
+    /** Whether any of this peer's own repairs has yet to show. */
+    public boolean awaitsOwnRepair() {
+        return pending.get(board.marks.indexOf(parts.policy().self())).values().stream()
+                .anyMatch(each -> each.stamp.isRepair());
+    }
+
+    /** The rows in which a transaction has hidden items. */
+    Set<RowId> hiddenRows(Stamp transaction) {
+        Pending found = find(transaction);
+        return found == null ? Set.of() : found.rows(batch);
     }
 
     public boolean isDue(long nowMs) {

@@ -32,6 +32,7 @@ import org.crosswalk.plan.Plan;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.recovery.Recheck;
 import org.crosswalk.recovery.Recovery;
 import org.crosswalk.request.IdMaker;
 import org.crosswalk.request.Intake;
@@ -84,8 +85,20 @@ final class Core {
         author = new Author(self, parts, tables, admission, new Runs(batch, admission, flows, self));
         ids = new IdMaker(self, catalogue.network().peers().keySet(), start.peerKey(), start.nonce());
         steps = new Steps(batch, catalogue, self, start.nonce());
-        recovery = new Recovery(start, new Recovery.Parts(parts, exchange, completion, log, admission));
+        Recovery.Parts all = new Recovery.Parts(parts, plan, exchange, completion, log, admission);
+        recovery = new Recovery(start, all);
         completion.open();
+        Recheck recheck = new Recheck(all);
+        if (recheck.isOwed()) {
+            recheck.run()
+                    .ifPresentOrElse(
+                            outcome -> {
+                                if (!outcome.changes().isEmpty()) {
+                                    steps.add(outcome.transactions(), outcome.changes());
+                                }
+                            },
+                            () -> steps.startOver(start.nonce()));
+        }
         // From here on the store is not blank, so the next start does not take it for a lost disk.
         batch.commit();
     }
@@ -156,7 +169,7 @@ final class Core {
         }
     }
 
-    private void addStep(Admission.Result admitted) {
+    void addStep(Admission.Result admitted) {
         if (!admitted.changes().isEmpty()) {
             shown.add(steps.add(admitted.transactions(), admitted.changes()));
         }

@@ -149,7 +149,7 @@ public final class Engine {
             answers.add(new Ready.Answer(next.request(), commit(next)));
             edits += next.edits().size() + 1;
         }
-        core.recovery.work();
+        core.recovery.work(core::addStep);
         core.completion.work();
         core.show(timeMs);
         if (core.recovery.isRecovering()) {

@@ -150,6 +150,20 @@ public final class Derivation {
         return is(LOGGED);
     }
 
+    /** Whether it was logged or made here. Any other has a sender. */
+    public boolean isLocal() {
+        return is(LOCAL);
+    }
+
+    public int sender() {
+        return sender;
+    }
+
+    /** The id of the last mapping that it came through, or 0. */
+    public int mapping() {
+        return route.length == 0 ? 0 : route[route.length - 1];
+    }
+
     public boolean isPlaced() {
         return spelt != null;
     }

@@ -28,7 +28,9 @@ public record Entry(int column, Kind kind, Value value, Stamp reference, boolean
         /** A marker that also travels, with the value that it ends, to ask that value's origin to drop it. */
         ERASE,
         /** A marker that also lifts those which its target logged in this cell. */
-        UNDO
+        UNDO,
+        /** The default of a column that was added later. Reading the log adds it, so it is never stored. */
+        LATE_DEFAULT
     }
 
     /** A value that is no patch, and begins a run. */
@@ -44,7 +46,11 @@ public record Entry(int column, Kind kind, Value value, Stamp reference, boolean
     }
 
     public boolean isMarker() {
-        return kind != Kind.VALUE && kind != Kind.DEFAULT;
+        return kind != Kind.VALUE && !isDefault();
+    }
+
+    private boolean isDefault() {
+        return kind == Kind.DEFAULT || kind == Kind.LATE_DEFAULT;
     }
 
     /** Whether it is a fact, as all are but the markers that stay here. */
@@ -54,11 +60,11 @@ public record Entry(int column, Kind kind, Value value, Stamp reference, boolean
 
     /** The fact of an entry that {@linkplain #travels travels}. */
     public Fact fact(Stamp transaction) {
-        int flags = (kind == Kind.DEFAULT ? Fact.DEFAULT : 0)
+        int flags = (isDefault() ? Fact.DEFAULT : 0)
                 | (kind == Kind.ERASE ? Fact.ERASURE | Fact.PATCH : 0)
                 | (patch ? Fact.PATCH : 0)
                 | (replacing ? Fact.REPLACING : 0);
-        return new Fact(column, value, transaction, reference, flags, kind == Kind.DEFAULT ? 1 : 0, 0);
+        return new Fact(column, value, transaction, reference, flags, isDefault() ? 1 : 0, 0);
     }
 
     public static Entry read(Decoder in, Stamp transaction) {

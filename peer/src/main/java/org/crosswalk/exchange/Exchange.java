@@ -33,6 +33,9 @@ public final class Exchange {
     public record Result(
             Map<Integer, List<Delivery>> outgoing, Set<Reliance> reliances, List<RowId> arrivals, Set<Stamp> earlier) {}
 
+    /** The writes of a transaction from one position up to another. */
+    public record Slice(Transaction transaction, int from, int to) {}
+
     private final Parts parts;
     private final Rows rows;
     private final int self;
@@ -85,6 +88,11 @@ public final class Exchange {
                 .toList();
     }
 
+    /** For a mapping whose rules have changed. */
+    public void forgetStop(int mapping) {
+        stops.remove(mapping);
+    }
+
     /** While a peer gathers its rows again it makes nothing for its neighbours, who get it all in an {@link Inventory}. */
     public void setMuted(boolean muted) {
         isMuted = muted;
@@ -93,41 +101,23 @@ public final class Exchange {
     /** Takes in an own transaction. The carrier is that transaction, unless its log is being read again. */
     public Result commit(Transaction transaction, Stamp carrier) {
         Work work = begin(carrier, true);
-        Stamp stamp = transaction.stamp();
-        Stamp[] needs = work.with(new Stamp[] {stamp});
-        int position = 0;
-        for (Transaction.Write write : transaction.writes()) {
-            Row row = rows.get(write.row());
-            List<Marker> markers = List.of();
-            if (carrier.equals(stamp) && !row.derivations.isEmpty()) {
-                relyOnEarlier(row, write, work);
-            }
-            for (Entry entry : write.entries()) {
-                long edit = Tokens.ofEdit(stamp, position, write.hint(), entry.column());
-                if (entry.isMarker()) {
-                    markers = Row.plus(
-                            markers,
-                            new Marker(
-                                    entry.column(), entry.reference(), stamp, entry.kind() == Entry.Kind.UNDO, edit));
-                }
-                if (entry.travels()) {
-                    long token = entry.isMarker()
-                            ? Tokens.of(
-                                    Tokens.mix(
-                                            Tokens.mix(edit, entry.reference()),
-                                            entry.value().hashCode()),
-                                    entry.column())
-                            : edit;
-                    Derivation logged =
-                            new Derivation(entry.fact(stamp), token, Time.of(stamp), Tokens.NONE, Tokens.NONE, needs);
-                    logged.state = Derivation.LOGGED | Derivation.LOCAL;
-                    accept(row, logged, work);
+        for (int position = 0; position < transaction.writes().size(); position++) {
+            commit(transaction, position, work);
+        }
+        return finish(work);
+    }
+
+    /** Takes in again the writes that insert or delete a row, which have more entries once a column has a new default. */
+    public Result commit(List<Slice> slices, Stamp repair) {
+        Work work = begin(repair, true);
+        for (Slice slice : slices) {
+            for (int position = slice.from(); position < slice.to(); position++) {
+                Transaction.Write write = slice.transaction().writes().get(position);
+                if (write.entries().stream().anyMatch(entry -> entry.column() == Relation.EXISTS)) {
+                    rows.thaw(rows.get(write.row()));
+                    commit(slice.transaction(), position, work);
                 }
             }
-            if (!markers.isEmpty()) {
-                cuts.add(row, markers, work);
-            }
-            position++;
         }
         return finish(work);
     }
@@ -151,7 +141,7 @@ public final class Exchange {
     }
 
     public Inventory inventory() {
-        return new Inventory(this, parts, following, scouts);
+        return new Inventory(this, parts, following, scouts, verdicts);
     }
 
     public Tracer tracer() {
@@ -211,6 +201,48 @@ public final class Exchange {
         return new Result(isMuted ? Map.of() : outgoing, work.reliances, arrivals, work.earlier);
     }
 
+    private void commit(Transaction transaction, int position, Work work) {
+        Stamp stamp = transaction.stamp();
+        Stamp[] needs = stamp.equals(work.carrier) ? work.needs : work.with(new Stamp[] {stamp});
+        Transaction.Write write = transaction.writes().get(position);
+        Row row = rows.get(write.row());
+        List<Marker> markers = List.of();
+        if (work.carrier.equals(stamp) && !row.derivations.isEmpty()) {
+            relyOnEarlier(row, write, work);
+        }
+        for (Entry entry : write.entries()) {
+            long edit = Tokens.ofEdit(stamp, position, write.hint(), entry.column());
+            if (entry.isMarker()) {
+                markers = Row.plus(
+                        markers,
+                        new Marker(entry.column(), entry.reference(), stamp, entry.kind() == Entry.Kind.UNDO, edit));
+            }
+            if (entry.travels()) {
+                // One edit may have several erasures in a cell, and a late default changes with the definition.
+                boolean isLate = entry.kind() == Entry.Kind.LATE_DEFAULT;
+                long token = entry.isMarker() || isLate
+                        ? Tokens.of(
+                                Tokens.mix(
+                                        Tokens.mix(edit, entry.reference()),
+                                        entry.value().hashCode()),
+                                entry.column())
+                        : edit;
+                Derivation logged = new Derivation(
+                        entry.fact(stamp),
+                        token,
+                        Time.of(stamp),
+                        Tokens.NONE,
+                        isLate ? new long[] {edit} : Tokens.NONE,
+                        needs);
+                logged.state = Derivation.LOGGED | Derivation.LOCAL;
+                accept(row, logged, work);
+            }
+        }
+        if (!markers.isEmpty()) {
+            cuts.add(row, markers, work);
+        }
+    }
+
     private void settle(Work work) {
         for (Change change = work.unsettled.poll(); change != null; change = work.unsettled.poll()) {
             following.settle(change, work);
@@ -240,10 +272,23 @@ public final class Exchange {
         deliverLocal(work);
     }
 
+    /** Takes the steps at this peer that a row drives, whatever has come of them before. */
+    void repeatLocalSteps(Row row, Firing.Run run) {
+        Change change = new Change(row, count);
+        change.since = Stamp.FIRST;
+        bindings.follow(change, run);
+        if (row.id.kind() == RowId.Kind.ALIAS) {
+            following.accept(row, run);
+        } else if (row.id.isOfTable()) {
+            local.fireDrivers(row, run);
+        }
+    }
+
     void deliverLocal(Work work) {
         for (Delivery delivery : work.mail.take(self)) {
             for (Derivation next : delivery.derivations) {
                 next.state = Derivation.LOCAL;
+                next.inventory = (int) parts.batch().counter(Inventory.HERE);
             }
             deliver(delivery, work);
         }

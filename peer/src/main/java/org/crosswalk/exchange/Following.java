@@ -20,7 +20,7 @@ final class Following {
     static final int FOLLOWED = 1;
 
     /** The cell that says from when each neighbour has introduced the placeholder. */
-    private static final int INTRODUCED = 2;
+    static final int INTRODUCED = 2;
 
     private static final long STEP = 4;
 
@@ -222,7 +222,7 @@ final class Following {
         return true;
     }
 
-    private static List<Value> names(Derivation derivation, RowId row) {
+    static List<Value> names(Derivation derivation, RowId row) {
         List<Value> names = new ArrayList<>(2);
         if ((derivation.introduces & 1) != 0) {
             names.add(derivation.fact.value());

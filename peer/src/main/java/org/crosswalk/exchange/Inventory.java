@@ -1,26 +1,37 @@
 package org.crosswalk.exchange;
 
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a link into line after a lost disk or a change of definition. The sender gives again all that it derives. Tokens are
  * hashes, so the receiver knows most of that already, and only ticks it off. It then ends whatever the sender has not given.
  */
 public final class Inventory {
+    /** The number of the latest inventory that this peer has begun of its own steps. */
+    static final String HERE = "inventory here";
+
     private final Exchange exchange;
     private final Exchange.Parts parts;
     private final Following following;
     private final Scouts scouts;
+    private final Verdicts verdicts;
 
-    Inventory(Exchange exchange, Exchange.Parts parts, Following following, Scouts scouts) {
+    Inventory(Exchange exchange, Exchange.Parts parts, Following following, Scouts scouts, Verdicts verdicts) {
         this.exchange = exchange;
         this.parts = parts;
         this.following = following;
         this.scouts = scouts;
+        this.verdicts = verdicts;
     }
 
     /** Makes all that these rows give the chosen peers, with their whole history. */
@@ -32,7 +43,7 @@ public final class Inventory {
         for (Row row : rows) {
             parts.rows().thaw(row);
             if (row.id.isOfTable()) {
-                triggers.fireFirstAtoms(row, run);
+                triggers.fireDrivers(row, run);
                 scouts.resend(row, isChosen, work.mail);
             } else {
                 following.send(row, run, isChosen);
@@ -42,30 +53,105 @@ public final class Inventory {
         return exchange.finish(work);
     }
 
+    /** Begins an inventory of the steps at this peer, which {@link #revisit} gives. */
+    public void beginHere() {
+        parts.batch().count(HERE, 1);
+    }
+
+    /** Takes again all steps at this peer that read these rows, and revises their verdicts. */
+    public Exchange.Result revisit(List<Row> rows, Stamp carrier) {
+        Work work = exchange.begin(carrier, true);
+        Firing.Run run = new Firing.Run(work, -1, false);
+        for (Row row : rows) {
+            parts.rows().thaw(row);
+            verdicts.reconsider(row);
+            exchange.repeatLocalSteps(row, run);
+            if (row.id.isOfTable()) {
+                scouts.reconsider(row, work.mail);
+            }
+        }
+        exchange.deliverLocal(work);
+        return exchange.finish(work);
+    }
+
+    /** Lists these rows under all that they have ever had in the columns that are looked up now. */
+    public void index(List<Row> rows) {
+        Index index = parts.index();
+        for (Row row : rows) {
+            parts.rows().thaw(row);
+            index.addKey(row.id);
+            for (Derivation next : row.derivations) {
+                if (next.parent != null) {
+                    index.addHolder(row.id, next.parent);
+                } else if (next.fact.column() != Relation.EXISTS) {
+                    index.add(row.id, next.fact.column(), next.value);
+                }
+            }
+            List<Value> shown = row.id.isOfTable() ? row.shown : null;
+            for (int column = 0; shown != null && column < shown.size(); column++) {
+                index.add(row.id, column, shown.get(column));
+            }
+        }
+    }
+
+    /**
+     * Returns whether a hidden row has bindings to give a neighbour.
+     *
+     * @param mayBeWithheld whether today's rules may no longer send its placeholder. Its bindings then follow only if they do
+     */
+    public boolean reintroduce(Row row, int neighbour, boolean mayBeWithheld) {
+        List<Row.Introduction> others = row.introductions.stream()
+                .filter(each -> each.neighbour() != neighbour)
+                .toList();
+        boolean wasIntroduced = others.size() < row.introductions.size();
+        if (wasIntroduced && mayBeWithheld) {
+            row.introductions = others;
+            parts.rows().touch(row);
+        }
+        return wasIntroduced && !mayBeWithheld;
+    }
+
+    public Translator translator(int neighbour, Function<Stamp, Collection<RowId>> rowsOf) {
+        return new Translator(exchange, parts, neighbour, rowsOf);
+    }
+
     /** The scouts that have gone to every peer. */
     public Exchange.Result renamed(int neighbour) {
         return new Exchange.Result(Map.of(neighbour, scouts.renamed()), Set.of(), List.of(), Set.of());
     }
 
     /** Ends, as if they had never been, the chosen derivations in these rows. */
-    public Exchange.Result withdraw(List<Row> rows, Predicate<Derivation> isChosen, Stamp carrier) {
+    public Exchange.Result withdraw(List<Row> rows, BiPredicate<RowId, Derivation> isChosen, Stamp carrier) {
         Work work = exchange.begin(carrier, true);
         for (Row row : rows) {
-            if (row.archived.segments() > 0) {
-                parts.rows().thaw(row);
+            List<Derivation> chosen = toWithdraw(row, isChosen);
+            for (Derivation other : chosen.isEmpty() ? List.<Derivation>of() : row.derivations) {
+                // It may be what takes their place, and have come with a repair that does not show yet.
+                work.rely(Arrays.stream(other.needs).filter(Stamp::isRepair).toArray(Stamp[]::new), row.id);
             }
-            for (Derivation next : List.copyOf(row.derivations)) {
-                if (!next.is(Derivation.COPY | Derivation.LOGGED) && isChosen.test(next) && !isWithdrawn(row, next)) {
-                    revise(row, next, next.born, parts, work);
-                }
-            }
+            chosen.forEach(next -> revise(row, next, next.born, parts, work));
         }
         return exchange.finish(work);
     }
 
-    /** Chooses what a neighbour has sent, and has not given since this inventory of its began. */
-    public static Predicate<Derivation> leftOver(int sender, int inventory) {
-        return next -> !next.is(Derivation.LOCAL) && next.sender == sender && next.inventory < inventory;
+    /** The first transaction in which anything was born that {@link #withdraw} would end in a row. */
+    public @Nullable Stamp firstToWithdraw(Row row, BiPredicate<RowId, Derivation> isChosen) {
+        return toWithdraw(row, isChosen).stream()
+                .map(Derivation::bornIn)
+                .min(Stamp::compareTo)
+                .orElse(null);
+    }
+
+    /** Whether a neighbour has sent it, and has not given it since this inventory of its began. */
+    public static boolean isLeftOver(Derivation next, int sender, int inventory) {
+        return !next.isLocal() && next.sender == sender && next.inventory < inventory;
+    }
+
+    /** The same for a step at this peer. An introduction is no step, and ends with what it was made for. */
+    public boolean isLeftOverHere(RowId row, Derivation next) {
+        return next.isLocal()
+                && next.inventory < parts.batch().counter(HERE)
+                && !(row.kind() == RowId.Kind.ALIAS && next.fact.column() == Following.INTRODUCED);
     }
 
     /** A derivation has come again. If it had been withdrawn, that was wrong. */
@@ -80,7 +166,16 @@ public final class Inventory {
         }
     }
 
-    private static boolean isWithdrawn(Row row, Derivation derivation) {
+    private List<Derivation> toWithdraw(Row row, BiPredicate<RowId, Derivation> isChosen) {
+        parts.rows().thaw(row);
+        return row.derivations.stream()
+                .filter(next -> !next.is(Derivation.COPY | Derivation.LOGGED)
+                        && !isWithdrawn(row, next)
+                        && isChosen.test(row.id, next))
+                .toList();
+    }
+
+    static boolean isWithdrawn(Row row, Derivation derivation) {
         List<End> ends = row.endsOf(derivation.token).stream()
                 .filter(end -> end.version != 0)
                 .toList();

@@ -73,6 +73,13 @@ public final class Opening {
                 }
             }
         }
+        for (int i = 0; result == null && i < row.markers.size(); i++) {
+            // It has ended no derivation, but may have cut a default that is only supposed so far.
+            if (row.markers.get(i).at().equals(carrier)) {
+                result = new Opened();
+                add(result.named, carrier);
+            }
+        }
         if (result != null) {
             add(result.carriers, carrier);
             opened.put(id, result);

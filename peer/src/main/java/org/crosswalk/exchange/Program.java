@@ -68,7 +68,7 @@ final class Program {
         final Rule rule;
         final Cell[] cells;
 
-        /** Changes with anything in the rule, so a changed rule gives other tokens. */
+        /** Changes with all of the rule but its conditions, so the rows that pass a changed filter keep their tokens. */
         final long hash;
 
         /** If the head is gathered, the atoms in which its matches differ. */
@@ -81,7 +81,7 @@ final class Program {
         Head(Rule rule, Cell[] cells) {
             this.rule = rule;
             this.cells = cells;
-            hash = Hashing.komihash5_0().hashCharsToLong(rule.toString());
+            hash = Hashing.komihash5_0().hashCharsToLong(rule.unconditional().toString());
         }
     }
 
@@ -91,6 +91,10 @@ final class Program {
     final Head[] heads;
     final Expression[] conditions;
     final Join[] joins;
+
+    /** The atom whose rows its own stand for. Each has few matches, where a parent may have any number. */
+    final int driver;
+
     final Value[] constants;
     final @Nullable Type[] joinedTypes;
 
@@ -133,6 +137,14 @@ final class Program {
         for (Head head : heads) {
             gather(head);
         }
+        driver = rules.stream()
+                .filter(rule -> rule.group() == null)
+                .findFirst()
+                .orElse(first)
+                .cells()
+                .getFirst()
+                .carrier()
+                .atom();
     }
 
     static List<Program> of(Plan plan, Catalogue catalogue, String self) {

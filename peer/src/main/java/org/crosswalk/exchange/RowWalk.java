@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
+import org.crosswalk.plan.Relation;
 import org.jspecify.annotations.Nullable;
 
 /** Goes through all of a peer's rows, a few at a time, with parents before their children. */
@@ -14,13 +16,24 @@ public final class RowWalk {
     private final Deque<RowId> kinds = new ArrayDeque<>();
     private @Nullable RowId last;
 
+    private boolean hasBegun;
+
     public RowWalk(Exchange.Parts parts) {
+        this(parts, _ -> true);
+    }
+
+    /** Goes through some tables only, and all hidden rows. */
+    public RowWalk(Exchange.Parts parts, Predicate<Relation> isChosen) {
         rows = parts.rows();
         kinds.add(new RowId(RowId.Kind.ALIAS, 0, List.of()));
-        parts.catalogue()
-                .parentsFirst(parts.catalogue().peer(parts.policy().self()))
+        parts.catalogue().parentsFirst(parts.catalogue().peer(parts.policy().self())).stream()
+                .filter(isChosen)
                 .forEach(table -> kinds.add(RowId.of(table, List.of())));
         kinds.add(new RowId(RowId.Kind.HOLDER, 0, List.of()));
+    }
+
+    public boolean hasBegun() {
+        return hasBegun;
     }
 
     public boolean isDone() {
@@ -29,6 +42,7 @@ public final class RowWalk {
 
     /** Empty only at the end. The rows are good for this turn. */
     public List<Row> next() {
+        hasBegun = true;
         List<Row> found = new ArrayList<>();
         while (found.size() < ROWS_AT_A_TIME && !isDone()) {
             int wanted = ROWS_AT_A_TIME - found.size();

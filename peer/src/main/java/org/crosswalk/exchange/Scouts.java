@@ -72,6 +72,10 @@ final class Scouts {
                 send(watch, rows.get(watch.rowFor(row.id.key().getFirst())), mail);
             }
         }
+        followSubjects(table, row, known, mail);
+    }
+
+    private void followSubjects(Relation table, Row row, long known, Mail mail) {
         // A routing row that is here may yet get to a neighbour, and open the way back.
         Integer naming = routed.get(table);
         if (naming != null && hasGained(table, row, known, naming)) {
@@ -83,6 +87,11 @@ final class Scouts {
                 followRenaming(table, row, column, mail);
             }
         }
+    }
+
+    /** Notes again what a row says of subjects. The scouts of its guards go with an inventory. */
+    void reconsider(Row row, Mail mail) {
+        followSubjects(catalogue.relation(row.id.owner()), row, -1, mail);
     }
 
     /** Sends some neighbours the scouts of a row again. */

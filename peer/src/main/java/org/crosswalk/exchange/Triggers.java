@@ -27,7 +27,7 @@ final class Triggers {
     private final Map<Integer, List<Trigger>> open = new HashMap<>();
     private final Map<Integer, Map<Guards, Map<List<Value>, List<Trigger>>>> guarded = new HashMap<>();
 
-    private boolean onlyFirst;
+    private boolean onlyDrivers;
 
     Triggers(List<Firing> firings, Rows rows) {
         this.rows = rows;
@@ -69,18 +69,18 @@ final class Triggers {
         }
     }
 
-    /** Runs the programs whose first atom a row meets. Done for all rows, that finds each match once. */
-    void fireFirstAtoms(Row row, Firing.Run run) {
-        onlyFirst = true;
+    /** Runs the programs that a row drives. Done for all rows, that finds each match once. */
+    void fireDrivers(Row row, Firing.Run run) {
+        onlyDrivers = true;
         fire(row, Change.ALL, Stamp.FIRST, run);
-        onlyFirst = false;
+        onlyDrivers = false;
     }
 
     private void fire(List<Trigger> triggers, Row row, long columns, Stamp since, Firing.Run run) {
         for (int i = 0; i < triggers.size(); i++) {
             Trigger trigger = triggers.get(i);
             if ((trigger.firing().program.columns[trigger.atom()] & columns) != 0
-                    && (!onlyFirst || trigger.atom() == 0)) {
+                    && (!onlyDrivers || trigger.atom() == trigger.firing().program.driver)) {
                 trigger.firing().fire(row, trigger.atom(), since, run);
             }
         }

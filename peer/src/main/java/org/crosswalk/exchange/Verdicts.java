@@ -104,6 +104,18 @@ public final class Verdicts {
         }
     }
 
+    /** Has all verdicts on a row given again, since the rules or the policy have changed. */
+    void reconsider(Row row) {
+        for (Derivation next : row.derivations) {
+            if (next.isPickedFor(next.fact.column())) {
+                changed(row, next, Stamp.FIRST);
+            }
+            if (row.id.isOfTable() && (next.fact.is(Fact.ERASURE) || NewColumns.isLate(next))) {
+                dirty.put(new Cell(row.id, ERASURES), Stamp.FIRST);
+            }
+        }
+    }
+
     /** Returns whether anything was wrong. */
     boolean reviseEarliest(Work work) {
         boolean hasRevised = false;
@@ -365,7 +377,8 @@ public final class Verdicts {
             List<End> ends = row.endsOf(erased.token).stream()
                     .filter(end -> end.version != 0)
                     .toList();
-            Time stop = Time.NEVER;
+            boolean isOutdated = NewColumns.isOutdated(parts.catalogue().relation(row.id.owner()), erased);
+            Time stop = isOutdated ? erased.born : Time.NEVER;
             for (Derivation erasure : erasures) {
                 boolean takesRow = erasure.fact.column() == Relation.EXISTS
                         && erased.fact.source().isBefore(erasure.fact.source())

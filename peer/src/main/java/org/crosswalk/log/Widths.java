@@ -52,7 +52,7 @@ final class Widths {
     private static void add(List<Entry> entries, int column, Value value, Stamp transaction) {
         for (Entry entry : List.copyOf(entries)) {
             if (entry.column() == Relation.EXISTS && !entry.isMarker()) {
-                entries.add(Entry.of(column, Entry.Kind.DEFAULT, value, transaction));
+                entries.add(Entry.of(column, Entry.Kind.LATE_DEFAULT, value, transaction));
             } else if (entry.column() == Relation.EXISTS && entry.reference().origin() == transaction.origin()) {
                 entries.add(Entry.of(column, entry.kind(), Value.NULL, entry.reference()));
             }

@@ -15,6 +15,16 @@ public record Network(SortedMap<String, Peer> peers, List<Mapping> mappings) {
         return peer;
     }
 
+    /** Whether a mapping names the column in a head. Only its source can then tell what old rows have there. */
+    public boolean writes(String peer, Table table, int column) {
+        return mappings.stream()
+                .filter(mapping -> mapping.target().equals(peer))
+                .flatMap(mapping -> mapping.head().stream())
+                .filter(atom -> atom.table().name().equals(table.name()))
+                .flatMap(atom -> atom.terms().stream())
+                .anyMatch(term -> term.column() == column);
+    }
+
     /** The other peers that share a mapping with this one, in either direction. */
     public SortedSet<String> neighbours(String name) {
         SortedSet<String> found = new TreeSet<>();

@@ -6,6 +6,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Value;
@@ -41,6 +43,13 @@ public final class Distinctions {
     public boolean tellApart(Relation relation, int column, Value a, Value b) {
         return questions.getOrDefault(new Flows.Column(relation, column), List.of()).stream()
                 .anyMatch(question -> !question.apply(a).equals(question.apply(b)));
+    }
+
+    /** How many questions each column is asked. Given the rules, that says what they are. */
+    public SortedMap<String, Integer> outline() {
+        SortedMap<String, Integer> counts = new TreeMap<>();
+        questions.forEach((column, all) -> counts.put(column.relation().name(column.column()), all.size()));
+        return counts;
     }
 
     private void add(Rule rule, int index, Body.Use use) {

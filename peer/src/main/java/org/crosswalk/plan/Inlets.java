@@ -1,22 +1,58 @@
 package org.crosswalk.plan;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.crosswalk.network.Mapping;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Type;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Which of a peer's tables each neighbour's mappings write, and whose rows can come by way of it. All go by their ids. */
 public final class Inlets {
     /** In place of a table: the bindings of placeholders, which follow the rows of any mapping. */
     public static final int ALIASES = 0;
 
+    /** One head. {@code constants} has each column that it writes, with NULL if that is no constant. */
+    private record Inlet(int sender, Relation table, Map<Integer, Value> constants) {
+        static Inlet of(int sender, Head head) {
+            Map<Integer, Value> constants = new HashMap<>();
+            head.terms()
+                    .forEach((column, term) -> constants.put(
+                            column,
+                            term instanceof Term.Computed(Expression.Literal(Value constant), Type type, long _)
+                                    ? type.fitOrKeep(constant)
+                                    : Value.NULL));
+            return new Inlet(sender, head.relation(), constants);
+        }
+
+        boolean makes(List<Value> key, int column, @Nullable Value value) {
+            for (int i = 0; i < key.size(); i++) {
+                if (!mayHave(table.table().key().get(i), key.get(i))) {
+                    return false;
+                }
+            }
+            return column == Relation.EXISTS || mayHave(column, value);
+        }
+
+        private boolean mayHave(int column, @Nullable Value value) {
+            Value constant = constants.get(column);
+            return constant != null && (value == null || constant instanceof Value.Null || constant.equals(value));
+        }
+    }
+
     private final Catalogue catalogue;
+    private final ListMultimap<Integer, Inlet> inlets = ArrayListMultimap.create();
     private final SetMultimap<Integer, Integer> tables = HashMultimap.create();
     private final Map<Integer, Set<Integer>> origins = new HashMap<>();
     private final Supplier<SetMultimap<Integer, Integer>> sources = Suppliers.memoize(this::sources);
@@ -27,9 +63,10 @@ public final class Inlets {
             if (mapping.target().equals(self)) {
                 int sender = Ids.of(mapping.source());
                 tables.put(sender, ALIASES);
-                mapping.head()
-                        .forEach(atom -> addWithParents(
-                                sender, catalogue.relation(self, atom.table().name())));
+                for (Head head : Heads.of(mapping, Body.of(mapping, catalogue), catalogue, Inventor.Key::term)) {
+                    tables.put(sender, head.relation().id());
+                    inlets.put(Ids.of(mapping), Inlet.of(sender, head));
+                }
             }
         }
     }
@@ -38,22 +75,35 @@ public final class Inlets {
         return tables.containsEntry(sender, table);
     }
 
-    public boolean relays(int sender, int origin) {
-        return origin == sender
-                || origins.computeIfAbsent(
-                                sender,
-                                _ -> ImmutableSet.copyOf(Traverser.<Integer>forGraph(sources.get()::get)
-                                        .breadthFirst(sender)))
-                        .contains(origin);
+    public Set<Integer> tables(int sender) {
+        return tables.get(sender);
     }
 
-    /** A mapping also makes the placeholder parents of its rows. */
-    private void addWithParents(int sender, Relation table) {
-        if (tables.put(sender, table.id())) {
-            table.table()
-                    .foreignKeys()
-                    .forEach(key -> addWithParents(sender, catalogue.relation(table.peer(), key.parent())));
+    public boolean relays(int sender, int origin) {
+        return origin == sender || origins(sender).contains(origin);
+    }
+
+    public Set<Integer> origins(int sender) {
+        return origins.computeIfAbsent(
+                sender,
+                _ -> ImmutableSet.copyOf(
+                        Traverser.<Integer>forGraph(sources.get()::get).breadthFirst(sender)));
+    }
+
+    /**
+     * Whether a mapping of the sender's can make this cell.
+     *
+     * @param value null if it could be any
+     */
+    public boolean makes(int sender, int mapping, int table, List<Value> key, int column, @Nullable Value value) {
+        List<Inlet> all = inlets.get(mapping);
+        for (int i = 0; i < all.size(); i++) {
+            Inlet inlet = all.get(i);
+            if (inlet.sender() == sender && inlet.table().id() == table && inlet.makes(key, column, value)) {
+                return true;
+            }
         }
+        return false;
     }
 
     private SetMultimap<Integer, Integer> sources() {

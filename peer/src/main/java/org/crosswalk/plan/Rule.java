@@ -34,6 +34,12 @@ public record Rule(
     /** The chase is stopped beyond this depth. */
     public static final int MAX_DEPTH = 100;
 
+    /** The same rule with no conditions, and with the same reads. */
+    public Rule unconditional() {
+        Body all = new Body(body.atoms(), List.of(), body.constants());
+        return new Rule(id, mapping, all, target, key, cells, structural, ifPlaceholder, group, erases, toll, echoes);
+    }
+
     /** The value of an entry that could not be computed. It names no data, since the mapping may not select any. */
     public Value failure(Catalogue catalogue) {
         return new Value.Text("mapping " + catalogue.mapping(mapping).name() + " could not compute it");

@@ -84,8 +84,7 @@ public record Change(Network before, Network after) {
         int width = old.columns().size();
         return table != null
                 && (!Definition.constraints(old).equals(Definition.constraints(table.narrowed(width)))
-                        || Definition.defaulted(table, width)
-                                .anyMatch(column -> Definition.isWritten(after, peer, table, column)));
+                        || Definition.defaulted(table, width).anyMatch(column -> after.writes(peer, table, column)));
     }
 
     /** The tables whose rows may change: those that the change names, and all that mappings lead to from there. */

@@ -109,29 +109,10 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
                 Lists.transform(table.checks(), Table.Check::condition));
     }
 
-    /** Whether a mapping names the column in a head. Only its source can then tell what old rows have there. */
-    static boolean isWritten(Network network, String peer, Table table, int column) {
-        return network.mappings().stream()
-                .filter(mapping -> mapping.target().equals(peer))
-                .flatMap(mapping -> mapping.head().stream())
-                .filter(atom -> atom.table().name().equals(table.name()))
-                .flatMap(atom -> atom.terms().stream())
-                .anyMatch(term -> term.column() == column);
-    }
-
     /** The columns from a position on that have a default. */
     static IntStream defaulted(Table table, int from) {
         return IntStream.range(from, table.columns().size())
                 .filter(column -> table.columns().get(column).defaultValue().isReal());
-    }
-
-    /** How many columns a table had here. One that is new has gained none. */
-    int widthOf(Table table) {
-        return shapes.stream()
-                .filter(shape -> shape.table().equals(table.name()))
-                .map(shape -> shape.columns().size())
-                .findAny()
-                .orElse(table.columns().size());
     }
 
     static @Nullable Definition stored(Batch batch) {

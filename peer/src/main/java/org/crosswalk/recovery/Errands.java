@@ -3,10 +3,11 @@ package org.crosswalk.recovery;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Inventory;
+import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.RowWalk;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
@@ -19,17 +20,20 @@ final class Errands {
     private static final int SUPPLIED = 2;
     private static final int GIVEN = 3;
     private static final int SWEEP = 4;
+    private static final int REVISED = 5;
 
     private final Recovery.Parts parts;
     private final Vault vault;
     private final Depositor depositor;
     private final Rebuild rebuild;
+    private final Revision revision;
 
-    Errands(Recovery.Parts parts, Vault vault, Depositor depositor, Rebuild rebuild) {
+    Errands(Recovery.Parts parts, Vault vault, Depositor depositor, Rebuild rebuild, Revision revision) {
         this.parts = parts;
         this.vault = vault;
         this.depositor = depositor;
         this.rebuild = rebuild;
+        this.revision = revision;
     }
 
     /** Gives deposits back to their owner. */
@@ -53,6 +57,15 @@ final class Errands {
         return new Encoder().octet(SWEEP).number(inventory);
     }
 
+    /** Ends an inventory under a new definition, and with it the wish that was last heard. The neighbour sweeps at its own pace. */
+    static Encoder revised(long definition, int inventory, long wish) {
+        return new Encoder()
+                .octet(REVISED)
+                .fixed64(definition)
+                .number(inventory)
+                .number(wish);
+    }
+
     BooleanSupplier read(Neighbour sender, Stamp carrier, int depth, Decoder in) {
         int kind = in.octet();
         checkArgument(carrier.isRepair() && carrier.origin() == sender.id);
@@ -67,7 +80,13 @@ final class Errands {
                 yield atOnce(() -> rebuild.supplied(sender, life, isFellow));
             }
             case GIVEN -> atOnce(() -> sender.set(Neighbour.Fact.GIVEN, carrier.clock()));
-            case SWEEP -> sweeping(Inventory.leftOver(sender.id, in.integer()), carrier, depth);
+            case SWEEP -> sweeping(sender, in.integer(), carrier, depth);
+            case REVISED -> {
+                long definition = in.fixed64();
+                int inventory = in.integer();
+                long wish = in.number();
+                yield atOnce(() -> revision.given(sender, definition, inventory, wish));
+            }
             default -> throw new IllegalArgumentException("there is no errand of kind " + kind);
         };
     }
@@ -79,7 +98,8 @@ final class Errands {
         }
     }
 
-    private BooleanSupplier sweeping(Predicate<Derivation> isLeftOver, Stamp carrier, int depth) {
+    private BooleanSupplier sweeping(Neighbour sender, int inventory, Stamp carrier, int depth) {
+        BiPredicate<RowId, Derivation> isLeftOver = (_, next) -> Inventory.isLeftOver(next, sender.id, inventory);
         RowWalk walk = new RowWalk(parts.shared());
         return () -> {
             parts.completion()

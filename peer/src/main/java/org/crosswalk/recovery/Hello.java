@@ -12,8 +12,17 @@ import org.crosswalk.store.Encoder;
  * @param seen the latest version of the receiver that the sender has seen
  * @param clock the sender's, which is after every stamp that it has heard of
  * @param inventorySeen the latest inventory that the sender has had from the receiver
+ * @param wish if not 0, names the sender's wish for another
  */
-record Hello(long session, long definition, long run, Version seen, long clock, int inventorySeen, Progress progress) {
+record Hello(
+        long session,
+        long definition,
+        long run,
+        Version seen,
+        long clock,
+        int inventorySeen,
+        long wish,
+        Progress progress) {
     /**
      * How far the sender's recovery has come.
      *
@@ -36,6 +45,7 @@ record Hello(long session, long definition, long run, Version seen, long clock, 
                 Version.read(in),
                 in.number(),
                 in.integer(),
+                in.number(),
                 new Progress(in.fixed64(), Stage.of(in.octet()), in.number()));
     }
 
@@ -46,7 +56,7 @@ record Hello(long session, long definition, long run, Version seen, long clock, 
                 .number(session)
                 .fixed64(definition)
                 .fixed64(run);
-        seen.write(out).number(clock).number(inventorySeen);
+        seen.write(out).number(clock).number(inventorySeen).number(wish);
         return out.fixed64(progress.life())
                 .octet(progress.stage().code())
                 .number(progress.firstNumber())

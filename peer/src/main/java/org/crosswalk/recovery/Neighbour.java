@@ -26,6 +26,19 @@ final class Neighbour {
         /** How many own transactions it may have lost, and the clock up to which it has them again. */
         REFILL_LEFT(""),
         REFILLED(""),
+        // These are about changes of definition.
+        IS_OWED_INVENTORY(""),
+        IS_GIVING(""),
+        /** Some rule that gave it rows has gone since its last inventory. */
+        HAS_LOST_RULES(""),
+        /** The number of the message that ended that. */
+        LAST_ERRAND(""),
+        /** Names this peer's wish for an inventory of the neighbour's, until it has had one. */
+        WISH(""),
+        WISH_HEARD(""),
+        /** Its latest inventory that is complete. */
+        SWEEP_BEFORE(""),
+
         // The rest is about this peer's own recovery.
         HAS_GREETED(""),
         HAS_SUPPLIED(""),

@@ -18,6 +18,7 @@ import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;
+import org.crosswalk.plan.Plan;
 import org.crosswalk.recovery.Neighbour.Fact;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
@@ -26,7 +27,7 @@ import org.crosswalk.store.Decoder;
 public final class Recovery {
     /** The parts of a peer that recovery works with. */
     public record Parts(
-            Exchange.Parts shared, Exchange exchange, Completion completion, Log log, Admission admission) {}
+            Exchange.Parts shared, Plan plan, Exchange exchange, Completion completion, Log log, Admission admission) {}
 
     /**
      * One opening of a peer's store.
@@ -59,6 +60,7 @@ public final class Recovery {
     private final Errands errands;
     private final Supply supply;
     private final Rebuild rebuild;
+    private final Revision revision;
     private final Escort escort = new Deposits();
     private boolean mustSync = true;
 
@@ -82,7 +84,8 @@ public final class Recovery {
         Vault vault = new Vault(start.peerKey(), start.nonce());
         depositor = new Depositor(batch, log, vault, neighbours.values());
         rebuild = new Rebuild(parts, neighbours.values());
-        errands = new Errands(parts, vault, depositor, rebuild);
+        revision = new Revision(parts, start.name(), neighbours.values(), definition, start.nonce());
+        errands = new Errands(parts, vault, depositor, rebuild, revision);
         supply = new Supply(parts, depositor, () -> rebuild.stage() == Stage.GATHERING);
     }
 
@@ -144,7 +147,7 @@ public final class Recovery {
     }
 
     public boolean isChanging() {
-        return false;
+        return !isRecovering() && revision.isUnderWay();
     }
 
     public long onOneDisk() {
@@ -157,7 +160,9 @@ public final class Recovery {
 
     /** Whether there is work that waits for no input. */
     public boolean isDue() {
-        return rebuild.isDue() || neighbours.values().stream().anyMatch(supply::isDue);
+        return rebuild.isDue()
+                || isRevisionDue()
+                || neighbours.values().stream().anyMatch(supply::isDue);
     }
 
     public boolean isIdle() {
@@ -172,7 +177,12 @@ public final class Recovery {
         wallMs = now;
     }
 
-    public void work() {
+    /** Hands over what it changes in the tables by itself. */
+    public void work(Consumer<Admission.Result> shown) {
+        if (isRevisionDue()) {
+            revision.work(wallMs, shown);
+            changed();
+        }
         if (rebuild.isDue()) {
             rebuild.work(wallMs);
             changed();
@@ -249,6 +259,9 @@ public final class Recovery {
             neighbour.set(Fact.IS_BEHIND, 0);
             completion.connected(neighbour.name, isRecovering());
         }
+        if (revision.hear(neighbour, hello.wish())) {
+            changed();
+        }
         Hello.Progress progress = hello.progress();
         neighbour.link.setGathering(progress.stage() == Stage.GATHERING);
         neighbour.link.setFirstNumber(progress.firstNumber());
@@ -283,6 +296,7 @@ public final class Recovery {
                             neighbour.seen(),
                             log.clock(),
                             neighbour.link.inventorySeen(),
+                            neighbour.get(Fact.WISH),
                             progress)
                     .toBytes());
         }
@@ -314,6 +328,10 @@ public final class Recovery {
                 .filter(test)
                 .map(neighbour -> neighbour.name)
                 .toList();
+    }
+
+    private boolean isRevisionDue() {
+        return revision.isDue() && !isRecovering();
     }
 
     private void changed() {

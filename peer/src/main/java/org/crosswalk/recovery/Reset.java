@@ -4,6 +4,7 @@ import java.util.Set;
 import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Chunks;
 import org.crosswalk.store.Decoder;
@@ -59,11 +60,19 @@ public final class Reset {
             old.requireReadableBy(network.peer(start.name()));
         }
         Definition.recall(batch, catalogue);
-        if (isOldCopy || (start.hasRunBefore() && Lineage.isBlank(batch)) || isRevised) {
+        // A recovery makes all rows by one definition, so it begins again with another.
+        if (isOldCopy
+                || (start.hasRunBefore() && Lineage.isBlank(batch))
+                || (isRevised && Rebuild.stage(batch) != Stage.READY)) {
             batch.setCounter(IS_UNDER_WAY, 1);
         }
         if (old == null || isRevised) {
             Definition.remember(batch, network);
+        }
+        if (isRevised) {
+            definition
+                    .neighbours()
+                    .forEach(name -> batch.setCounter(Neighbour.Fact.IS_BEHIND.counter(Ids.of(name)), 1));
         }
         if (old != null && !definition.neighbours().containsAll(old.neighbours())) {
             Depositor.distrustAll(batch);

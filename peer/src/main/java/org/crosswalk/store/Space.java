@@ -52,7 +52,7 @@ public enum Space {
     PENDING('p'),
     /** transaction: it waits for a peer. */
     WAITING('w'),
-    /** name: the last row that a long job has dealt with. */
+    /** job, transaction, table, row id: a row that a long job has yet to deal with. */
     CURSOR('R');
 
     private final char code;

@@ -234,7 +234,46 @@ class ChangeOfDefinitionTest {
     }
 
     @Test
-    void aRowThatAChangedMappingLeavesAloneKeepsItsDerivation() {
+    void aRowThatAChangedFilterLeavesAloneKeepsItsDerivation() {
+        redefine(network(ALL, "", filtered(10)), "east", "north", "south");
+        insert("east", 1, 5);
+        insert("east", 3, 9);
+        cluster.runUntilQuiet();
+        List<Explanation.Source> before = why("south", 1).existence();
+
+        redefine(network(ALL, "", filtered(8)), "east", "north", "south");
+        assertThat(rows("south")).containsExactly("1 5");
+        assertThat(why("south", 1).existence()).isEqualTo(before);
+    }
+
+    @Test
+    void whatWasQueuedUnderAWiderFilterNeverLeaves() {
+        redefine(network(ALL, "", filtered(10)), "east", "north", "south");
+        cluster.host("north").kill();
+        insert("east", 1, 5);
+        insert("east", 3, 9);
+        cluster.runUntilQuiet();
+        cluster.host("east").setOffline(true);
+        insert("east", 2, 6);
+        insert("east", 4, 9);
+        cluster.runUntilQuiet();
+
+        redefine(network(ALL, "", filtered(8)), "east", "north", "south");
+        cluster.host("east").setOffline(false);
+        cluster.runUntilQuiet();
+        assertThat(rows("south")).containsExactlyInAnyOrder("1 5", "2 6");
+        // Even a row that was taken back would have left its record.
+        Engine north = cluster.host("north").engine();
+        assertThat(north.conflicts(exam("north"), null).searched()).isEqualTo(2);
+        assertThat(north.steps(0, 10).orElseThrow())
+                .flatMap(Step::transactions)
+                .containsExactlyInAnyOrder(
+                        why("north", 1).existence().getFirst().transaction(),
+                        why("north", 2).existence().getFirst().transaction());
+    }
+
+    @Test
+    void aRowThatAChangedMappingLeavesAloneDoesNotChange() {
         begin();
         insert("east", 3, 9);
         cluster.runUntilQuiet();
@@ -253,7 +292,9 @@ class ChangeOfDefinitionTest {
                 "south");
         south = cluster.host("south").engine();
         assertThat(rows("south")).containsExactlyInAnyOrder("1 5", "2 6", "3 8");
-        assertThat(why("south", 1).existence()).isEqualTo(before);
+        assertThat(why("south", 1).existence())
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("witness")
+                .isEqualTo(before);
         assertThat(south.stepSeries()).isEqualTo(series);
         assertThat(south.steps(step, 10).orElseThrow()).flatMap(Step::changes).hasSize(1);
     }
@@ -293,6 +334,10 @@ class ChangeOfDefinitionTest {
 
         redefine(network(ALL, "", FROM_EAST + TO_SOUTH), "north");
         assertThat(rows("north")).containsExactlyInAnyOrder("1 5", "2 6");
+    }
+
+    private static String filtered(int limit) {
+        return FROM_EAST.replace(" ->", ", g < " + limit + " ->") + TO_SOUTH;
     }
 
     private void begin() {
