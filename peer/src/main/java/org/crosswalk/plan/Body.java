@@ -78,15 +78,11 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
         return new Body(List.copyOf(atoms), mapping.conditions(), constants);
     }
 
-    /** One atom whose slots are the columns of the table, of which it uses the key and those given. */
-    static Body reading(Relation relation, List<Integer> columns) {
-        List<Use> cells = columns.stream()
-                .filter(column -> relation.keyPosition(column) < 0)
-                .map(column -> new Use(column, column))
-                .toList();
+    /** One atom whose slots are the columns of the table, of which it uses the key. */
+    static Body ofKey(Relation relation) {
         List<@Nullable Value> constants =
                 Arrays.asList(new Value[relation.table().columns().size()]);
-        return new Body(List.of(new Atom(relation, relation.table().key(), cells)), List.of(), constants);
+        return new Body(List.of(new Atom(relation, relation.table().key(), List.of())), List.of(), constants);
     }
 
     /** A slot has the type of the first column that binds it. Null for a variable that only the head has. */

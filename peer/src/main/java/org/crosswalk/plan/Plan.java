@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.value.Expression;
@@ -60,10 +61,18 @@ public record Plan(
             }
         }
         List<Identifier> identifiers = identifiers(catalogue.relationsOf(peer), flows, echoes);
-        identifiers.forEach(identifier -> rules.add(offer(identifier)));
+        identifiers.forEach(identifier -> rules.add(Offer.of(identifier)));
+        drafts.values().stream()
+                .flatMap(List::stream)
+                .filter(head -> head.relation().peer().equals(peer))
+                .flatMap(head -> head.key().stream())
+                .map(name -> Offer.nested(name, identifiers))
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(rules::add);
         echoes.rooted().stream()
                 .filter(id -> id.relation().peer().equals(peer))
-                .forEach(id -> rules.add(Rules.offer(id.relation(), id.column(), echoes.echoOf(id))));
+                .forEach(id -> rules.add(Rules.offer(Body.ofKey(id.relation()), id.column(), echoes.echoOf(id))));
         return new Plan(
                 List.copyOf(rules),
                 identifiers,
@@ -84,14 +93,6 @@ public record Plan(
                 .filter(id -> relations.contains(id.relation()))
                 .forEach(found::add);
         return List.copyOf(found);
-    }
-
-    private static Rule offer(Identifier identifier) {
-        Relation relation = identifier.relation();
-        List<Term> values = identifier.columns().stream()
-                .<Term>map(column -> new Term.Computed(new Expression.Variable(column), relation.type(column), 0))
-                .toList();
-        return Rules.offer(relation, identifier.id(), new Term.Invented(Names.Sort.NAMED, identifier.role(), values));
     }
 
     /** Elsewhere a NULL is simply the lack of an entry, and what is made from it is lacking too. */

@@ -95,9 +95,9 @@ final class Rules {
         return body.atoms().get(new Rules(body, head, head.key()).driver).relation();
     }
 
-    /** Each row offers the value of its key column {@code id} to the placeholder {@code name}. */
-    static Rule offer(Relation relation, int id, Term name) {
-        Body body = Body.reading(relation, name.slots());
+    /** Each row of the first atom offers the value of its key column {@code id} to the placeholder {@code name}. */
+    static Rule offer(Body body, int id, Term name) {
+        Relation relation = body.atoms().getFirst().relation();
         Term value = new Term.Computed(new Expression.Variable(id), relation.type(id), 0);
         Rules rules = new Rules(body, new Head(relation, new TreeMap<>(), Set.of(), List.of()), List.of(name));
         Rule.Cell cell = new Rule.Cell(
