@@ -3,7 +3,10 @@ package org.crosswalk.admission;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,40 @@ public final class Inspection {
     /** What a cell shows, or would if the row did. */
     public @Nullable Spell shown(int column) {
         return view.shown(column);
+    }
+
+    /** Whether the row has its value in this column only by a binding, and so goes wherever that goes. */
+    public boolean isBound(int column) {
+        int position = view.relation.keyPosition(column);
+        if (position < 0) {
+            Spell shown = view.shown(column);
+            return shown != null && Names.isBindable(shown.fact().value());
+        }
+        return view.spells.stream()
+                .filter(spell -> spell.column() == Relation.EXISTS && view.isOn(spell))
+                .allMatch(spell -> Names.isBindable(spell.spelt().key().get(position)));
+    }
+
+    /** The bindings to real values by which rows with a placeholder in this key column come here, or would if they were there. */
+    public List<Spell> bindings(int column) {
+        List<Spell> found = new ArrayList<>(1);
+        for (History source : view.sources) {
+            RowId spelt = source.row.id();
+            Value name = spelt.key().get(view.relation.keyPosition(column));
+            Spell binding = view.histories.resolve(spelt, view.isHeld).equals(view.id)
+                    ? view.histories.binding(name, view.isHeld)
+                    : null;
+            while (binding != null && !binding.value().isReal()) {
+                binding = view.histories.binding(binding.value(), view.isHeld);
+            }
+            if (binding != null) {
+                History alias = binding.history();
+                alias.spells.stream()
+                        .filter(spell -> spell.value().isReal() && alias.isOn(spell, view.isHeld, false))
+                        .forEach(found::add);
+            }
+        }
+        return found;
     }
 
     public boolean isChangedBy(Stamp transaction) {

@@ -18,7 +18,7 @@ public record Slot(Relation relation, List<Integer> columns, List<Value> values)
         return row != null && Relation.project(row, columns).equals(values);
     }
 
-    boolean isKey() {
+    public boolean isKey() {
         return columns.equals(relation.table().key());
     }
 

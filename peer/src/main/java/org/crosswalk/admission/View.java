@@ -27,8 +27,8 @@ final class View {
     /** The spells that belong here under these holds, with their values resolved. */
     final List<Spell> spells;
 
-    private final Histories histories;
-    private final Predicate<Unit> isHeld;
+    final Histories histories;
+    final Predicate<Unit> isHeld;
     private final boolean isLent;
 
     /** The spell that each cell shows, existence first. */

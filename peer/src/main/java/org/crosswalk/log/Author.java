@@ -8,7 +8,6 @@ import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Tables;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
-import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
@@ -31,23 +30,22 @@ public record Author(String self, Exchange.Parts parts, Tables tables, Admission
         if (edits.size() == 1 && edits.getFirst() instanceof Edit.Undo undo) {
             return new Undo(self, parts, admission).apply(undo, stamp, rehearsal);
         }
-        Editor editor = new Editor(tables);
+        Editor editor = new Editor(tables, new Fills(parts, admission));
         for (Edit edit : edits) {
             if (!(edit instanceof Edit.OfRow ofRow)) {
                 throw new RefusedException(Undo.REFUSED, "an undo must be the only edit of its transaction");
             }
             editor.apply(parts.catalogue().relation(self, ofRow.table().name()), ofRow);
         }
-        editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor.overlay));
+        editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor));
         Map<RowId, List<Entry>> entries = new LinkedHashMap<>();
         runs.begin();
         editor.drafts.forEach(
                 (row, draft) -> draft.addEntries(row, stamp, admission.inspect(row), parts.policy(), runs, entries));
-        editor.bindings.forEach((placeholder, value) ->
-                Draft.add(entries, RowId.alias(placeholder), Entry.of(Fact.BINDING, Entry.Kind.VALUE, value, stamp)));
+        editor.fills.addEntries(stamp, entries);
         List<Transaction.Write> writes = new ArrayList<>(entries.size());
         entries.forEach((row, ofRow) -> writes.add(new Transaction.Write(row, ofRow)));
-        Transaction applied = rehearsal.apply(new Transaction(stamp, writes), editor.drafts);
+        Transaction applied = rehearsal.apply(new Transaction(stamp, writes), editor);
         runs.keep();
         return applied;
     }

@@ -23,7 +23,8 @@ final class Checks {
         }
     }
 
-    static void draft(RowId id, Draft draft, Tables tables, Overlay overlay) {
+    static void draft(RowId id, Draft draft, Tables tables, Editor editor) {
+        Overlay overlay = editor.overlay;
         Relation relation = draft.relation;
         if (draft.after != null) {
             row(relation, draft.after);
@@ -36,7 +37,7 @@ final class Checks {
         }
         for (Reference reference : tables.toParents(relation)) {
             Slot parent = reference.parentOf(draft.after);
-            if (parent != null && overlay.find(parent).isEmpty()) {
+            if (parent != null && overlay.find(parent).isEmpty() && !editor.isFilledIn(parent)) {
                 throw new RefusedException(Violation.orphan(reference, parent.values()));
             }
         }

@@ -10,7 +10,6 @@ import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
-import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +41,12 @@ final class Draft {
      * The columns, existence among them, in which the row as it has come to show departs from what was written. A placeholder
      * may be replaced, and take its row to another key; and a NULL in a new row leaves room for any value.
      */
-    List<Integer> spoilt(@Nullable List<Value> shown) {
+    List<Integer> spoilt(@Nullable List<Value> shown, Fills fills) {
         List<Value> row = after;
         if (row == null || shown == null) {
             boolean isSpoilt = row == null
                     ? shown != null
-                    : isNamed && relation.keyOf(row).stream().noneMatch(Names::isBindable);
+                    : isNamed && relation.keyOf(row).stream().noneMatch(fills::mayReplace);
             return isSpoilt ? List.of(Relation.EXISTS) : List.of();
         }
         return row.equals(shown)

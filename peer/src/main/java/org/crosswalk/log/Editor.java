@@ -1,5 +1,7 @@
 package org.crosswalk.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +16,6 @@ import org.crosswalk.admission.Tables;
 import org.crosswalk.admission.Violation;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.network.Table;
-import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
@@ -22,13 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out the edits of one local transaction, with their ON DELETE and ON UPDATE actions, on drafts of the visible rows. */
 final class Editor {
+    /** {@code isFill} if the row gets its new key by a binding. */
     private record Change(
-            Relation relation, List<Value> before, @Nullable List<Value> after) {}
+            Relation relation, List<Value> before, @Nullable List<Value> after, boolean isFill) {}
 
     final Map<RowId, Draft> drafts = new LinkedHashMap<>();
-    /** The placeholders that were given a real value in a key. */
-    final Map<Value, Value> bindings = new LinkedHashMap<>();
-
+    final Fills fills;
     final Overlay overlay;
     private final Tables tables;
     /** A row whose key is bound moves only once the transaction is logged, but later edits know it by its new key. */
@@ -38,7 +38,8 @@ final class Editor {
     private boolean isFollowing;
 
     @SuppressWarnings("NullAway") // The overlay calls back only once the editor is complete.
-    Editor(Tables tables) {
+    Editor(Tables tables, Fills fills) {
+        this.fills = fills;
         this.tables = tables;
         overlay = new Overlay(tables, this::get);
     }
@@ -58,16 +59,28 @@ final class Editor {
         }
     }
 
+    /** Whether a row will have this primary key once its id is bound. */
+    boolean isFilledIn(Slot slot) {
+        RowId old = slot.isKey() ? rekeyed.get(RowId.of(slot.relation(), slot.values())) : null;
+        return old != null && get(old) != null;
+    }
+
     private void insert(Relation relation, Map<Integer, Value> cells) {
         List<Value> values = withDefaults(relation, cells);
-        RowId row = row(relation, relation.keyOf(values));
-        if (get(row) != null) {
-            throw new RefusedException("duplicate_key", describe(row) + " already exists");
-        }
+        RowId row = claim(relation, relation.keyOf(values));
         Draft draft = set(row, values);
         draft.isInserted = true;
         draft.written.clear();
         cells.keySet().forEach(draft.written::set);
+    }
+
+    private RowId claim(Relation relation, List<Value> key) {
+        RowId row = RowId.of(relation, key);
+        if (get(row(relation, key)) != null) {
+            throw new RefusedException("duplicate_key", describe(row) + " already exists");
+        }
+        fills.free(relation, row);
+        return row;
     }
 
     private void upsert(Relation relation, Map<Integer, Value> cells) {
@@ -87,15 +100,18 @@ final class Editor {
         List<Integer> moved = relation.table().key().stream()
                 .filter(column -> !values.get(column).equals(old.get(column)))
                 .toList();
-        if (moved.stream()
+        List<Value> after = List.copyOf(values);
+        boolean stays = moved.stream()
                 .allMatch(column ->
-                        Names.isBindable(old.get(column)) && values.get(column).isReal())) {
+                        values.get(column).isReal() && tables.get(row) != null && fills.isOpen(relation, row, column));
+        if (stays) {
             // Giving a placeholder key its real value binds it, so that every row that holds it follows.
             if (!moved.isEmpty()) {
                 Checks.row(relation, values);
-                rekeyed.put(RowId.of(relation, relation.keyOf(values)), row);
+                rekeyed.values().remove(row);
+                rekeyed.put(claim(relation, relation.keyOf(values)), row);
             }
-            moved.forEach(column -> bindings.put(old.get(column), values.set(column, old.get(column))));
+            moved.forEach(column -> fills.fill(relation, row, column, values.set(column, old.get(column))));
             Draft draft = set(row, values);
             cells.keySet().stream()
                     .filter(column -> !(values.get(column) instanceof Value.Placeholder)
@@ -107,11 +123,11 @@ final class Editor {
             values.forEach(value -> all.put(all.size(), value));
             insert(relation, all);
         }
-        unfollowed.add(new Change(relation, old, values));
+        unfollowed.add(new Change(relation, old, after, stays && !moved.isEmpty()));
     }
 
     private void delete(RowId row) {
-        unfollowed.add(new Change(tables.relation(row), existing(row), null));
+        unfollowed.add(new Change(tables.relation(row), existing(row), null, false));
         set(row, null);
     }
 
@@ -121,6 +137,15 @@ final class Editor {
                 ? reference.key().onDelete()
                 : reference.key().onUpdate();
         Slot slot = reference.childrenOf(change.before());
+        if (change.isFill()
+                && slot != null
+                && reference
+                        .key()
+                        .parentColumns()
+                        .equals(change.relation().table().key())) {
+            follow(reference, slot, requireNonNull(reference.childrenOf(change.after())));
+            return;
+        }
         if (action == Table.Action.NO_ACTION
                 || action == Table.Action.RESTRICT
                 || slot == null
@@ -145,6 +170,27 @@ final class Editor {
             } else {
                 update(child, cells);
             }
+        }
+    }
+
+    /** Children that have the placeholder follow a fill by themselves. Those that were entered with a wrong id are moved. */
+    private void follow(Reference reference, Slot from, Slot to) {
+        Map<Integer, Value> cells = new HashMap<>();
+        for (int i = 0; i < from.columns().size(); i++) {
+            if (from.values().get(i).isReal()
+                    && !from.values().get(i).equals(to.values().get(i))) {
+                cells.put(from.columns().get(i), to.values().get(i));
+            }
+        }
+        for (RowId child : cells.isEmpty() ? List.<RowId>of() : overlay.find(from)) {
+            boolean isVisible = from.holds(tables.get(child));
+            if (isVisible && cells.keySet().stream().allMatch(column -> fills.isBound(child, column))) {
+                continue;
+            }
+            if (isVisible && reference.key().onUpdate() != Table.Action.CASCADE && !fills.isEnteredHere(child)) {
+                throw new RefusedException(Violation.orphan(reference, from.values()));
+            }
+            update(child, cells);
         }
     }
 

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Author.Stage stage) {
     /** Returns the transaction as it has been applied, which may override more than the given one. */
-    Transaction apply(Transaction drafted, Map<RowId, Draft> drafts) {
-        return apply(drafted, (transaction, run) -> amend(transaction, drafts, run.lifted()));
+    Transaction apply(Transaction drafted, Editor editor) {
+        return apply(drafted, (transaction, run) -> amend(transaction, editor, run.lifted()));
     }
 
     /** The review refuses a run, or gives the transaction to try instead, or null to keep it. */
@@ -52,14 +52,14 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
     }
 
     /** Null if its edits show. Else the same with markers for what has come up in their place, as when two rows merge. */
-    private @Nullable Transaction amend(Transaction transaction, Map<RowId, Draft> drafts, Set<Stamp> lifted) {
+    private @Nullable Transaction amend(Transaction transaction, Editor editor, Set<Stamp> lifted) {
         Outcome.Refused hold = admission.holdOnEdits(transaction.stamp());
         if (hold != null) {
             throw new RefusedException(hold.code(), hold.message());
         }
         Map<RowId, List<Entry>> markers = new LinkedHashMap<>();
-        drafts.forEach((row, draft) -> {
-            List<Integer> spoilt = draft.spoilt(tables.get(row));
+        editor.drafts.forEach((row, draft) -> {
+            List<Integer> spoilt = draft.spoilt(tables.get(row), editor.fills);
             if (!spoilt.isEmpty()) {
                 Inspection shown = admission.inspect(row);
                 // What was held could not be seen, so it is not overridden.

@@ -1,12 +1,15 @@
 package org.crosswalk.plan;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.crosswalk.network.Mapping;
@@ -79,13 +82,27 @@ final class Inventor {
         return new Term.Invented(links ? Names.Sort.LINKED : Names.Sort.LOOSE, Ids.wide(relation.name(column)), key);
     }
 
-    private Term invent(int slot) {
-        List<Place> places = mapping.head().stream()
+    /** Whether this column is the home of an invented variable, and not one that repeats it. */
+    boolean invents(Relation relation, int column) {
+        return IntStream.range(0, mapping.variables().size())
+                .filter(slot -> body.type(slot) == null)
+                .mapToObj(slot -> places(slot).getFirst())
+                .anyMatch(
+                        home -> home.column() == column && relation(home.atom()).equals(relation));
+    }
+
+    /** Where the head has a variable, its home first. */
+    private List<Place> places(int slot) {
+        return mapping.head().stream()
                 .flatMap(atom -> atom.terms().stream()
                         .filter(term -> term.value().equals(new Expression.Variable(slot)))
                         .map(term -> new Place(atom, term.column())))
                 .sorted(Comparator.comparing((Place place) -> !place.isKey()).thenComparingInt(Place::keySize))
                 .toList();
+    }
+
+    private Term invent(int slot) {
+        List<Place> places = places(slot);
         Place home = places.getFirst();
         Relation relation = relation(home.atom());
         for (List<Integer> unique : home.isKey() ? relation.table().uniques() : List.<List<Integer>>of()) {
@@ -102,10 +119,52 @@ final class Inventor {
                 return ofCell(relation(place.atom()), place.column(), key, places.size() > 1);
             }
         }
-        List<Term> keys = keysThatDetermine(described.isEmpty() ? bodySlots(mapping.head()) : described);
+        List<Term> keys = keysThatDetermine(described.isEmpty() ? bodySlots(mapping.head()) : slotsAround(slot));
         long role = Ids.wide(mapping.name() + "." + mapping.variables().get(slot) + "." + slot);
         Term.Invented term = new Term.Invented(Names.Sort.LINKED, role, keys);
         return home.isKey() ? renaming.rename(new Key(body, relation, home.column(), term, copied(home.atom()))) : term;
+    }
+
+    /**
+     * The body slots of all head rows that unknowns tie to this one. Matches that differ in any of them need not mean the same
+     * thing, as two pupils of one school need not have one tutor.
+     */
+    private List<Integer> slotsAround(int unknown) {
+        Set<Integer> seen = new LinkedHashSet<>(List.of(unknown));
+        for (Queue<Integer> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {
+            places(open.remove()).stream()
+                    .flatMap(place -> place.atom().terms().stream())
+                    .flatMap(term -> term.value().slots().stream())
+                    .flatMap(slot -> standIns(slot).stream())
+                    .filter(slot -> seen.add(slot) && body.type(slot) == null)
+                    .forEach(open::add);
+        }
+        return seen.stream().filter(slot -> body.type(slot) != null).toList();
+    }
+
+    /** An id that a UNIQUE rule names by body values is no unknown, and stands for those. Any other slot stands for itself. */
+    private List<Integer> standIns(int slot) {
+        if (body.type(slot) != null || underWay.contains(slot)) {
+            return List.of(slot);
+        }
+        Place home = places(slot).getFirst();
+        underWay.add(slot);
+        List<Integer> standIns = (home.isKey() ? home.atom().table().uniques() : List.<List<Integer>>of())
+                .stream()
+                        .filter(unique -> home.atom().terms().stream()
+                                .map(Mapping.Term::column)
+                                .toList()
+                                .containsAll(unique))
+                        .map(unique -> home.atom().terms().stream()
+                                .filter(term -> unique.contains(term.column()))
+                                .flatMap(term -> term.value().slots().stream())
+                                .flatMap(each -> standIns(each).stream())
+                                .toList())
+                        .filter(slots -> slots.stream().allMatch(each -> body.type(each) != null))
+                        .findFirst()
+                        .orElse(List.of(slot));
+        underWay.remove(slot);
+        return standIns;
     }
 
     /** The terms of these columns, or null if one is missing or rests on the variable that is being named. */

@@ -1,0 +1,91 @@
+package org.crosswalk.log;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.admission.Admission;
+import org.crosswalk.admission.Inspection;
+import org.crosswalk.admission.Spell;
+import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Homes;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+
+/** The real ids that one local transaction gives to placeholders, for the first time or in place of wrong ones. */
+final class Fills {
+    private final Exchange.Parts parts;
+    private final Admission admission;
+    private final Map<Value, Value> bindings = new LinkedHashMap<>();
+    private final List<Spell> overridden = new ArrayList<>(0);
+    private final Set<Value> corrected = new HashSet<>();
+
+    Fills(Exchange.Parts parts, Admission admission) {
+        this.parts = parts;
+        this.admission = admission;
+    }
+
+    /** Whether a real value in this key column of a visible row would be the id of a placeholder. */
+    boolean isOpen(Relation relation, RowId row, int column) {
+        boolean hasPlaceholder = Names.isBindable(row.key().get(relation.keyPosition(column)))
+                || (!parts.rows().get(row).members().isEmpty() && isBound(row, column));
+        return hasPlaceholder && Homes.isHome(relation, column, parts.catalogue());
+    }
+
+    /** Whether a visible row has its value in this column only by a binding. */
+    boolean isBound(RowId row, int column) {
+        return admission.inspect(row).isBound(column);
+    }
+
+    boolean isEnteredHere(RowId row) {
+        return admission.inspect(row).seen().stream()
+                .allMatch(spell -> spell.column() != Relation.EXISTS || spell.isEnteredHere());
+    }
+
+    /** The column must be {@linkplain #isOpen open}. */
+    void fill(Relation relation, RowId row, int column, Value id) {
+        Value old = row.key().get(relation.keyPosition(column));
+        if (!old.isReal()) {
+            bindings.put(old, id);
+            return;
+        }
+        corrected.add(old);
+        for (Spell wrong : admission.inspect(row).bindings(column)) {
+            overridden.add(wrong);
+            bindings.put(wrong.spelt().key().getFirst(), id);
+        }
+    }
+
+    /** A key that was filled in for a row which has gone since is free. That row must not come back into its next owner. */
+    void free(Relation relation, RowId row) {
+        if (parts.rows().get(row).members().isEmpty()) {
+            return;
+        }
+        Inspection inspection = admission.inspect(row);
+        for (int column : relation.table().key()) {
+            if (inspection.shown(Relation.EXISTS) == null && Homes.isHome(relation, column, parts.catalogue())) {
+                inspection.bindings(column).stream()
+                        .filter(Spell::isEnteredHere)
+                        .forEach(overridden::add);
+            }
+        }
+    }
+
+    /** Whether a row with this value in its key may have another key after the transaction. */
+    boolean mayReplace(Value value) {
+        return Names.isBindable(value) || corrected.contains(value);
+    }
+
+    void addEntries(Stamp stamp, Map<RowId, List<Entry>> entries) {
+        overridden.forEach(spell -> Draft.add(entries, spell.spelt(), Entry.ending(spell.fact(), false)));
+        bindings.forEach((placeholder, value) ->
+                Draft.add(entries, RowId.alias(placeholder), Entry.of(Fact.BINDING, Entry.Kind.VALUE, value, stamp)));
+    }
+}
