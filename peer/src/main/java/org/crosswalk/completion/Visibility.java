@@ -140,10 +140,13 @@ public final class Visibility implements Opening.Shown {
                         .flatMap(each -> each.values().stream())
                         .noneMatch(each -> each.state == Pending.State.LATE
                                 || parts.policy().isOwn(each.stamp))
-                && board.allOpenClaims().stream()
-                        .noneMatch(claim ->
-                                (hasShown(claim.carrier()) || parts.policy().isOwn(claim.carrier()))
-                                        && isAwaited(claim));
+                && board.pages().stream()
+                        .flatMap(page -> page.notices.values().stream().flatMap(List::stream))
+                        .filter(notice -> hasShown(notice.carrier()) || parts.policy().isOwn(notice.carrier()))
+                        .noneMatch(notice -> switch (notice) {
+                            case Claim claim -> claim.isOpen() && isAwaited(claim);
+                            case Notice.After after -> !isComplete(after.on()) && relevance.matters(after);
+                        });
     }
 
     /** Whether any of this peer's own repairs has yet to show. */

@@ -75,7 +75,7 @@ final class Conclusions {
             isDue |= chosen[i].isFresh || chosen[i].hasFreshEnd;
         }
         if (!isDue
-                || (head.rule.target() == null && isOfferedAtHome(chosen, count))
+                || (head.ignoresKey && isOfferedAtHome(chosen, count))
                 || !holds(chosen, reads, count, slots, isPlaced)) {
             return;
         }

@@ -1,5 +1,6 @@
 package org.crosswalk.exchange;
 
+import java.util.Collections;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -88,9 +89,14 @@ final class Program {
         @Nullable
         Head child;
 
+        /** Whether it is an offer whose name is made from the cells of one row, and not from its key. */
+        final boolean ignoresKey;
+
         Head(Rule rule, Cell[] cells) {
             this.rule = rule;
             this.cells = cells;
+            List<Body.Atom> atoms = rule.body().atoms();
+            ignoresKey = rule.target() == null && atoms.size() == 1 && Collections.disjoint(atoms.getFirst().key(), Term.slotsOf(rule.key()));
             hash = Hashing.komihash5_0().hashCharsToLong(rule.unconditional().toString());
         }
     }

@@ -30,6 +30,8 @@ final class Committed {
     /** Those that their origin's log lacks at present. */
     private final Set<Stamp> missing = new HashSet<>();
 
+    private boolean hasBackdated;
+
     Committed(Scene scene) {
         this.scene = scene;
     }
@@ -44,6 +46,11 @@ final class Committed {
         return missing.contains(transaction.stamp())
                 && (transaction.stamp().origin() == Ids.of(peer)
                         || attemptOf(transaction).map(Attempt::mayBeLost).orElse(true));
+    }
+
+    /** Whether an old copy has used a stamp that its lost self had sealed. Nobody can tell that such a transaction is missing. */
+    boolean hasBackdated() {
+        return hasBackdated;
     }
 
     /** To be called after each turn of the peer. */
@@ -69,6 +76,9 @@ final class Committed {
         });
         for (Transaction transaction : log) {
             missing.remove(transaction.stamp());
+            hasBackdated |= !known.containsKey(transaction.stamp())
+                    && scene.cluster().hosts().stream()
+                            .anyMatch(other -> !other.equals(host) && other.isUp() && other.engine().shows(transaction.stamp()));
             known.merge(
                     transaction.stamp(),
                     new Known(host.name(), transaction, host.disk()),
@@ -85,6 +95,7 @@ final class Committed {
     void forgetLost() {
         known.keySet().removeAll(missing);
         missing.clear();
+        hasBackdated = false;
     }
 
     /** Empty unless it has been acknowledged. */
