@@ -142,7 +142,8 @@ public final class Visibility implements Opening.Shown {
                                 || parts.policy().isOwn(each.stamp))
                 && board.pages().stream()
                         .flatMap(page -> page.notices.values().stream().flatMap(List::stream))
-                        .filter(notice -> hasShown(notice.carrier()) || parts.policy().isOwn(notice.carrier()))
+                        .filter(notice ->
+                                hasShown(notice.carrier()) || parts.policy().isOwn(notice.carrier()))
                         .noneMatch(notice -> switch (notice) {
                             case Claim claim -> claim.isOpen() && isAwaited(claim);
                             case Notice.After after -> !isComplete(after.on()) && relevance.matters(after);

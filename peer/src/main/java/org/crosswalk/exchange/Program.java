@@ -1,9 +1,9 @@
 package org.crosswalk.exchange;
 
-import java.util.Collections;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -96,7 +96,9 @@ final class Program {
             this.rule = rule;
             this.cells = cells;
             List<Body.Atom> atoms = rule.body().atoms();
-            ignoresKey = rule.target() == null && atoms.size() == 1 && Collections.disjoint(atoms.getFirst().key(), Term.slotsOf(rule.key()));
+            ignoresKey = rule.target() == null
+                    && atoms.size() == 1
+                    && Collections.disjoint(atoms.getFirst().key(), Term.slotsOf(rule.key()));
             hash = Hashing.komihash5_0().hashCharsToLong(rule.unconditional().toString());
         }
     }

@@ -78,7 +78,9 @@ final class Committed {
             missing.remove(transaction.stamp());
             hasBackdated |= !known.containsKey(transaction.stamp())
                     && scene.cluster().hosts().stream()
-                            .anyMatch(other -> !other.equals(host) && other.isUp() && other.engine().shows(transaction.stamp()));
+                            .anyMatch(other -> !other.equals(host)
+                                    && other.isUp()
+                                    && other.engine().shows(transaction.stamp()));
             known.merge(
                     transaction.stamp(),
                     new Known(host.name(), transaction, host.disk()),
