@@ -1,5 +1,7 @@
 # Deciding what to hold
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27. The rule of blame and appeal, disputes, lending and rehearsing were kept.
+
 **Problem.** The held set must not depend on the order of arrival, a clean batch must cost the same with 100,000 standing holds
 as with none, and a hold must lift by itself.
 

@@ -1,5 +1,7 @@
 # Auditing grading week
 
+> The method stands. The figures and faults are those of the first core, which [was replaced](second-core.md) after commit 8910e27.
+
 ## The problem
 
 The first audit judged a grade only if it was edited once and its student enrolled nowhere new, and the tracker wanted every delivery named in a step.

@@ -1,5 +1,7 @@
 # The runs before the last
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
+
 [The manual](../docs/faults.md) has the method and the latest figures. These are the earlier ones, each a single run. All on three machines failed.
 
 ## Three machines

@@ -1,5 +1,7 @@
 # Changing the definition of a running network
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27. Inventories, and how a definition reaches the peers, were kept.
+
 **Problem.** Indexes, exports, passes and holds all depend on the definition, and messages name tables and mappings by id. The rows must end as
 if the new definition had always been there, while some peers are offline and others still run the old one.
 

@@ -1,5 +1,7 @@
 # Roads that were closed before the engine was written
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27. These roads are still closed.
+
 **Problem.** A derived row must disappear when its support does, also round a cycle and with a neighbour away, and every
 order of arrival must give the same tables. Small Python models tried the obvious ways first. Their figures are below;
 the two marked "reasoned" were never built.

@@ -1,5 +1,7 @@
 # Showing a transaction whole
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27. Acknowledgements, claims and wills were kept.
+
 **Problem.** Exchange derives from whatever has arrived, so a message under one transaction can hold effects of another
 that is still on its way. The Python models joined exchange to completion with sixteen separate rules, and 13 of 54,000 runs still showed a split or
 undid a delete.

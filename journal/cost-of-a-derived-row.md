@@ -1,5 +1,7 @@
 # What a derived row costs
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
+
 **Problem.** 5,000 edits a second change about 19,000 derived rows a second. On the rig's 24 cores that leaves 1.3 ms for each, and a row takes about 3 ms. This page is the
 measurement that a remedy has to start from. Nothing on it has been changed yet. All figures are single runs at or near a603f41.
 

@@ -1,5 +1,7 @@
 # Many origins in one row
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
+
 **Problem.** A row is [picked once for each set](completion.md) of its unsealed transactions. If each campus on a chain gives one course its own id at the same
 moment, every id changes what all rows further on rest on, so every set needs passes of its own. Nine campuses did not finish in ten minutes.
 

@@ -1,5 +1,7 @@
 # Ending a dispute
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
+
 **Problem.** A value can win its cell and so take away its own support. The meaning ended that after three spells, but the engine guesses its
 way through virtual time, and in some networks the guessing did not end. A breaker stopped a row after 64 retracted passes, which made tables depend on the order of
 arrival. Of 3,000 seeds, 14 failed and 7 were undecided.

@@ -1,5 +1,7 @@
 # What a row passes on
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
+
 **Problem.** Filters and keys must use a cell's winner, and a winner can depend, round a cycle, on what was passed. That is
 negation in recursion: it can have two stable answers, or none.
 

@@ -1,5 +1,7 @@
 # Finding rare wrong answers
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
+
 **Problem.** Of 100,000 seeds, 5 ended with other tables than the reference's and 10 did not show an own edit. At that rate a day of seeds finds a handful of faults, and each shows
 many steps after its cause.
 

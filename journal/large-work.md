@@ -1,5 +1,7 @@
 # Large work
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
+
 **Problem.** A bulk import or an edit with a huge fan-out must not stall other origins' edits, or local reads and writes. A transaction was one turn at
 its origin and one admission step at each receiver. `bin/crosswalk-lab stalls` sends 100,000 rows down a chain of peers, and keeps the longest time that small
 work takes meanwhile. These are its figures in seconds before the change, at origin, relay and far end. Today's are in [performance](../docs/performance.md), with the method.

@@ -1,5 +1,7 @@
 # What depends on a waiting transaction
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
+
 **Problem.** A transaction that waits for a peer is hidden, and later ones go on. Those that needed it, such as a grade of a student whose registration
 waits, were first held by ordinary admission. The black-box tests showed two faults that 8,000 simulator seeds had not, since a seed has a dozen transactions:
 

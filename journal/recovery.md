@@ -1,5 +1,7 @@
 # Recovering from a lost or old disk
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27. Deposits, and how an old copy is noticed, were kept.
+
 **Problem.** A peer's log can be fetched back from neighbours, and its rows follow from logs. The hard part is what it had
 *sent*. Those adverts rest on tokens that only the lost disk could close, so a row that the recovered peer deleted would live on
 downstream for ever. Dropping them first would make every such row flicker across the network.

@@ -1,5 +1,7 @@
 # Ends that outrun their replacements
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
+
 **Problem.** On three machines under faults, some grades vanished for a few steps, a conflict's winner lost for a moment, and a few sheets showed without one of their edits. The virtual week had
 not shown that, since it only took campuses offline. With partitions, one-way cuts and power cuts (`StormTest`: 18 peers, 4,000 rows, 250 edits a second, four overlapping
 faults), about a quarter of the seeds did.

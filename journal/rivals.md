@@ -1,5 +1,7 @@
 # Comparing fairly with SymmetricDS and logical replication
 
+> The method stands. The figures and faults are those of the first core, which [was replaced](second-core.md) after commit 8910e27.
+
 The goals were four times SymmetricDS's rows a second at a tenth of its p99, and a tenth of PostgreSQL's wait behind two
 million rows. They came from smoke runs in which SymmetricDS did 5,000 rows a second and PostgreSQL's wait was 12.8 s. A
 win over a badly set-up rival says nothing, so the rivals were tuned first. The results are in [docs/rivals.md](../docs/rivals.md).

@@ -1,5 +1,7 @@
 # The simulator and its judge
 
+> The method stands. The figures and faults are those of the first core, which [was replaced](second-core.md) after commit 8910e27.
+
 **Problem.** The meaning has many rules that meet only in rare orders of arrival. A comparison of final states alone would miss
 what promises 2 and 3 are about, which is what a reader sees on the way.
 

@@ -1,5 +1,7 @@
 # Tiny networks that take minutes
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
+
 **Problem.** Of 100,000 random networks, 24 used more than five seconds of processor time or 2 MB of frames. Those, six with changes of definition and six older ones were
 played with the limits lifted, under counters and a profiler. Given 30 s, 21 of the 36 ended right, 2 were too large for the reference, 2 ran out of virtual time, 11 did not end, and
 none ended wrong. Times on the shared machine varied by a factor of three, so passes, adverts and bytes decided.

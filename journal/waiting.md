@@ -1,5 +1,7 @@
 # Which stuck rows to wait for
 
+> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27. Scouts, guards and subjects were kept.
+
 **Problem.** A peer held a transaction whenever mappings led to it from the table of a stuck row. In a consortium they nearly always
 do, so with 2 of 24 campuses away, 14 to 18% of the deliveries that lacked nothing were held.
 
@@ -26,7 +28,7 @@ campuses enter exams on each other's courses and contradict each other, which a 
 | **unless the origin says something new of the course, or the rows here about it come from another origin** | 3 | 20% |
 
 The second missed a course's credits changing hands between origins. Those that remain are the limits in
-[guarantees.md](../docs/guarantees.md). One was an enrolment that had reached the peer but not its neighbour, so a peer now counts its own routing rows as
+`docs/guarantees.md` at 8910e27. One was an enrolment that had reached the peer but not its neighbour, so a peer now counts its own routing rows as
 scouts. With edits that had arrived by a live route left out, the final version waited rightly 947 times in 300 networks, and missed one
 transaction, at three peers: it brought the course that an older exam elsewhere had lacked.
 

@@ -184,8 +184,8 @@ final class Inspector {
     }
 
     /**
-     * A course is sent once, with its first exam. If that exam is held, the course is lent to the others, which would each
-     * have brought it. Null if the row cannot be lent.
+     * A course starts with its first exam. If that exam is held, the course is lent to the others, which have each brought
+     * it too. Null if the row cannot be lent.
      */
     private @Nullable View loan(RowId row) {
         return loans.computeIfAbsent(row, _ -> Optional.of(scene.lent(row)).filter(this::isSound))

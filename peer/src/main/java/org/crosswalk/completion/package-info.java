@@ -1,4 +1,4 @@
-/** How a peer knows that it has all of a transaction: outboxes, acknowledgements, seals and claims. */
+/** How a peer knows that it may show a transaction: outboxes, acknowledgements, seals, claims and reliances. */
 @NullMarked
 package org.crosswalk.completion;
 

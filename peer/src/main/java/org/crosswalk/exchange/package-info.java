@@ -1,4 +1,4 @@
-/** What arrives at a peer and what it passes on: entries, their witnesses and their lifetimes. */
+/** What arrives at a peer and what it passes on: rows, the derivations of their facts, and the ends of those. */
 @NullMarked
 package org.crosswalk.exchange;
 

@@ -22,7 +22,7 @@ class LostDiskSeedsTest {
         requirePasses(4_001_341, 4_016_413);
     }
 
-    /** In each, the lost disk had acknowledged the news that voids an advert, but not yet the advert. */
+    /** In each, the lost disk had acknowledged the end of a derivation, but not yet the derivation. */
     @Test
     void aMessageThatWasTakenBackDoesNotComeAgain() {
         requirePasses(5_064_367, 5_072_434);

@@ -58,8 +58,8 @@ class SimulationTest {
                 3088554, // An echo passes in an alias.
                 3013489, // A link is seconds behind, with no fault.
                 3010877, // A later transaction derives an old insert again.
-                3062285, // An advert is void only with an unsealed edit, and must not be forgotten.
-                7348050, // An export goes on passing under a shadow, when its derivation is renewed a round later.
+                3062285, // A derivation is void only with an unsealed edit, and must not be forgotten.
+                7348050, // A gathered row is derived again while another derivation covers it.
                 3092579, // Many placeholders are all bound to each other at once.
                 7016572, // The same round a cycle, where some peer gives ranks.
                 7075779, // A text grows on a cycle that also invents.

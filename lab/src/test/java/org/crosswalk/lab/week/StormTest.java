@@ -47,7 +47,7 @@ class StormTest {
         play(new VirtualWeek(folder, PEERS, 4_000, 250, seed), seed, false);
     }
 
-    /** A hidden advert, born after the end, was taken for the replacement of a row whose delete still waited. */
+    /** A hidden derivation, born after the end, is no replacement of a row whose delete still waits. */
     @Test
     void aRowStaysUntilItsDeleteShows(@TempDir Path folder) throws IOException {
         nothingFlickersOrShowsInParts(51_141, folder);

@@ -1,0 +1,54 @@
+# Journal
+
+One page for each key decision: the problem, what was tried, what failed, and why the choice was made. [The manual](../docs/architecture.md) describes today's product.
+
+## The core
+
+| page | about |
+|---|---|
+| [second-core](second-core.md) | why the first core was replaced, and by what |
+| [one-ticked-thread](one-ticked-thread.md) | the engine's thread, its tick and its log |
+| [baseline](baseline.md) | the commits that later ones are measured against |
+
+## Around the core
+
+These decisions still stand. Most of their figures were taken with the first core.
+
+| page | about |
+|---|---|
+| [reading-the-definition](reading-the-definition.md) | parsing schemas and mappings |
+| [ids-and-expectations](ids-and-expectations.md) | generated ids, and transactions that state what they read |
+| [sql-reads](sql-reads.md) | the copy in SQLite |
+| [checking-the-copy](checking-the-copy.md) | damage to that copy |
+| [answers-and-exports](answers-and-exports.md) | what a query means, exports and streams |
+| [shell-and-import](shell-and-import.md) | transactions in the shell, and imports |
+| [console-across-peers](console-across-peers.md) | provenance in the browser |
+| [credentials](credentials.md) | revoking and renewing |
+| [store-options](store-options.md) | RocksDB's options |
+| [cost-of-a-peer-process](cost-of-a-peer-process.md) | a hundred JVMs on one machine |
+| [simulator](simulator.md) | the simulator and its judge |
+| [auditing-grading-week](auditing-grading-week.md) | judging a run under faults |
+| [rivals](rivals.md) | comparing with SymmetricDS and PostgreSQL |
+
+## The first core
+
+These describe the core of commit 8910e27, in its own words and with classes that are gone. They are kept for the traps that they record. Each says at its top what was carried over.
+
+| page | about |
+|---|---|
+| [closed-roads](closed-roads.md) | obvious designs that fail |
+| [exchange](exchange.md) | what a row passed on |
+| [disputes](disputes.md) | values that take away their own support |
+| [completion](completion.md) | acknowledgements, seals and claims |
+| [waiting](waiting.md) | which stuck rows to wait for |
+| [parking](parking.md) | what depended on a waiting transaction |
+| [renewals](renewals.md) | ends that outran their replacements |
+| [crowds](crowds.md) | many origins in one row |
+| [admission](admission.md) | deciding what to hold |
+| [recovery](recovery.md) | lost and old disks |
+| [changes-of-definition](changes-of-definition.md) | changing a running network |
+| [large-work](large-work.md) | large transactions in a second thread |
+| [finding-rare-wrong-answers](finding-rare-wrong-answers.md) | tracing a seed's wrong answer |
+| [slow-seeds](slow-seeds.md) | tiny networks that took minutes |
+| [cost-of-a-derived-row](cost-of-a-derived-row.md) | its profile |
+| [black-box-runs](black-box-runs.md) | its runs under faults |
