@@ -102,7 +102,7 @@ public final class Completion {
         board.listen(new News());
         claims = new Claims(self, board, debts, links, exchange.sightings(), this::mayFinish);
         launcher = new Launcher(parts.batch(), self, debts, limits.unsealedRows(), this::post);
-        Relevance relevance = new Relevance(parts.catalogue(), name, exchange.sightings(), flows);
+        Relevance relevance = new Relevance(parts.catalogue(), name, exchange.sightings(), exchange.parents(), flows);
         visibility = new Visibility(
                 parts, board, relevance, holds, shownRows, page -> forEachGossip(gossip -> gossip.ask(page)));
         customs = new Customs(parts, name);
@@ -455,15 +455,15 @@ public final class Completion {
         if (carrier.origin() == self && !carrier.isRepair()) {
             mayFinish(carrier);
         }
-        Map<Stamp, List<RowId>> rows = new LinkedHashMap<>();
+        Map<Stamp, List<Exchange.Reliance>> rows = new LinkedHashMap<>();
         result.reliances()
                 .forEach(each ->
-                        rows.computeIfAbsent(each.on(), _ -> new ArrayList<>()).add(each.row()));
+                        rows.computeIfAbsent(each.on(), _ -> new ArrayList<>()).add(each));
         rows.forEach((on, about) -> {
             List<Part> named = about.size() > MOST_PARTS
                     ? List.of()
                     : about.stream()
-                            .map(row -> Part.of(row, false, List.of(), exchange.sightings()))
+                            .map(each -> Part.of(each.row(), each.isRestated(), List.of(), exchange.sightings()))
                             .toList();
             board.add(new Notice.After(carrier, on, self, named), null);
         });

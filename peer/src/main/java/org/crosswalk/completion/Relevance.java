@@ -6,8 +6,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.crosswalk.exchange.Parents;
 import org.crosswalk.exchange.Sightings;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.CellFlows;
 import org.crosswalk.plan.Ids;
@@ -37,16 +42,18 @@ final class Relevance {
     private final int self;
     private final Sightings sightings;
     private final Supplier<Ways> ways;
+    private final Spillage spillage;
     private final Supplier<CellFlows> flows;
     private final Map<Start, List<Way>> starts = new HashMap<>();
     private final Map<Value, Integer> tagsOfConstants = new HashMap<>();
 
-    Relevance(Catalogue catalogue, String name, Sightings sightings, Supplier<CellFlows> flows) {
+    Relevance(Catalogue catalogue, String name, Sightings sightings, Parents parents, Supplier<CellFlows> flows) {
         this.catalogue = catalogue;
         this.sightings = sightings;
         this.flows = flows;
         self = Ids.of(name);
         ways = Suppliers.memoize(() -> new Ways(catalogue, name));
+        spillage = new Spillage(catalogue, parents, ways);
     }
 
     /** Whether what a peer has left out can come here. */
@@ -57,16 +64,21 @@ final class Relevance {
         for (Part part : after.parts()) {
             if (!catalogue.hasRelation(part.table())
                     ? anyTarget(ITSELF, after.peer()) != null
-                    : !targets(ITSELF, part).isEmpty()) {
+                    : !targets(after.carrier(), ITSELF, part, _ -> false).isEmpty()) {
                 return true;
             }
         }
         return false;
     }
 
+    /** See {@link Spillage#outrunAmong}. */
+    Predicate<Part> outrunAmong(Stamp carrier, List<Notice> notices) {
+        return spillage.outrunAmong(carrier, notices);
+    }
+
     /** What keeps a claim's transaction from showing; null if nothing of the message may come, or all of that is excused. */
     @Nullable
-    Obstacle obstacle(Claim claim, Supplier<Excuses> excuses) {
+    Obstacle obstacle(Claim claim, Predicate<Part> isOutrun, Supplier<Excuses> excuses) {
         if (claim.parts.isEmpty()) {
             Relation any = anyTarget(claim.carrier().isRepair() ? ITSELF : claim.sender, claim.addressee);
             return any == null ? null : new Obstacle(claim, any);
@@ -82,8 +94,8 @@ final class Relevance {
                 continue;
             }
             Relation table = catalogue.relation(part.table());
-            for (Relation target : targets(claim.sender, part)) {
-                if (!part.effects().stream().allMatch(effect -> isExcused(table, effect, target, excuses))) {
+            for (Relation target : targets(claim.carrier(), claim.sender, part, isOutrun)) {
+                if (!part.effects().stream().allMatch(effect -> isExcused(part, effect, target, excuses))) {
                     return new Obstacle(claim, target);
                 }
             }
@@ -106,26 +118,53 @@ final class Relevance {
     }
 
     /** An edit that has reached a column by a live route counts as arrived in that column. */
-    private boolean isExcused(Relation table, Part.Effect effect, Relation target, Supplier<Excuses> excuses) {
+    private boolean isExcused(Part part, Part.Effect effect, Relation target, Supplier<Excuses> excuses) {
+        Relation table = catalogue.relation(part.table());
+        CellFlows.Cell cell = new CellFlows.Cell(table, effect.column());
+        Stream<CellFlows.Cell> cells = effect.column() == Part.END ? CellFlows.cellsOf(table) : Stream.of(cell);
+        boolean onlyBringsParents =
+                (part.isRestated() || cells.noneMatch(each -> flows.get().reachesByItself(each, target)))
+                        && hasBroughtParents(effect, target, excuses);
+        if (onlyBringsParents && (effect.column() < 0 || part.isRestated())) {
+            return true;
+        }
         if (effect.column() == Part.END) {
             return excuses.get().hasAny(target.id(), effect);
         }
-        CellFlows.Cell cell = new CellFlows.Cell(table, effect.column());
-        return (!flows.get().decides(cell, target) || excuses.get().hasAny(target.id(), effect))
+        return (onlyBringsParents
+                        || !flows.get().decides(cell, target)
+                        || excuses.get().hasAny(target.id(), effect))
                 && CellFlows.cellsOf(target)
                         .noneMatch(to -> flows.get().carries(cell, to)
                                 && !excuses.get().has(target.id(), to.column(), effect.edit()));
     }
 
+    /** An exam that has come has its student here. The same student by another route adds nothing to his other rows. */
+    private boolean hasBroughtParents(Part.Effect effect, Relation target, Supplier<Excuses> excuses) {
+        return catalogue.relationsOf(target.peer()).stream()
+                .anyMatch(child -> excuses.get().hasAny(child.id(), effect)
+                        && parentsOf(child)
+                                .anyMatch(parent -> parent.equals(target.table().name())
+                                        || parentsOf(target).anyMatch(parent::equals)));
+    }
+
+    private static Stream<String> parentsOf(Relation table) {
+        return table.table().foreignKeys().stream().map(Table.ForeignKey::parent);
+    }
+
     /** The tables here that a change of the row may affect. */
-    private Set<Relation> targets(int sender, Part part) {
+    private Set<Relation> targets(Stamp carrier, int sender, Part part, Predicate<Part> isOutrun) {
         Relation table = catalogue.relation(part.table());
+        Supplier<Boolean> spills = Suppliers.memoize(() -> spillage.spills(carrier, table, part));
         Set<Relation> targets = new LinkedHashSet<>();
         for (Way way : waysOf(sender, part.table())) {
             Subject subject = way.subject();
             if (!targets.contains(way.target())
                     && (way.isIndirect()
-                            ? !part.isRestated()
+                            ? spills.get()
+                                    || (way.manner() == Way.Manner.LETS_THROUGH
+                                            && !part.isRestated()
+                                            && isOutrun.test(part))
                             : !namesRow(table, part)
                                     || (subject == null
                                             ? mayHave(table, part, way.constants())

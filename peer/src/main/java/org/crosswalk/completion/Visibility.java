@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosswalk.admission.Holds;
@@ -279,6 +280,12 @@ public final class Visibility implements Opening.Shown {
                                 parts.policy().isOwn(next.stamp) ? shownRows.apply(next.stamp).stream() : Stream.of())
                         .distinct()
                         .map(parts.rows()::get)));
+        // One that waits already does so until all that may let something through has come.
+        Predicate<Part> isOutrun = next.state == Pending.State.WAITING
+                ? _ -> true
+                : relevance
+                        .outrunAmong(next.stamp, notices)
+                        .and(_ -> !next.rows(batch).isEmpty());
         for (Notice notice : notices) {
             switch (notice) {
                 case Notice.After reliance -> {
@@ -294,7 +301,9 @@ public final class Visibility implements Opening.Shown {
                         // A peer that is back may add to what has come by other routes, so nothing is excused
                         // meanwhile.
                         next.obstacle = relevance.obstacle(
-                                claim, claim.isTaken() ? () -> new Excuses(next.stamp, Stream.of()) : excuses);
+                                claim,
+                                isOutrun,
+                                claim.isTaken() ? () -> new Excuses(next.stamp, Stream.of()) : excuses);
                     }
                 }
             }
@@ -379,7 +388,7 @@ public final class Visibility implements Opening.Shown {
     }
 
     private boolean isAwaited(Claim claim) {
-        return relevance.obstacle(claim, () -> new Excuses(claim.carrier(), Stream.of())) != null;
+        return relevance.obstacle(claim, _ -> true, () -> new Excuses(claim.carrier(), Stream.of())) != null;
     }
 
     private final class Outside implements Decision.Context {

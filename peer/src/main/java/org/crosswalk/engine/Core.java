@@ -10,6 +10,7 @@ import org.crosswalk.admission.Tables;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Limits;
 import org.crosswalk.completion.Visibility;
+import org.crosswalk.exchange.Companions;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Index;
 import org.crosswalk.exchange.Marks;
@@ -82,7 +83,13 @@ final class Core {
         completion = new Completion(self, parts, exchange, holds, admission::rowsOf, flows, limits);
         visibility = completion.visibility();
         log = new Log(parts, start.nonce());
-        author = new Author(self, parts, tables, admission, new Runs(batch, admission, flows, self));
+        author = new Author(
+                self,
+                parts,
+                tables,
+                admission,
+                new Runs(batch, admission, flows, self),
+                new Companions(catalogue, self));
         ids = new IdMaker(self, catalogue.network().peers().keySet(), start.peerKey(), start.nonce());
         steps = new Steps(batch, catalogue, self, start.nonce());
         Recovery.Parts all = new Recovery.Parts(parts, plan, exchange, completion, log, admission);

@@ -10,6 +10,7 @@ import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Spill;
 import org.crosswalk.store.Batch;
 
 /**
@@ -20,8 +21,12 @@ public final class Exchange {
     /** What a peer's core works with. */
     public record Parts(Catalogue catalogue, Batch batch, Rows rows, Index index, Policy policy, Marks marks) {}
 
-    /** The carrier may show only with this other transaction, because of what was done for that row. */
-    public record Reliance(Stamp on, RowId row) {}
+    /**
+     * The carrier may show only with this other transaction, because of what was done for that row.
+     *
+     * @param isRestated whether all that was left out is a parent's copy of what a child has brought and keeps
+     */
+    public record Reliance(Stamp on, RowId row, boolean isRestated) {}
 
     /**
      * What has come of one piece of work.
@@ -46,6 +51,7 @@ public final class Exchange {
     private final Following following;
     private final Stops stops;
     private final Sightings sightings;
+    private final Parents parents;
     private final Scouts scouts;
     private final List<Firing> firings;
     private final Triggers local;
@@ -65,6 +71,7 @@ public final class Exchange {
         following = new Following(parts, picker, bindings);
         stops = new Stops(parts.batch());
         sightings = new Sightings(parts.batch(), names);
+        parents = new Parents(parts.batch(), names, Spill.parentPositions(parts.catalogue(), name));
         scouts = new Scouts(name, parts, plan.identifiers(), sightings);
         Conclusions.Context context =
                 new Conclusions.Context(parts.catalogue(), names, parts.policy(), stops, following);
@@ -77,6 +84,10 @@ public final class Exchange {
 
     public Sightings sightings() {
         return sightings;
+    }
+
+    public Parents parents() {
+        return parents;
     }
 
     /** The mappings at which the chase was stopped. */
@@ -135,6 +146,7 @@ public final class Exchange {
                 next.needs = work.with(next.needs);
             }
             delivery.ends.forEach(end -> end.needs = work.with(end.needs));
+            parents.note(delivery);
             deliver(delivery, work);
         }
         return finish(work);

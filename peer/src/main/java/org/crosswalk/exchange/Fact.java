@@ -45,6 +45,11 @@ public record Fact(int column, Value value, Stamp source, Stamp reference, int f
         return (flags & any) != 0;
     }
 
+    /** Whether it is a real value that somebody has entered in a column. */
+    public boolean statesValue() {
+        return column != Relation.EXISTS && value.isReal() && !is(DEFAULT | STOPGAP);
+    }
+
     public boolean isOfFamily(Fact other) {
         return column == other.column
                 && ((flags ^ other.flags) & KIND) == 0

@@ -52,7 +52,8 @@ public final class Opening {
             Derivation next = row.derivations.get(i);
             boolean isReturned = next.is(Derivation.RETURNED);
             if (!next.isVisible()
-                    && ((next.needs == lastNeeds && !isReturned) || mayShow(next.needs, isReturned, id))) {
+                    && ((next.needs == lastNeeds && !isReturned)
+                            || (mayShow(next.needs, isReturned, id) && !awaitsOwnCut(row, next)))) {
                 lastNeeds = next.needs;
                 next.state = (next.state | Derivation.VISIBLE) & ~Derivation.RETURNED;
                 result = name(row, next, result == null ? new Opened() : result);
@@ -90,6 +91,17 @@ public final class Opening {
     private static boolean awaitsReturn(Row row, End end) {
         for (Derivation derivation : row.derivations) {
             if (derivation.isAtHome() && Row.awaitsReturn(derivation, end) && derivation.restsOn(end.token)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** An own value may come back under a placeholder after it was deleted here. It then shows only with what comes of the delete. */
+    private boolean awaitsOwnCut(Row row, Derivation derivation) {
+        for (int i = 0; derivation.is(Derivation.RETURNED) && i < row.places.size(); i++) {
+            Row place = rows.get(row.places.get(i));
+            if (!mayShow(place.cutters(derivation.fact, false).toArray(Stamp[]::new), true, row.id)) {
                 return true;
             }
         }

@@ -218,7 +218,7 @@ final class Picker {
         if (fewestDoubts == null || picks < SPARES || work.avoidsReliance) {
             return true;
         }
-        work.rely(fewestDoubts, subject);
+        work.rely(fewestDoubts, subject, next.is(Derivation.COPY));
         return false;
     }
 

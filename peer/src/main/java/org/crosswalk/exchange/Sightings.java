@@ -12,6 +12,7 @@ import org.crosswalk.value.Value;
 public final class Sightings {
     private static final int SUBJECT = 0;
     private static final int RENAMED = 1;
+    static final int PARENT = 2;
 
     private final Batch batch;
     private final Names names;

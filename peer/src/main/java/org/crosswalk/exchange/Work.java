@@ -67,9 +67,13 @@ final class Work {
     }
 
     void rely(Stamp[] others, RowId row) {
+        rely(others, row, false);
+    }
+
+    void rely(Stamp[] others, RowId row, boolean isRestated) {
         for (Stamp other : others) {
             if (!other.equals(carrier) && !marks.isStable(other)) {
-                reliances.add(new Exchange.Reliance(other, row));
+                reliances.add(new Exchange.Reliance(other, row, isRestated));
             }
         }
     }

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Tables;
+import org.crosswalk.exchange.Companions;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.RowId;
@@ -14,7 +16,8 @@ import org.crosswalk.exchange.Transaction;
 import org.crosswalk.protocol.Edit;
 
 /** Makes a transaction of a client's edits. */
-public record Author(String self, Exchange.Parts parts, Tables tables, Admission admission, Runs runs) {
+public record Author(
+        String self, Exchange.Parts parts, Tables tables, Admission admission, Runs runs, Companions companions) {
     /** Runs a transaction at this peer. It may change nothing but the rows and the batch. */
     public interface Stage {
         Admission.Result run(Transaction transaction);
@@ -44,7 +47,8 @@ public record Author(String self, Exchange.Parts parts, Tables tables, Admission
                 (row, draft) -> draft.addEntries(row, stamp, admission.inspect(row), parts.policy(), runs, entries));
         editor.fills.addEntries(stamp, entries);
         List<Transaction.Write> writes = new ArrayList<>(entries.size());
-        entries.forEach((row, ofRow) -> writes.add(new Transaction.Write(row, ofRow)));
+        ToIntFunction<RowId> hints = companions.hints(entries.keySet());
+        entries.forEach((row, ofRow) -> writes.add(new Transaction.Write(row, ofRow, hints.applyAsInt(row))));
         Transaction applied = rehearsal.apply(new Transaction(stamp, writes), editor);
         runs.keep();
         return applied;

@@ -81,12 +81,14 @@ final class Draft {
         boolean isOwnRow = existence != null && existence.isEnteredHere();
         BitSet overridden = new BitSet();
         for (Spell spell : seen) {
-            // The rows that an own id has drawn here go back to their placeholder when that id is deleted.
+            // The rows that an own id has drawn here go back to their placeholder when that id is deleted. Its own
+            // echo does not.
             boolean leaves = row == null
                     && existence != null
                     && isOwnRow
                     && existence.spelt().equals(id)
-                    && !spell.spelt().equals(id);
+                    && !spell.spelt().equals(id)
+                    && !spell.fact().source().equals(existence.fact().source());
             if (!leaves && overrides(spell, row)) {
                 boolean isRemote = !policy.isOwn(spell.fact().source());
                 boolean erases =

@@ -36,6 +36,7 @@ public final class CellFlows {
     private final Map<Cell, List<Making>> makings = new LinkedHashMap<>();
     private final Map<Cell, Set<Cell>> carried = new HashMap<>();
     private final Map<Relation, Set<Cell>> deciding = new HashMap<>();
+    private final Map<Relation, Set<Cell>> reaching = new HashMap<>();
 
     public CellFlows(Catalogue catalogue) {
         this.catalogue = catalogue;
@@ -88,6 +89,12 @@ public final class CellFlows {
                     Set<Cell> all = closure(cellsOf(to).toList(), this::premises);
                     return closure(all.stream().flatMap(this::tests).toList(), this::premises);
                 })
+                .contains(from);
+    }
+
+    /** Whether it bears on a table other than by bringing a parent along, as an exam does its student, and by what that then meets. */
+    public boolean reachesByItself(Cell from, Relation to) {
+        return reaching.computeIfAbsent(to, _ -> closure(cellsOf(to).toList(), this::ungatheredPremises))
                 .contains(from);
     }
 
@@ -144,6 +151,12 @@ public final class CellFlows {
                                         && making.rule().structural().get(read.slot())))
                         .map(making::read));
         return cell.column() == Relation.EXISTS ? Stream.concat(ofRules, evidence(cell.table())) : ofRules;
+    }
+
+    private Stream<Cell> ungatheredPremises(Cell cell) {
+        return makingsOf(cell).stream()
+                .filter(making -> making.rule().group() == null)
+                .flatMap(making -> making.cell().reads().stream().map(making::read));
     }
 
     /** The cells at a table's peer that can bind a placeholder in it. */

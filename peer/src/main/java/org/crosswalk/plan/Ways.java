@@ -67,9 +67,18 @@ public final class Ways {
                     Subject subject = way.subject();
                     return subject == null
                             ? withinKey(table, way)
-                            : subject.role() == 0 && table.keyPosition(subject.column()) >= 0 ? way : way.open();
+                            : table.keyPosition(subject.column()) >= 0 && isAlwaysTagged(table, subject)
+                                    ? way
+                                    : way.open();
                 })
                 .toList();
+    }
+
+    /** Whether a key has the subject itself, or else every placeholder that mappings put there is named by it. */
+    private boolean isAlwaysTagged(Relation table, Subject subject) {
+        return subject.role() == 0
+                || writers.getOrDefault(table, List.of()).stream()
+                        .allMatch(step -> subject.slotIn(step.body(), step.head()) >= 0);
     }
 
     /** The positions in a table's key at which other peers' mappings name a shared parent. */

@@ -68,7 +68,8 @@ class FrameTest {
     }
 
     private Part part() {
-        List<Part.Effect> effects = samples.some(3, () -> new Part.Effect(Part.END + small(), random.nextLong()));
+        List<Part.Effect> effects =
+                samples.some(3, () -> new Part.Effect(Part.END + small(), random.nextLong(), random.nextBoolean()));
         return new Part(random.nextInt(), samples.some(3, random::nextInt), random.nextBoolean(), effects);
     }
 
