@@ -446,7 +446,7 @@ components:
           time: {type: string, format: date-time}
           route: {$ref: "#/components/schemas/Names"}
           witness: {type: string}
-          state: {enum: [shown, agrees, lost, overridden, filled, hidden, removed, held, arriving]}
+          state: {enum: [shown, agrees, lost, overridden, filled, hidden, orphaned, removed, held, arriving]}
           by: {type: string}
           because: {type: string}
           used: {const: true}
@@ -499,9 +499,15 @@ components:
               target: {type: string}
               reads: {$ref: "#/components/schemas/Names"}
               writes: {$ref: "#/components/schemas/Names"}
+    ListedRows:
+      type: object
+      required: [count, rows]
+      properties:
+        count: {type: integer}
+        rows: {$ref: "#/components/schemas/Names"}
     Status:
       type: object
-      required: [peer, state, waiting_for, definition, behind, ahead, changing, offline, held, placeholders, collisions, stopped, on_one_disk, idle, activity, links]
+      required: [peer, state, waiting_for, definition, behind, ahead, changing, offline, held, placeholders, collisions, orphans, stopped, on_one_disk, idle, activity, links]
       properties:
         peer: {type: string}
         state: {enum: [ready, recovering, failed]}
@@ -515,12 +521,8 @@ components:
         held: {type: integer}
         placeholders: {type: integer}
         stopped: {$ref: "#/components/schemas/Names"}
-        collisions:
-          type: object
-          required: [count, rows]
-          properties:
-            count: {type: integer}
-            rows: {$ref: "#/components/schemas/Names"}
+        collisions: {$ref: "#/components/schemas/ListedRows"}
+        orphans: {$ref: "#/components/schemas/ListedRows"}
         on_one_disk: {type: integer}
         idle: {type: boolean}
         activity: {type: integer}

@@ -30,7 +30,11 @@ export function conflictsView(network, refresh, chosen = '') {
     return row.row
       ? row.cells.flatMap(({column, sources}) =>
         sources.filter(isBeaten).map(source => line(column, show(row.row[column]), show(source.value), source)))
-      : row.existence.filter(isBeaten).map(source => line(html('em', {}, 'the row itself'), '', '', source));
+      : [
+        ...row.existence.filter(isBeaten).map(source => line(html('em', {}, 'the row itself'), '', '', source)),
+        ...row.cells.flatMap(({column, sources}) =>
+          sources.filter(source => source.state === 'orphaned').map(source => line(column, '', show(source.value), source))),
+      ];
   }
 
   function page(rows, place, isSearching) {

@@ -6,7 +6,7 @@ import {guestForm} from './tokens.js';
 import {isBeaten, rowLink, show, showCells, sourcesOf, whyLink} from './values.js';
 
 /** From the strongest. */
-const STATES = ['shown', 'agrees', 'arriving', 'held', 'hidden', 'overridden', 'lost', 'filled', 'removed'];
+const STATES = ['shown', 'agrees', 'arriving', 'held', 'hidden', 'overridden', 'lost', 'orphaned', 'filled', 'removed'];
 
 /** Returns the function that draws an explained row. It calls `refresh` when another peer has answered. */
 export function provenance(network, refresh) {

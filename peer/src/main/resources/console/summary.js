@@ -20,6 +20,7 @@ export function summarise(status, isReturning) {
     status.on_one_disk > 0 && `${count(status.on_one_disk, 'transaction')} on this disk alone`,
     status.held > 0 && `${count(status.held, 'transaction')} held`,
     status.collisions.count > 0 && `${count(status.collisions.count, 'row')} entered twice with different values, see Conflicts`,
+    status.orphans.count > 0 && `${count(status.orphans.count, 'renamed row')} left an edit behind, see Conflicts`,
     status.changing && 'following a change of the network',
     status.ahead.length > 0 && `${list(status.ahead)} ${status.ahead.length > 1 ? 'have' : 'has'} a newer definition`,
     !status.offline && work(status, live, isReturning),
@@ -29,7 +30,7 @@ export function summarise(status, isReturning) {
     : [`${live.length} of ${count(status.links.length, 'link')} up`, cut.length > 0 && `no link to ${peers(cut)}`];
   // What a neighbour that is away has for this peer is not known.
   const rest = !left.length && !status.offline && (cut.length ? 'nothing to send' : 'nothing left to do here');
-  const isAtRisk = stuck.length > 0 || status.collisions.count > 0 || (status.on_one_disk > 0 && !live.length);
+  const isAtRisk = stuck.length > 0 || status.collisions.count + status.orphans.count > 0 || (status.on_one_disk > 0 && !live.length);
   return {
     mood: status.problem ? 'trouble' : status.offline ? 'offline' : isAtRisk ? 'waiting' : '',
     phrases: [...links, ...left, rest].filter(Boolean),

@@ -14,6 +14,7 @@ export function undoButton(what, done) {
 
 /** Why a source of this row does not show, with a button if an edit at this peer is the cause. */
 export function reason(network, {table, key}, source, done) {
-  const mayUndo = network.may_write && source.state !== 'held' && source.by?.startsWith(`${network.peer}:`);
-  return source.because && [inPlainWords(source.because), ' ', mayUndo && undoButton({transaction: source.by, table, key}, done)];
+  const transaction = source.state === 'orphaned' ? source.transaction : source.by;
+  const mayUndo = network.may_write && source.state !== 'held' && transaction?.startsWith(`${network.peer}:`);
+  return source.because && [inPlainWords(source.because), ' ', mayUndo && undoButton({transaction, table, key}, done)];
 }

@@ -22,6 +22,7 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Loss;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.store.Encoder;
@@ -37,7 +38,8 @@ public final class Admission {
     private final Exchange.Parts parts;
     private final Holds holds;
     private final Disputes disputes;
-    private final Collisions collisions;
+    private final Listing collisions;
+    private final Listing orphaned;
     private final Trial.Court court;
 
     private boolean isStale;
@@ -46,7 +48,8 @@ public final class Admission {
         this.parts = parts;
         this.holds = holds;
         disputes = new Disputes(parts.batch());
-        collisions = new Collisions(parts.batch());
+        collisions = Listing.collisions(parts.batch());
+        orphaned = Listing.orphans(parts.batch());
         court = new Trial.Court(parts, tables, new Touched(parts.batch()), new NewColumns(parts));
     }
 
@@ -82,8 +85,13 @@ public final class Admission {
                 : record(Verdict.of(trial, parts.catalogue(), parts.policy()), wereHeld);
         wereHeld.forEach(holds::remove);
         Map<RowId, Step.Change> changes = court.tables().show(views);
+        Orphans orphans = new Orphans(court);
         for (View view : views.values()) {
-            collisions.note(view.relation.table(), view.id.key(), view.hasLosers() ? explain(view, Set.of()) : null);
+            boolean collides = view.hasLosers()
+                    && view.values() != null
+                    && Loss.in(explain(view, Set.of())).stream().anyMatch(Loss::isCollision);
+            collisions.note(view.relation.table(), view.id.key(), collides);
+            orphaned.note(view.relation.table(), view.id.key(), orphans.renamer(view) != null);
         }
         return new Result(
                 authors(opened, changes, trial, views, wereHeld),
@@ -150,7 +158,7 @@ public final class Admission {
 
     /** The rows whose history names a transaction. */
     public List<RowId> rowsOf(Stamp transaction) {
-        return List.copyOf(court.touched().from(transaction, false).getOrDefault(transaction, Set.of()));
+        return List.copyOf(court.touched().rowsOf(transaction));
     }
 
     /** The rows of the tables on which the histories of these can bear. */
@@ -225,7 +233,7 @@ public final class Admission {
     }
 
     private Explanation explain(View view, Set<Long> witness) {
-        return new Explainer(view, parts, holds, witness).explain();
+        return new Explainer(view, parts, holds, witness, new Orphans(court).renamer(view)).explain();
     }
 
     private View shown(RowId row) {

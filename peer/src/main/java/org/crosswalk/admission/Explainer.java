@@ -25,8 +25,14 @@ import org.jspecify.annotations.Nullable;
  * Says what has become of each value that reached a row, and why.
  *
  * @param witness of something that was made from this row; the values that it rests on are marked
+ * @param renamer see {@link Orphans#renamer}
  */
-record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness) {
+record Explainer(
+        View view,
+        Exchange.Parts parts,
+        Holds holds,
+        Set<Long> witness,
+        @Nullable Stamp renamer) {
     Explanation explain() {
         Table table = view.relation.table();
         List<Explanation.Cell> cells = new ArrayList<>();
@@ -75,7 +81,8 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
             }
         }
         return sources.values().stream()
-                .filter(source -> !(source.value() instanceof Value.Null))
+                .filter(source ->
+                        !(source.value() instanceof Value.Null) || source.fate().state() == Explanation.State.LOST)
                 .toList();
     }
 
@@ -86,22 +93,31 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
 
     /** Null for a spell that is simply over. */
     private Explanation.@Nullable Fate fate(Spell spell) {
-        Spell shown = view.shown(spell.column());
+        Spell shown = shown(spell.column());
         if (view.isOn(spell) && view.isStale(spell)) {
             return null;
+        }
+        if (renamer != null && Orphans.isOwnPatch(spell)) {
+            return new Explanation.Fate(
+                    Explanation.State.ORPHANED,
+                    name(renamer),
+                    name(renamer)
+                            + " has renamed or replaced the row; make the edit under its new key, and undo this one");
         }
         if (shown != null && view.isOn(spell)) {
             if (shown.equals(spell)) {
                 return new Explanation.Fate(
                         view.values() == null ? Explanation.State.HIDDEN : Explanation.State.SHOWN, null, null);
             }
-            if (shown.fact().outranks(spell.fact(), true)) {
+            if (shown.fact().outranks(spell.fact(), true) || isEcho(spell, shown)) {
                 return null;
             }
             return shown.value().equals(spell.value())
                     ? new Explanation.Fate(Explanation.State.AGREES, null, null)
                     : new Explanation.Fate(
-                            spell.isStopgap() ? Explanation.State.FILLED : Explanation.State.LOST,
+                            spell.isStopgap() && !isEmptiedPatch(spell)
+                                    ? Explanation.State.FILLED
+                                    : Explanation.State.LOST,
                             name(shown.fact().source()),
                             whyBetter(shown, spell));
         }
@@ -118,6 +134,33 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
         String by = name(end.stamp());
         String how = end.isDirect() ? " deleted it" : " deleted or changed what it was made from";
         return isRow && view.values() == null ? new Explanation.Fate(Explanation.State.REMOVED, by, by + how) : null;
+    }
+
+    /** An echo may have a later source than the value that it came from, but it is that value which shows. */
+    private @Nullable Spell shown(int column) {
+        Spell winner = view.shown(column);
+        return view.spells.stream()
+                .filter(own -> winner != null && own.column() == column && view.isOn(own) && isEcho(winner, own))
+                .findFirst()
+                .orElse(winner);
+    }
+
+    /** What comes back of this peer's own rows says nothing new, and its way leads through rows that have no part in this one. */
+    private boolean isEcho(Spell spell, Spell shown) {
+        List<Integer> route = spell.derivation().route();
+        return shown.isEnteredHere()
+                && parts.policy().isOwn(spell.fact().source())
+                && !route.isEmpty()
+                && !parts.catalogue().mapping(route.getLast()).source().equals(view.relation.peer())
+                && (spell.value().equals(shown.value()) || (spell.isStopgap() && !shown.isStopgap()))
+                && !isEmptiedPatch(spell);
+    }
+
+    /** Somebody has entered a correction, and a mapping has made a NULL of it. */
+    private static boolean isEmptiedPatch(Spell spell) {
+        return spell.value() instanceof Value.Null
+                && spell.fact().is(Fact.PATCH)
+                && !spell.fact().is(Fact.STOPGAP);
     }
 
     private Explanation.Fate overridden(Fact fact, Stamp cutter) {
@@ -145,6 +188,9 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
 
     /** The first step of {@link Policy}'s order that tells the two apart. */
     private String whyBetter(Spell winner, Spell loser) {
+        if (loser.value() instanceof Value.Null) {
+            return "the mappings have made a NULL of it, and any value beats a NULL";
+        }
         if (loser.fact().value() instanceof Value.Placeholder) {
             return winner.value().isReal() ? "a real value beats a placeholder" : "one placeholder stands for both";
         }

@@ -33,6 +33,10 @@ final class Touched {
         });
     }
 
+    Set<RowId> rowsOf(Stamp stamp) {
+        return from(stamp, false).getOrDefault(stamp, Set.of());
+    }
+
     /** The rows of this transaction and, if asked, those of its origin's later ones. */
     NavigableMap<Stamp, Set<RowId>> from(Stamp stamp, boolean withLater) {
         NavigableMap<Stamp, Set<RowId>> found = new TreeMap<>();

@@ -79,12 +79,8 @@ final class StatusCommand implements Callable<Integer> {
         if (status.changing()) {
             notes.add("following a change");
         }
-        Status.Collisions collisions = status.collisions();
-        if (collisions.count() > 0) {
-            long more = collisions.count() - collisions.rows().size();
-            notes.add("a value lost where two peers inserted " + String.join(", ", collisions.rows())
-                    + (more > 0 ? " and " + more + " more" : ""));
-        }
+        note("a value lost where two peers inserted ", status.collisions(), notes);
+        note("a rename has orphaned an edit of ", status.orphans(), notes);
         note(notes, "waits for", status.waitingFor());
         note(notes, "older definition at", behind(status, sweep));
         note(notes, "newer definition at", status.ahead());
@@ -116,6 +112,13 @@ final class StatusCommand implements Callable<Integer> {
     private static void note(List<String> notes, String what, List<String> names) {
         if (!names.isEmpty()) {
             notes.add(what + " " + Columns.some(names, 4));
+        }
+    }
+
+    private static void note(String words, Status.Rows listed, List<String> notes) {
+        if (listed.count() > 0) {
+            long more = listed.count() - listed.rows().size();
+            notes.add(words + String.join(", ", listed.rows()) + (more > 0 ? " and " + more + " more" : ""));
         }
     }
 }

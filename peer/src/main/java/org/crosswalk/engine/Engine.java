@@ -10,7 +10,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
-import org.crosswalk.admission.Collisions;
+import org.crosswalk.admission.Listing;
 import org.crosswalk.completion.Limits;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
@@ -197,7 +197,8 @@ public final class Engine {
                 isOffline,
                 core.holds.count(),
                 core.tables.placeholders(),
-                new Collisions(core.batch).status(),
+                Listing.collisions(core.batch).status(),
+                Listing.orphans(core.batch).status(),
                 core.exchange.stopped(),
                 core.recovery.onOneDisk(),
                 submissions.isEmpty() && events.isEmpty() && core.completion.isIdle() && core.recovery.isIdle(),

@@ -83,10 +83,8 @@ final class Answers {
         out.writeBooleanField("offline", status.offline());
         out.writeNumberField("held", status.held());
         out.writeNumberField("placeholders", status.placeholders());
-        out.writeObjectFieldStart("collisions");
-        out.writeNumberField("count", status.collisions().count());
-        Json.writeStrings(out, "rows", status.collisions().rows());
-        out.writeEndObject();
+        listed(out, "collisions", status.collisions());
+        listed(out, "orphans", status.orphans());
         Json.writeStrings(out, "stopped", status.stopped());
         out.writeNumberField("on_one_disk", status.onOneDisk());
         out.writeBooleanField("idle", status.idle() && !failed);
@@ -104,12 +102,19 @@ final class Answers {
         out.writeEndObject();
     }
 
+    private static void listed(JsonGenerator out, String name, Status.Rows listed) throws IOException {
+        out.writeObjectFieldStart(name);
+        out.writeNumberField("count", listed.count());
+        Json.writeStrings(out, "rows", listed.rows());
+        out.writeEndObject();
+    }
+
     private static void loss(JsonGenerator out, Loss loss) throws IOException {
         out.writeObjectFieldStart("loss");
         tableAndKey(out, loss.table(), loss.key());
         out.writeStringField("column", loss.column());
         out.writeStringField("loser", loss.loser().transaction());
-        out.writeStringField("winner", loss.winner().transaction());
+        out.writeStringField("winner", loss.loser().fate().by());
         out.writeBooleanField("collision", loss.isCollision());
         out.writeStringField("message", loss.message());
         out.writeEndObject();

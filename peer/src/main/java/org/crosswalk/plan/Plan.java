@@ -103,7 +103,8 @@ public record Plan(
             Set<Integer> slots = new HashSet<>(rule.ifPlaceholder().isEmpty() ? Term.slotsOf(rule.key()) : List.of());
             body.conditions().stream().filter(c -> survivesNull(body, c)).forEach(c -> slots.addAll(c.slots()));
             for (Rule.Cell cell : rule.cells()) {
-                if (cell.term() instanceof Term.Computed term && survivesNull(body, term.expression())) {
+                if (cell.term() instanceof Term.Computed term
+                        && (isLookedUp(cell) || survivesNull(body, term.expression()))) {
                     slots.addAll(term.slots());
                 }
             }
@@ -114,6 +115,12 @@ public record Plan(
                             .add(c.column()));
         }
         return nullable;
+    }
+
+    /** A look-up that gives NULL still answers the cell that asked, so a correction that comes to nothing can be reported. */
+    private static boolean isLookedUp(Rule.Cell cell) {
+        return cell.carrier().slot() >= 0
+                && !cell.term().slots().contains(cell.carrier().slot());
     }
 
     private static boolean survivesNull(Body body, Expression expression) {

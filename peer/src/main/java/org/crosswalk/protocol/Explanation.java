@@ -2,7 +2,6 @@ package org.crosswalk.protocol;
 
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.Stream;
 import org.crosswalk.network.Table;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +16,13 @@ public record Explanation(
         Table table, List<Value> key, @Nullable List<Value> row, List<Source> existence, List<Cell> cells) {
     /** Whether a value that somebody entered does not show because of what somebody else did. */
     public boolean isContested() {
-        Stream<Source> values = row == null ? Stream.of() : cells.stream().flatMap(cell -> cell.sources().stream());
-        return Stream.concat(row == null ? existence.stream() : Stream.of(), values)
-                .map(source -> source.fate().state())
-                .anyMatch(state -> state == State.LOST || state == State.OVERRIDDEN);
+        List<Source> values =
+                cells.stream().flatMap(cell -> cell.sources().stream()).toList();
+        return values.stream().anyMatch(source -> source.fate().state() == State.ORPHANED)
+                || (row == null ? existence : values)
+                        .stream()
+                                .map(source -> source.fate().state())
+                                .anyMatch(state -> state == State.LOST || state == State.OVERRIDDEN);
     }
 
     public record Cell(String column, List<Source> sources) {}
@@ -62,6 +64,8 @@ public record Explanation(
         FILLED,
         /** It would show if its row did. */
         HIDDEN,
+        /** It is this peer's edit of a row that has got another key without it. */
+        ORPHANED,
         REMOVED,
         HELD,
         ARRIVING

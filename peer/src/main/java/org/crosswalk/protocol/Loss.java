@@ -9,21 +9,32 @@ import org.crosswalk.protocol.Explanation.Source;
 import org.crosswalk.protocol.Explanation.State;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A value that does not show, because another transaction's has won its cell.
+ * A value that does not show, because another transaction's has won its cell, or has taken its row to another key.
  *
+ * @param winner null for an orphan
  * @param isCollision whether two origins have inserted rows under this key, and the winner is still the one that was inserted.
  *     Nobody has then chosen between them, and they may well be about different things.
  */
-public record Loss(Table table, List<Value> key, String column, Source loser, Source winner, boolean isCollision) {
+public record Loss(
+        Table table,
+        List<Value> key,
+        String column,
+        Source loser,
+        @Nullable Source winner,
+        boolean isCollision) {
     /** The losses in a row, collisions first. */
     public static List<Loss> in(Explanation row) {
         List<Loss> losses = new ArrayList<>();
         List<Source> inserts = row.existence().stream().filter(Loss::shows).toList();
-        for (Explanation.Cell cell : row.row() == null ? List.<Explanation.Cell>of() : row.cells()) {
+        for (Explanation.Cell cell : row.cells()) {
             List<Source> shown = cell.sources().stream().filter(Loss::shows).toList();
             for (Source loser : cell.sources()) {
+                if (loser.fate().state() == State.ORPHANED) {
+                    losses.add(new Loss(row.table(), row.key(), cell.column(), loser, null, false));
+                }
                 // What a transaction has given twice, as when its mark comes home rounded, has not lost.
                 if (loser.fate().state() == State.LOST
                         && !shown.isEmpty()
@@ -50,11 +61,20 @@ public record Loss(Table table, List<Value> key, String column, Source loser, So
 
     /** Whether this transaction has won by inserting a row under a key that was taken. */
     public boolean isDisplacedBy(String transaction) {
-        return isCollision && winner.transaction().equals(transaction);
+        return isCollision && winner != null && winner.transaction().equals(transaction);
     }
 
     public String message() {
         String row = table.describe(table.key(), key);
+        if (winner == null) {
+            return "in %s, %s = %s of %s is orphaned: %s"
+                    .formatted(
+                            row,
+                            column,
+                            Values.text(loser.value()),
+                            loser.transaction(),
+                            loser.fate().because());
+        }
         String loss = "%s = %s of %s lost to %s of %s"
                 .formatted(
                         column,

@@ -13,6 +13,7 @@ import java.util.List;
  * @param changing whether a change of definition has left work, other than for neighbours that are away
  * @param placeholders how many visible cells hold a placeholder
  * @param collisions the keys under which two origins have inserted different rows, so that a value has lost
+ * @param orphans the keys under which an edit of this peer's has stayed while its row got another key
  * @param stopped the mappings at which the chase was stopped
  * @param onOneDisk how many acknowledged transactions no other peer has yet
  * @param idle nothing is left to do here until a client or a neighbour acts, or a link comes up
@@ -29,14 +30,15 @@ public record Status(
         boolean offline,
         long held,
         long placeholders,
-        Collisions collisions,
+        Rows collisions,
+        Rows orphans,
         List<String> stopped,
         long onOneDisk,
         boolean idle,
         long activity,
         List<Link> links) {
     /** {@code rows} names the first few, in words. */
-    public record Collisions(long count, List<String> rows) {}
+    public record Rows(long count, List<String> rows) {}
 
     /** {@code backlog} is still to go to the neighbour, and {@code incoming} still to come from it. */
     public record Link(String peer, boolean connected, long backlog, long incoming) {}

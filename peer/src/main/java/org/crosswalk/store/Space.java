@@ -32,6 +32,8 @@ public enum Space {
     HOLD('h'),
     /** table, key: two origins have inserted different rows under it; the row in words. */
     COLLISION('L'),
+    /** table, key: an own edit has stayed there while its row got another key; the row in words. */
+    ORPHAN('O'),
     /** number: a step of the visible tables. */
     STEP('s'),
     /** neighbour, position: a piece of its encrypted log. */

@@ -23,6 +23,7 @@ public final class MemoryStore implements Store {
 
     private long batches;
     private long reads;
+    private long bytes;
     private long room = Long.MAX_VALUE;
 
     /** What a write to a full disk throws. */
@@ -39,6 +40,7 @@ public final class MemoryStore implements Store {
         stopIfInterrupted();
         reads++;
         byte[] value = contents.get(key);
+        bytes += key.length + (value == null ? 0 : value.length);
         return value == null ? null : value.clone();
     }
 
@@ -50,6 +52,7 @@ public final class MemoryStore implements Store {
                 && Arrays.compareUnsigned(entry.getKey(), to) < 0
                 && visitor.visit(entry.getKey().clone(), entry.getValue().clone())) {
             reads++;
+            bytes += entry.getKey().length + entry.getValue().length;
             entry = contents.higherEntry(entry.getKey());
         }
     }
@@ -63,6 +66,8 @@ public final class MemoryStore implements Store {
         List<Write> inverse = new ArrayList<>(writes.size());
         for (Write write : writes) {
             inverse.add(apply(write));
+            byte[] value = write.value();
+            bytes += write.key().length + (value == null ? 0 : value.length);
         }
         undo.addLast(inverse.reversed());
         batches++;
@@ -76,6 +81,11 @@ public final class MemoryStore implements Store {
     /** How many keys have been read. */
     long reads() {
         return reads;
+    }
+
+    /** The size of all that has been read and written. */
+    long bytes() {
+        return bytes;
     }
 
     /** How many batches have been written. */

@@ -1,0 +1,61 @@
+package org.crosswalk.admission;
+
+import static org.crosswalk.plan.Relation.EXISTS;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds this peer's patches that their row may have left behind when it got another key. A rename arrives as the end of one row
+ * and the start of another, so any transaction counts that does both in one table.
+ */
+final class Orphans {
+    private record Removal(Stamp transaction, int table) {}
+
+    private final Trial.Court court;
+    private final Map<Removal, Boolean> bringsRows = new HashMap<>();
+
+    /** It is good until the next row's history changes. */
+    Orphans(Trial.Court court) {
+        this.court = court;
+    }
+
+    static boolean isOwnPatch(Spell spell) {
+        return spell.isEnteredHere() && spell.fact().is(Fact.PATCH) && spell.end() == null;
+    }
+
+    /** The transaction that has taken the row away from under this peer's patches; null if it has no orphans. */
+    @Nullable
+    Stamp renamer(View view) {
+        if (view.values() != null || view.spells.stream().noneMatch(Orphans::isOwnPatch)) {
+            return null;
+        }
+        view.sources.forEach(source -> court.parts().rows().thaw(source.row));
+        Unit remover =
+                new View(view.id, new Histories(court), view.isHeld, false).remover(spell -> spell.column() == EXISTS);
+        return remover != null
+                        && bringsRows.computeIfAbsent(new Removal(remover.stamp(), view.id.owner()), this::brings)
+                ? remover.stamp()
+                : null;
+    }
+
+    private boolean brings(Removal removal) {
+        Stamp transaction = removal.transaction();
+        Histories histories = new Histories(court);
+        for (RowId row : court.touched().rowsOf(transaction)) {
+            if (row.isOfTable() && row.owner() == removal.table()) {
+                court.parts().rows().thaw(court.parts().rows().get(row));
+                if (histories.of(row).spells.stream()
+                        .anyMatch(spell -> spell.column() == EXISTS
+                                && spell.start().stamp().equals(transaction))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,6 @@
+CREATE TABLE student (id INTEGER PRIMARY KEY, number TEXT NOT NULL UNIQUE, name TEXT NOT NULL);
+CREATE TABLE course (id INTEGER PRIMARY KEY, code TEXT NOT NULL UNIQUE, title TEXT NOT NULL);
+CREATE TABLE section (id INTEGER PRIMARY KEY, course INTEGER NOT NULL REFERENCES course, term TEXT NOT NULL, UNIQUE (course, term));
+CREATE TABLE attempt (id INTEGER PRIMARY KEY, student INTEGER NOT NULL REFERENCES student, section INTEGER NOT NULL REFERENCES section,
+                      n INTEGER NOT NULL DEFAULT 1, grade INTEGER, UNIQUE (student, section, n));
+CREATE TABLE abroad (student INTEGER REFERENCES student, campus TEXT, PRIMARY KEY (student, campus));
