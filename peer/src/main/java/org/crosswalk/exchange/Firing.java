@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one program on the matches of a changed row. For each cell of each head it goes through the combinations of premises, and
@@ -38,6 +39,7 @@ final class Firing implements Matcher.Sink {
     private final boolean[] isListed;
     private final Premise[] chosen;
     private final Program.Read[] chosenFor;
+    private final Prospects prospects;
 
     private Row[] rows = {};
     private Value[] slots = {};
@@ -81,6 +83,7 @@ final class Firing implements Matcher.Sink {
                 .orElse(0);
         chosen = new Premise[most];
         chosenFor = new Program.Read[most];
+        prospects = new Prospects(most);
     }
 
     void fire(Row row, int atom, Stamp from, Run current) {
@@ -132,6 +135,7 @@ final class Firing implements Matcher.Sink {
         if (!isFresh && !hasFreshEnd) {
             return;
         }
+        prospects.begin(cell.reads, lists, run, hasRevision);
         if (isPlain) {
             choose(cell, Mode.PLAIN, 0, 0, Shadow.NONE, hasRevision ? 2 : 1);
         }
@@ -206,6 +210,10 @@ final class Firing implements Matcher.Sink {
                     || (read.slot() >= 0 && !program.bind(slots, read.slot(), premise.derivation.value))) {
                 continue;
             }
+            if (!prospects.take(premise, next, count, rows[trigger].id)) {
+                unbind(read, before);
+                continue;
+            }
             Shadow shadow = candidates.size() == 1 ? Shadow.NONE : shadow(candidates, k, read, isCarrier, mode, count);
             if (shadow != Shadow.STRONG && premise.derivation.is(Derivation.IDLE)) {
                 premise.derivation.state &= ~Derivation.IDLE;
@@ -225,9 +233,13 @@ final class Firing implements Matcher.Sink {
                     choose(cell, mode, next + 1, count + 1, deepest, spare - 1);
                 }
             }
-            if (read.slot() >= 0) {
-                slots[read.slot()] = before;
-            }
+            unbind(read, before);
+        }
+    }
+
+    private void unbind(Program.Read read, @Nullable Value before) {
+        if (read.slot() >= 0) {
+            slots[read.slot()] = before;
         }
     }
 
