@@ -29,6 +29,7 @@ class ArchitectureTest {
                     "exchange",
                     "completion",
                     "admission",
+                    "upgrade",
                     "recovery",
                     "engine")
             .map(name -> "org.crosswalk." + name + "..")

@@ -185,6 +185,11 @@ public final class Completion {
         }
     }
 
+    /** Makes own transactions up to this one stable. A repair has to send what follows from them. */
+    public void takeAsStable(Stamp last) {
+        board.mark(last, null);
+    }
+
     /** Sends a neighbour an errand, as a message of an own repair, and returns its number. */
     public long post(Link link, Stamp repair, Encoder errand) {
         return post(new Launcher.Letter(
@@ -305,11 +310,16 @@ public final class Completion {
                 wire.accept(link.name, frame.toBytes());
             }
         }
-        visibility.save();
-        board.save();
+        save();
         boolean syncs = mustSync;
         mustSync = false;
         return syncs;
+    }
+
+    /** Writes to the batch what only memory has. */
+    public void save() {
+        visibility.save();
+        board.save();
     }
 
     public long wakeAtMs() {

@@ -35,10 +35,12 @@ import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.recovery.Recheck;
 import org.crosswalk.recovery.Recovery;
+import org.crosswalk.recovery.Resumption;
 import org.crosswalk.request.IdMaker;
 import org.crosswalk.request.Intake;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Store;
+import org.crosswalk.upgrade.Upgrade;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +97,13 @@ final class Core {
         Recovery.Parts all = new Recovery.Parts(parts, plan, exchange, completion, log, admission);
         recovery = new Recovery(start, all);
         completion.open();
+        if (Upgrade.isUnderWay(batch)) {
+            if (!recovery.isRecovering()) {
+                new Resumption(all)
+                        .run(recovered -> admission.admit(open(recovered).opened()));
+            }
+            Upgrade.finish(batch);
+        }
         Recheck recheck = new Recheck(all);
         if (recheck.isOwed()) {
             recheck.run()
@@ -137,9 +146,7 @@ final class Core {
 
     /** Shows what a recovery has brought back to these rows. */
     void show(List<Row> recovered) {
-        Opening opening = new Opening(rows, parts.policy(), visibility);
-        recovered.forEach(row -> opening.open(row.id(), Stamp.FIRST));
-        admit(opening);
+        admit(open(recovered));
     }
 
     /** The steps since the last call. */
@@ -168,6 +175,12 @@ final class Core {
         completion.commit(stamp, runs.getLast().exchanged());
         addStep(runs.getLast().admitted());
         return outcome;
+    }
+
+    private Opening open(List<Row> recovered) {
+        Opening opening = new Opening(rows, parts.policy(), visibility);
+        recovered.forEach(row -> opening.open(row.id(), Stamp.FIRST));
+        return opening;
     }
 
     private void admit(Opening opening) {

@@ -112,7 +112,8 @@ final class Archive {
                 || !segment.passes.isEmpty()
                 || !segment.markers.isEmpty()) {
             segment.archived = row.archived;
-            Stamp latestCut = segment.markers.stream().map(Marker::target).reduce(row.archived.latestCut(), Stamp::max);
+            Stamp latestCut =
+                    segment.markers.stream().map(Marker::latestCut).reduce(row.archived.latestCut(), Stamp::max);
             row.archived = new Top(horizon, latestCut, row.archived.segments() + 1);
             Encoder out = new Encoder();
             new Writer(out, marks).row(segment);

@@ -29,9 +29,11 @@ final class Bindings {
 
     private final Exchange.Parts parts;
     private final Rows rows;
+    private final Cuts cuts;
     private final Map<Integer, Set<Integer>> nullable = new HashMap<>();
 
-    Bindings(Exchange.Parts parts, Plan plan) {
+    Bindings(Exchange.Parts parts, Plan plan, Cuts cuts) {
+        this.cuts = cuts;
         this.parts = parts;
         rows = parts.rows();
         plan.nullable().forEach((table, columns) -> nullable.put(table.id(), new TreeSet<>(columns)));
@@ -70,7 +72,7 @@ final class Bindings {
             hasNames |= Names.isBindable(row.id.key().get(i));
         }
         if (hasNames) {
-            lead(row);
+            lead(row, run.work());
             place(row, null, change.since, run);
         }
     }
@@ -143,7 +145,7 @@ final class Bindings {
             }
         }
         if (hasGrown) {
-            leadAll(alias.id.key().getFirst(), new HashSet<>());
+            leadAll(alias.id.key().getFirst(), new HashSet<>(), run.work());
         }
         List<Premise> bindings = new ArrayList<>();
         Premise.collect(alias, alias, Fact.BINDING, true, run.since(), rows, bindings);
@@ -157,18 +159,18 @@ final class Bindings {
         }
     }
 
-    private void leadAll(Value name, Set<Value> seen) {
+    private void leadAll(Value name, Set<Value> seen, Work work) {
         for (RowId id : seen.add(name) ? parts.index().naming(name) : Set.<RowId>of()) {
             if (id.isOfTable()) {
-                lead(rows.get(id));
+                lead(rows.get(id), work);
             } else if (id.kind() == RowId.Kind.ALIAS) {
-                leadAll(id.key().getFirst(), seen);
+                leadAll(id.key().getFirst(), seen, work);
             }
         }
     }
 
     /** Notes every row that this one could belong to under any choice of holds, whether or not anything is placed there. */
-    private void lead(Row row) {
+    private void lead(Row row, Work work) {
         if (!hasBoundKey(row.id)) {
             return;
         }
@@ -187,6 +189,8 @@ final class Bindings {
                 place.members = Row.plus(place.members, row.id);
                 rows.touch(row);
                 rows.touch(place);
+                rows.thaw(place);
+                cuts.extend(place, row, work);
             }
         }
     }

@@ -46,6 +46,25 @@ final class Cuts {
         }
     }
 
+    /** Gives a row that bindings lead to another that one's wide markers, and the undos that lift them. */
+    void extend(Row place, Row member, Work work) {
+        List<Marker> wide = place.markers.stream()
+                .filter(marker -> marker.reach() != Marker.Reach.EXACT)
+                .toList();
+        if (!wide.isEmpty()) {
+            rows.thaw(member);
+            List<Marker> lacking = place.markers.stream()
+                    .filter(marker -> marker.isUndo()
+                            ? wide.stream().anyMatch(cut -> cut.at().equals(marker.target()))
+                            : wide.contains(marker))
+                    .filter(marker -> !member.markers.contains(marker))
+                    .toList();
+            if (!lacking.isEmpty()) {
+                add(member, lacking, work);
+            }
+        }
+    }
+
     /** Applies the markers of a row to a derivation for it. Doing so again changes nothing. */
     void apply(Row row, Row keeper, Derivation derivation, Work work) {
         if (derivation.is(Derivation.COPY | Derivation.REVIVED) || derivation.spelt != null) {

@@ -11,8 +11,8 @@ import org.crosswalk.value.Value;
  * @param column a position, or {@link Relation#EXISTS}
  * @param reference for a marker, the source that it is aimed at; for a patch, the latest source that its author saw in the
  *     row; else since when its origin has said this value
- * @param patch whether it is an edit of a row that was entered elsewhere
- * @param replacing whether the cell showed a real value before
+ * @param patch whether it is an edit of a row that was entered elsewhere; for a marker, whether its reach is more than exact
+ * @param replacing whether the cell showed a real value before; for such a marker, whether it is beside one
  */
 public record Entry(int column, Kind kind, Value value, Stamp reference, boolean patch, boolean replacing) {
     public static final Value TRUE = new Value.Bool(true);
@@ -40,9 +40,15 @@ public record Entry(int column, Kind kind, Value value, Stamp reference, boolean
 
     /** The marker that overrides a fact. */
     public static Entry ending(Fact fact, boolean travels) {
+        boolean isWide = fact.is(Fact.INHERITED);
         return travels
-                ? new Entry(fact.column(), Kind.ERASE, fact.value(), fact.source(), false, false)
-                : of(fact.column(), Kind.REJECT, Value.NULL, fact.source());
+                ? new Entry(fact.column(), Kind.ERASE, fact.value(), fact.source(), isWide, false)
+                : new Entry(fact.column(), Kind.REJECT, Value.NULL, fact.source(), isWide, false);
+    }
+
+    Marker marker(Stamp transaction, long edit) {
+        Marker.Reach reach = !patch ? Marker.Reach.EXACT : replacing ? Marker.Reach.FILLING : Marker.Reach.WIDE;
+        return new Marker(column, reference, transaction, kind == Kind.UNDO, edit, reach);
     }
 
     public boolean isMarker() {

@@ -67,7 +67,7 @@ public final class Exchange {
         verdicts = new Verdicts(parts, programs, plan.distinctions(), peerKey);
         picker = new Picker(rows, parts.index(), verdicts::changed);
         cuts = new Cuts(rows, parts.index(), picker);
-        bindings = new Bindings(parts, plan);
+        bindings = new Bindings(parts, plan, cuts);
         following = new Following(parts, picker, bindings);
         stops = new Stops(parts.batch());
         sightings = new Sightings(parts.batch(), names);
@@ -225,9 +225,7 @@ public final class Exchange {
         for (Entry entry : write.entries()) {
             long edit = Tokens.ofEdit(stamp, position, write.hint(), entry.column());
             if (entry.isMarker()) {
-                markers = Row.plus(
-                        markers,
-                        new Marker(entry.column(), entry.reference(), stamp, entry.kind() == Entry.Kind.UNDO, edit));
+                markers = Row.plus(markers, entry.marker(stamp, edit));
             }
             if (entry.travels()) {
                 // One edit may have several erasures in a cell, and a late default changes with the definition.
@@ -252,6 +250,7 @@ public final class Exchange {
         }
         if (!markers.isEmpty()) {
             cuts.add(row, markers, work);
+            row.members.forEach(member -> cuts.extend(row, rows.get(member), work));
         }
     }
 

@@ -9,12 +9,42 @@ import org.crosswalk.value.Value;
  * @param at the transaction that logged it
  * @param edit the token of that edit
  */
-public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long edit) {
+public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long edit, Reach reach) {
+    /** Stored by position. */
+    public enum Reach {
+        /** It is in the row in which its target's facts are spelt. */
+        EXACT,
+        /**
+         * Its author knew the facts only as they showed, as in data of format 4. It counts in the rows that bindings lead to its own
+         * too. A restated or linked fact may have shown under another source, so it cuts all earlier ones.
+         */
+        WIDE,
+        /** The same beside a real value, which binds a linked placeholder and does not cut it. */
+        FILLING
+    }
+
+    static final Reach[] REACHES = Reach.values();
+
+    /** The latest source that it may cut. */
+    Stamp latestCut() {
+        return reach == Reach.EXACT ? target : at;
+    }
+
     boolean cuts(Fact fact) {
         return column == fact.column()
-                && target.equals(fact.source())
+                && aimsAt(fact)
                 && !(fact.value() instanceof Value.Null && !fact.is(Fact.FAILED))
                 && (isUndo || !fact.is(Fact.ERASURE));
+    }
+
+    private boolean aimsAt(Fact fact) {
+        if (reach == Reach.EXACT) {
+            return target.equals(fact.source());
+        }
+        boolean isLinked = Policy.isLinked(fact.value());
+        boolean mayHaveShownSo =
+                (isLinked || fact.is(Fact.RESTATED)) && fact.source().isBefore(at);
+        return (mayHaveShownSo || target.equals(fact.source())) && !(isLinked && reach == Reach.FILLING);
     }
 
     /** The undo that lifts it, or the last stamp. */

@@ -34,7 +34,8 @@ public final class Reader {
         row.ends = items(row.derivations);
         if ((parts & 2) != 0) {
             row.passes = in.list(this::pass);
-            row.markers = in.list(() -> new Marker(in.integer() - 1, stamp(), stamp(), in.flag(), in.fixed64()));
+            row.markers = in.list(() -> new Marker(
+                    in.integer() - 1, stamp(), stamp(), in.flag(), in.fixed64(), Marker.REACHES[in.octet()]));
             row.introductions = in.list(() -> {
                 Stamp carrier = stamp();
                 return new Row.Introduction(in.fixed32(), carrier);

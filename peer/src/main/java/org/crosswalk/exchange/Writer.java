@@ -163,10 +163,14 @@ public final class Writer {
         needs(pass.needs);
     }
 
+    @SuppressWarnings("EnumOrdinal")
     private void marker(Marker marker) {
         out.number(marker.column() + 1);
         stamp(marker.target());
-        stamp(marker.at()).flag(marker.isUndo()).fixed64(marker.edit());
+        stamp(marker.at())
+                .flag(marker.isUndo())
+                .fixed64(marker.edit())
+                .octet(marker.reach().ordinal());
     }
 
     private void token(long token, long before) {

@@ -119,6 +119,15 @@ public final class Log {
         return transaction;
     }
 
+    /** Puts a page in place of the log's, if that has one for its transaction. */
+    public void replace(byte[] page) {
+        long clock = Stamp.read(new Decoder(page)).clock();
+        if (batch.get(key(clock)) != null) {
+            batch.put(key(clock), page);
+            recent.replace(clock, new Page(clock, page));
+        }
+    }
+
     /** The stamp of a repair, after all that this peer has seen. */
     public Stamp drawRepair(long wallMs) {
         Stamp repair = draw(wallMs).nextRepair();

@@ -14,7 +14,9 @@ import org.crosswalk.http.Api;
 import org.crosswalk.link.Links;
 import org.crosswalk.link.Sockets;
 import org.crosswalk.network.Network;
+import org.crosswalk.recovery.Reset;
 import org.crosswalk.rocks.DataFolder;
+import org.crosswalk.rocks.RocksStore;
 import org.jspecify.annotations.Nullable;
 
 /** A peer with all its parts, running in this process. */
@@ -62,6 +64,11 @@ public final class RunningPeer implements AutoCloseable {
         DataFolder data = DataFolder.open(dataFolder, name);
         Sockets sockets = new Sockets();
         try {
+            if (data.hasEarlierFormat()) {
+                try (RocksStore store = RocksStore.open(data.store())) {
+                    Reset.requireReadable(store, network.peer(name));
+                }
+            }
             data.tieTo(credentials);
             RunningPeer peer = new RunningPeer(networkFolder, network, name, keyring, data, sockets);
             peer.resume(network);

@@ -13,6 +13,7 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
+import org.crosswalk.upgrade.Upgrade;
 
 /** The things that recovery sends as messages, so that they are durable and keep their place among the others. */
 final class Errands {
@@ -71,8 +72,8 @@ final class Errands {
         checkArgument(carrier.isRepair() && carrier.origin() == sender.id);
         return switch (kind) {
             case RETURN -> {
-                List<byte[]> pages = in.list(() -> vault.open(in.bytes()));
-                yield atOnce(() -> pages.forEach(this::adopt));
+                List<Runnable> adoptions = in.list(() -> adoption(in.bytes()));
+                yield atOnce(() -> adoptions.forEach(Runnable::run));
             }
             case SUPPLIED -> {
                 long life = in.fixed64();
@@ -88,6 +89,19 @@ final class Errands {
                 yield atOnce(() -> revision.given(sender, definition, inventory, wish));
             }
             default -> throw new IllegalArgumentException("there is no errand of kind " + kind);
+        };
+    }
+
+    /** A page that was converted with the rest of its log is better than one that is converted alone. */
+    private Runnable adoption(byte[] sealed) {
+        byte[] page = vault.open(sealed);
+        if (Vault.isOfFormat4(sealed)) {
+            byte[] converted = Upgrade.convertAlone(page, parts.plan());
+            return () -> adopt(converted);
+        }
+        return () -> {
+            parts.log().replace(page);
+            adopt(page);
         };
     }
 

@@ -3,6 +3,7 @@ package org.crosswalk.recovery;
 import java.util.Set;
 import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Batch;
@@ -10,6 +11,7 @@ import org.crosswalk.store.Chunks;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Space;
 import org.crosswalk.store.Store;
+import org.crosswalk.upgrade.Upgrade;
 
 /**
  * Makes a peer start over: it keeps its log, its clients' ids and its neighbours' deposits, and drops all that follows from
@@ -44,6 +46,16 @@ public final class Reset {
         return batch.counter(RESTORED) != 0;
     }
 
+    /** Reads, and fails as {@link #prepare} would for a store that needs an {@link Upgrade}. */
+    public static void requireReadable(Store store, Peer peer) {
+        Batch batch = new Batch(store);
+        Definition old = Definition.stored(batch);
+        if (old != null) {
+            old.requireReadableBy(peer);
+        }
+        Upgrade.requireReadable(batch, peer.name());
+    }
+
     /**
      * Readies a store for opening. Nothing that was opened on it before may be used afterwards.
      *
@@ -60,8 +72,10 @@ public final class Reset {
             old.requireReadableBy(network.peer(start.name()));
         }
         Definition.recall(batch, catalogue);
+        boolean lacksItsLog = Upgrade.prepare(batch, catalogue, start.name(), RESTORED);
         // A recovery makes all rows by one definition, so it begins again with another.
         if (isOldCopy
+                || lacksItsLog
                 || (start.hasRunBefore() && Lineage.isBlank(batch))
                 || (isRevised && Rebuild.stage(batch) != Stage.READY)) {
             batch.setCounter(IS_UNDER_WAY, 1);

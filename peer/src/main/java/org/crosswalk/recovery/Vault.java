@@ -9,7 +9,7 @@ import org.crosswalk.store.Encoder;
 
 /** Encrypts log records with AES-GCM, under a key that is kept with the peer's credentials and not with its data. */
 final class Vault {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
     private static final int IV_BYTES = 12;
     private static final int TAG_BITS = 128;
 
@@ -43,6 +43,11 @@ final class Vault {
                         .raw(head)
                         .raw(crypt(Cipher.ENCRYPT_MODE, head, page.bytes(), 0))
                         .toBytes());
+    }
+
+    /** Whether its page is of the log of format 4, which its keeper cannot convert. */
+    static boolean isOfFormat4(byte[] sealed) {
+        return sealed[0] == 1;
     }
 
     /** @throws IllegalArgumentException if it is damaged, or was sealed under another key */

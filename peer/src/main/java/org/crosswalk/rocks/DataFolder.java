@@ -151,6 +151,11 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
+    /** Whether the release that wrote its store would still open it. */
+    public boolean hasEarlierFormat() throws IOException {
+        return Label.of(path).format() < FORMAT && Files.exists(store());
+    }
+
     public Path path() {
         return path;
     }

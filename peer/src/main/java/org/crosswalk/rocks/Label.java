@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import org.crosswalk.credentials.PrivateFiles;
 
 /**
@@ -14,10 +15,10 @@ import org.crosswalk.credentials.PrivateFiles;
  */
 record Label(int format, String peer, String keys) {
     static final String FILE = "crosswalk-data";
-    static final int FORMAT = 5;
+    static final int FORMAT = 6;
 
-    /** It differs in keeping its latest writes in RocksDB's own log, which opening the store still replays. */
-    private static final int EARLIER_FORMAT = 4;
+    /** The store of this format, or of one in between, is converted when an engine opens it. */
+    private static final int EARLIEST_FORMAT = 4;
 
     Label(String peer, String keys) {
         this(FORMAT, peer, keys);
@@ -34,14 +35,16 @@ record Label(int format, String peer, String keys) {
         Properties fields = new Properties();
         fields.load(in);
         String format = fields.getProperty("format", "unknown");
-        if (!format.equals(Integer.toString(FORMAT)) && !format.equals(Integer.toString(EARLIER_FORMAT))) {
-            throw new IOException("%s has data format %s, and this version of Crosswalk reads formats %d and %d"
-                    .formatted(source, format, EARLIER_FORMAT, FORMAT));
+        if (IntStream.rangeClosed(EARLIEST_FORMAT, FORMAT)
+                .mapToObj(Integer::toString)
+                .noneMatch(format::equals)) {
+            throw new IOException("%s has data format %s, and this version of Crosswalk reads formats %d to %d"
+                    .formatted(source, format, EARLIEST_FORMAT, FORMAT));
         }
         return new Label(Integer.parseInt(format), fields.getProperty("peer", ""), fields.getProperty("keys", ""));
     }
 
-    /** Writes it with today's format. An earlier release then refuses the folder, whose log it would not replay. */
+    /** Writes it with today's format. An earlier release then refuses the folder, which it would misread. */
     void writeTo(Path folder) throws IOException {
         PrivateFiles.write(folder.resolve(FILE), "format=" + FORMAT + "\npeer=" + peer + "\nkeys=" + keys + "\n");
     }

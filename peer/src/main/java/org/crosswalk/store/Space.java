@@ -54,6 +54,8 @@ public enum Space {
     PENDING('p'),
     /** transaction: it waits for a peer. */
     WAITING('w'),
+    /** kind, an earlier key: what an upgrade has set aside. */
+    UPGRADE('Y'),
     /** job, transaction, table, row id: a row that a long job has yet to deal with. */
     CURSOR('R');
 

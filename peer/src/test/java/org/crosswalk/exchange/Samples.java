@@ -44,7 +44,13 @@ public final class Samples {
         row.ends = some(3, this::end);
         row.shown = random.nextBoolean() ? some(4, this::value) : null;
         row.passes = rarely(() -> new Pass(fact(0), token(), time(), needs()));
-        row.markers = rarely(() -> new Marker(column(), stamp(), stamp(), random.nextBoolean(), token()));
+        row.markers = rarely(() -> new Marker(
+                column(),
+                stamp(),
+                stamp(),
+                random.nextBoolean(),
+                token(),
+                Marker.REACHES[random.nextInt(Marker.REACHES.length)]));
         row.introductions = rarely(() -> new Row.Introduction(random.nextInt(), stamp()));
         row.places = rarely(this::rowId);
         row.members = rarely(this::rowId);

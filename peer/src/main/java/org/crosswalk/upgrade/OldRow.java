@@ -1,0 +1,180 @@
+package org.crosswalk.upgrade;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.Inherited;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.value.Value;
+
+/** The history of one row of a table, or of an alias, as far as it showed. */
+final class OldRow {
+    private static final int TABLE = 0;
+    private static final int ALIAS = 2;
+    private static final int RECEIVED = 2;
+
+    /** One way in which an entry came. It ends with the first token of its witness that is closed. */
+    private record Advert(OldEntry entry, Stamp born, Set<Long> witness, List<Integer> route, boolean hasShown) {}
+
+    final RowId id;
+    private final List<Advert> adverts = new ArrayList<>();
+    private final Map<Long, Stamp> closed = new HashMap<>();
+
+    /** What this row has passed on, by the token that went with it. */
+    private final Map<Long, OldEntry> passed = new HashMap<>();
+
+    OldRow(RowId id) {
+        this.id = id;
+    }
+
+    /** Whether the id that starts with this byte is of such a row. The other kinds only follow from those. */
+    static boolean isKept(int kind) {
+        return kind == TABLE || kind == ALIAS;
+    }
+
+    static RowId readId(Decoder in) {
+        int kind = in.octet();
+        checkArgument(isKept(kind), "no edit names a row of kind %s", kind);
+        return new RowId(kind == TABLE ? RowId.Kind.TABLE : RowId.Kind.ALIAS, in.fixed32(), in.values());
+    }
+
+    /** Takes in the row's record, or an archived part of it. */
+    void read(byte[] record) {
+        Decoder in = new Decoder(record);
+        OldReader reader = new OldReader(in);
+        in.values();
+        in.flag();
+        in.list(in::fixed32);
+        // The mappings that have brought an alias's placeholder. A binding that came by another did not count.
+        Set<Integer> heard = new HashSet<>();
+        for (int left = id.isOfTable() ? 0 : in.count(); left > 0; left--) {
+            heard.add(in.fixed32());
+            reader.time();
+        }
+        if (in.number() > 0) {
+            Stamp.read(in);
+            Stamp.read(in);
+        }
+        List<Advert> part = in.list(() -> {
+            OldEntry entry = reader.repeatedEntry();
+            Stamp born = reader.time();
+            boolean isReceived = (in.octet() & 3) == RECEIVED;
+            Set<Long> witness = reader.witness();
+            List<Integer> route = reader.route();
+            boolean isOpen = reader.gate();
+            boolean hasShown = id.isOfTable() ? isOpen : !isReceived || heard.contains(route.getLast());
+            return new Advert(entry, born, witness, route, hasShown);
+        });
+        adverts.addAll(part);
+        for (int left = in.count(); left > 0; left--) {
+            long token = reader.token();
+            Stamp at = reader.time();
+            if (reader.gate() || !id.isOfTable()) {
+                closed.merge(token, at, Stamp::min);
+            }
+            in.flag();
+        }
+        for (int left = in.count(); left > 0; left--) {
+            int packed = in.integer();
+            passed.put(reader.token(), part.get(packed >> 4).entry());
+            reader.time();
+            reader.gate();
+            if ((packed & 8) != 0) {
+                reader.gate();
+            }
+        }
+        checkArgument(!in.hasMore(), "a row runs on");
+    }
+
+    /** What came from neighbours, by the id of each. The rest follows from that and the log. */
+    Map<Integer, List<Inherited>> inherited(Catalogue catalogue, int self, Predicate<Stamp> isHeld) {
+        // Only a hold shows the past, and an erasure acts for good.
+        boolean needsPast = closed.values().stream().anyMatch(isHeld);
+        Map<Integer, List<Inherited>> bySender = new TreeMap<>();
+        List<Advert> movedMarkers = movedMarkers();
+        for (Advert advert : adverts) {
+            boolean hasCome = !advert.route().isEmpty()
+                    && catalogue.hasMapping(advert.route().getLast());
+            int sender =
+                    hasCome ? Ids.of(catalogue.mapping(advert.route().getLast()).source()) : self;
+            Stamp end = end(advert, movedMarkers);
+            boolean mayHaveEnded = needsPast || advert.entry().kind() == OldEntry.Kind.ERASE;
+            boolean counts = mayHaveEnded ? advert.born().isBefore(end) : end.equals(Stamp.LAST);
+            if (sender != self && advert.hasShown() && counts && saysSomething(advert)) {
+                bySender.computeIfAbsent(sender, _ -> new ArrayList<>())
+                        .add(new Inherited(fact(advert.entry()), advert.born(), end, advert.route()));
+            }
+        }
+        return bySender;
+    }
+
+    /** An echo of the cell itself would outlive what it came from, and the NULLs of a row are made again. */
+    private boolean saysSomething(Advert advert) {
+        OldEntry entry = advert.entry();
+        boolean isEcho = advert.witness().stream()
+                .map(passed::get)
+                .anyMatch(sent -> sent != null && sent.column() == entry.column());
+        boolean isAddedNull = entry.kind() == OldEntry.Kind.DEFAULT && entry.value() instanceof Value.Null;
+        return !isEcho && !isAddedNull && (id.isOfTable() || entry.kind() == OldEntry.Kind.VALUE);
+    }
+
+    /** A marker that a binding has brought here is logged in another row, so the log does not make its cut again. */
+    private Stamp end(Advert advert, List<Advert> movedMarkers) {
+        Stamp end = advert.witness().stream()
+                .map(token -> closed.getOrDefault(token, Stamp.LAST))
+                .reduce(Stamp.LAST, Stamp::min);
+        OldEntry entry = advert.entry();
+        for (Advert marker : entry.kind().isMarker() ? List.<Advert>of() : movedMarkers) {
+            if (aims(marker, entry) && !isUndone(marker.entry())) {
+                end = end.min(marker.born());
+            }
+        }
+        return end;
+    }
+
+    private List<Advert> movedMarkers() {
+        return adverts.stream()
+                .filter(advert -> advert.entry().kind().isMarker()
+                        && advert.route().isEmpty()
+                        && !advert.witness().isEmpty())
+                .toList();
+    }
+
+    private boolean isUndone(OldEntry marker) {
+        return adverts.stream().anyMatch(undo -> undo.entry().kind() == OldEntry.Kind.UNDO && aims(undo, marker));
+    }
+
+    private static boolean aims(Advert marker, OldEntry entry) {
+        return marker.entry().column() == entry.column()
+                && marker.entry().target().equals(entry.source());
+    }
+
+    private Fact fact(OldEntry entry) {
+        if (!id.isOfTable()) {
+            return Fact.binding(entry.value(), entry.source());
+        }
+        boolean isErasure = entry.kind() == OldEntry.Kind.ERASE;
+        int flags = Fact.INHERITED
+                | (entry.kind() == OldEntry.Kind.DEFAULT ? Fact.DEFAULT : 0)
+                | (entry.kind() == OldEntry.Kind.FAILED ? Fact.FAILED : 0)
+                | (isErasure ? Fact.ERASURE : 0)
+                | (entry.patch() ? Fact.PATCH : 0)
+                | (entry.sharing() > 0 ? Fact.SHARED : 0)
+                | (entry.sharing() > 1 && !entry.patch() ? Fact.RESTATED : 0);
+        Stamp reference = isErasure ? entry.target() : entry.patch() ? OldEntry.REFERENCE_OF_PATCH : entry.source();
+        return new Fact(
+                entry.column(), entry.value(), entry.source(), reference, flags, entry.conversions(), entry.depth());
+    }
+}
