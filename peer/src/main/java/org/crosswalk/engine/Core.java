@@ -101,6 +101,7 @@ final class Core {
             if (!recovery.isRecovering()) {
                 new Resumption(all)
                         .run(recovered -> admission.admit(open(recovered).opened()));
+                steps.startOver(start.nonce());
             }
             Upgrade.finish(batch);
         }

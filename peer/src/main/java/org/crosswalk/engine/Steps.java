@@ -30,12 +30,17 @@ final class Steps {
         this.catalogue = catalogue;
         this.self = self;
         if (series() == 0) {
-            startOver(nonce);
+            begin(nonce);
         }
     }
 
-    /** Begins a new series. */
+    /** Begins a new series for tables that have changed by no step. Step 0 would say that they are empty. */
     void startOver(long nonce) {
+        batch.count(LAST, 1);
+        begin(nonce);
+    }
+
+    private void begin(long nonce) {
         Chunks.clear(batch, Space.STEP.key());
         batch.setCounter(SERIES, nonce >>> 1 | 1);
         batch.setCounter(FORGOTTEN, last());

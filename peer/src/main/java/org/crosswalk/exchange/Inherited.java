@@ -10,6 +10,11 @@ import java.util.List;
  * @param route the ids of the mappings that it came through
  */
 public record Inherited(Fact fact, Stamp born, Stamp end, List<Integer> route) {
+    /** Whether nothing can be observed of the other beside this one. */
+    public boolean covers(Inherited other) {
+        return fact.dominates(other.fact) && !other.born.isBefore(born) && !end.isBefore(other.end);
+    }
+
     /** As if the sender had sent these facts for a row. */
     public static Delivery delivery(int receiver, int sender, RowId row, List<Inherited> facts) {
         Delivery delivery = new Delivery(row);

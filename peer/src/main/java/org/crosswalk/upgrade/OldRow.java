@@ -113,11 +113,20 @@ final class OldRow {
             boolean mayHaveEnded = needsPast || advert.entry().kind() == OldEntry.Kind.ERASE;
             boolean counts = mayHaveEnded ? advert.born().isBefore(end) : end.equals(Stamp.LAST);
             if (sender != self && advert.hasShown() && counts && saysSomething(advert)) {
-                bySender.computeIfAbsent(sender, _ -> new ArrayList<>())
-                        .add(new Inherited(fact(advert.entry()), advert.born(), end, advert.route()));
+                add(
+                        new Inherited(fact(advert.entry()), advert.born(), end, advert.route()),
+                        bySender.computeIfAbsent(sender, _ -> new ArrayList<>()));
             }
         }
         return bySender;
+    }
+
+    /** Each further way in which a fact came would be joined with all the others. */
+    private static void add(Inherited next, List<Inherited> all) {
+        if (all.stream().noneMatch(other -> other.covers(next))) {
+            all.removeIf(next::covers);
+            all.add(next);
+        }
     }
 
     /** An echo of the cell itself would outlive what it came from, and the NULLs of a row are made again. */
