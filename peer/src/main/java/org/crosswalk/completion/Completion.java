@@ -43,7 +43,6 @@ public final class Completion {
     /** A counter that must not go back, even with a lost disk. */
     public static final String LAST_NUMBER = "last message";
 
-    private static final int MOST_PARTS = 200;
     private static final long MARK_MS_PER_PEER = 10;
     private static final long SOONEST_MARK_MS = 500;
 
@@ -465,18 +464,9 @@ public final class Completion {
         if (carrier.origin() == self && !carrier.isRepair()) {
             mayFinish(carrier);
         }
-        Map<Stamp, List<Exchange.Reliance>> rows = new LinkedHashMap<>();
-        result.reliances()
-                .forEach(each ->
-                        rows.computeIfAbsent(each.on(), _ -> new ArrayList<>()).add(each));
-        rows.forEach((on, about) -> {
-            List<Part> named = about.size() > MOST_PARTS
-                    ? List.of()
-                    : about.stream()
-                            .map(each -> Part.of(each.row(), each.isRestated(), List.of(), exchange.sightings()))
-                            .toList();
-            board.add(new Notice.After(carrier, on, self, named), null);
-        });
+        if (!result.reliances().isEmpty()) {
+            new Reliances(board, self, exchange.sightings()).publish(carrier, result.reliances());
+        }
     }
 
     private List<Launcher.Letter> letters(Stamp carrier, int depth, Map<Integer, List<Delivery>> outgoing) {

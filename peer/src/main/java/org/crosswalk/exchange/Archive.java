@@ -25,9 +25,15 @@ final class Archive {
      *
      * @param horizon all that is archived had ended by the end of this transaction
      * @param latestCut the latest source that an archived marker cuts
+     * @param needs what a reader must show for it all to have ended. Work that reads the row without it relies on that
      */
-    record Top(Stamp horizon, Stamp latestCut, int segments) {
-        static final Top EMPTY = new Top(Stamp.FIRST, Stamp.FIRST, 0);
+    @SuppressWarnings("ArrayRecordComponent")
+    record Top(Stamp horizon, Stamp latestCut, int segments, Stamp[] needs) {
+        static final Top EMPTY = new Top(Stamp.FIRST, Stamp.FIRST, 0, Marks.NO_NEEDS);
+
+        Top needing(Stamp[] others) {
+            return new Top(horizon, latestCut, segments, others);
+        }
     }
 
     /** Fewer are not worth a record of their own. */
@@ -53,7 +59,7 @@ final class Archive {
         row.archived = segment.archived;
     }
 
-    /** Moves out what has ended for every reader, if that is worth it. */
+    /** Moves out what has ended for this peer's reader, if that is worth it. */
     void push(Row row) {
         if (row.ends.size() < FEWEST_ENDS) {
             return;
@@ -61,7 +67,7 @@ final class Archive {
         Set<Long> unsettled = new HashSet<>();
         Map<Long, List<End>> byToken = new HashMap<>();
         for (End end : row.ends) {
-            if (end.state != End.VISIBLE || !marks.areStable(end.needs) || end.time.equals(Time.NEVER)) {
+            if (end.state != End.VISIBLE || end.time.equals(Time.NEVER)) {
                 unsettled.add(end.token);
             }
             byToken.computeIfAbsent(end.token, _ -> new ArrayList<>(1)).add(end);
@@ -75,7 +81,6 @@ final class Archive {
         for (Derivation derivation : row.derivations) {
             long[] witness = derivation.witness();
             if (derivation.isVisible()
-                    && marks.areStable(derivation.needs)
                     && Arrays.stream(witness).anyMatch(byToken::containsKey)
                     && Arrays.stream(witness).noneMatch(unsettled::contains)) {
                 segment.derivations.add(derivation);
@@ -114,7 +119,11 @@ final class Archive {
             segment.archived = row.archived;
             Stamp latestCut =
                     segment.markers.stream().map(Marker::latestCut).reduce(row.archived.latestCut(), Stamp::max);
-            row.archived = new Top(horizon, latestCut, row.archived.segments() + 1);
+            Stamp[] needs = Stream.concat(
+                            byToken.values().stream().flatMap(List::stream).map(end -> end.needs),
+                            segment.derivations.stream().map(derivation -> derivation.needs))
+                    .reduce(marks.union(Marks.NO_NEEDS, row.archived.needs()), marks::union);
+            row.archived = new Top(horizon, latestCut, row.archived.segments() + 1, needs);
             Encoder out = new Encoder();
             new Writer(out, marks).row(segment);
             batch.put(key(row), out);

@@ -234,7 +234,7 @@ public final class Exchange {
                         ? Tokens.of(
                                 Tokens.mix(
                                         Tokens.mix(edit, entry.reference()),
-                                        entry.value().hashCode()),
+                                        write.entries().indexOf(entry)),
                                 entry.column())
                         : edit;
                 Derivation logged = new Derivation(

@@ -316,9 +316,11 @@ final class Firing implements Matcher.Sink {
             }
             if (premise.restsOn(end.token) || end.isMatchedAmong(premise.ends, marks)) {
                 shadow = Shadow.WEAK;
-            } else if (end.addedAt <= run.since() && marks.areStable(end.needs)) {
+            } else if (end.addedAt <= run.since() && hasFreshEnd && !cover.isFresh && since.isBefore(end.time.stamp())) {
                 // What had ended before it may have been archived when this end came, and so was not sent then.
-                return hasFreshEnd && !cover.isFresh && since.isBefore(end.time.stamp()) ? Shadow.LIFTED : Shadow.NONE;
+                return Shadow.LIFTED;
+            } else if (end.addedAt <= run.since() && marks.areStable(end.needs)) {
+                return Shadow.NONE;
             } else {
                 endsApart = true;
             }

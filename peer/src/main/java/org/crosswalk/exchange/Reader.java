@@ -42,7 +42,7 @@ public final class Reader {
             });
             row.places = rowIds();
             row.members = rowIds();
-            row.archived = new Archive.Top(stamp(), stamp(), in.integer());
+            row.archived = new Archive.Top(stamp(), stamp(), in.integer(), needs());
         }
         return row;
     }

@@ -24,6 +24,9 @@ public final class Rows {
     private Map<RowId, Row> young = new HashMap<>();
     private Map<RowId, Row> old = new HashMap<>();
 
+    /** The work that is under way. */
+    @Nullable Work work;
+
     public Rows(Batch batch, Marks marks) {
         this.batch = batch;
         this.marks = marks;
@@ -82,6 +85,9 @@ public final class Rows {
         while (row.archived.segments() > 0 && !row.archived.horizon().isBefore(since)) {
             archive.pop(row);
             touch(row);
+        }
+        if (work != null && row.archived.needs().length > 0) {
+            work.rely(row.archived.needs(), row.id);
         }
     }
 

@@ -241,7 +241,7 @@ public final class Verdicts {
                     && !life.died().stamp().isBefore(since)
                     && judged.stream().noneMatch(fact::saysSame)) {
                 judged.add(fact);
-                judge(home, life, lives, floor, revisions, work);
+                judge(home, life, lives, floor, since, revisions, work);
             }
         }
         return revisions;
@@ -263,7 +263,7 @@ public final class Verdicts {
     }
 
     private void judge(
-            Row home, Timeline.Life own, List<Timeline.Life> lives, Stamp floor, List<Revision> revisions, Work work) {
+            Row home, Timeline.Life own, List<Timeline.Life> lives, Stamp horizon, Stamp since, List<Revision> revisions, Work work) {
         Fact fact = own.fact();
         Relation table = home.id.isOfTable() ? parts.catalogue().relation(home.id.owner()) : null;
         Timeline timeline = new Timeline(
@@ -287,8 +287,8 @@ public final class Verdicts {
                 died = died.max(life.died());
             }
         }
-        boolean isFirst = floor.equals(Stamp.FIRST);
-        if (!isContested && (timeline.waits() ? derivations == 1 && floor.isBefore(born.stamp()) : isFirst)) {
+        boolean isFirst = horizon.equals(Stamp.FIRST);
+        if (!isContested && (timeline.waits() ? derivations == 1 && horizon.isBefore(born.stamp()) : isFirst)) {
             Time start = timeline.waits() ? born.next() : Time.ALWAYS;
             if (passes.stream().allMatch(pass -> start.isBefore(pass.start))) {
                 Pass pass = new Pass(fact, token(home, fact, start), start, Marks.NO_NEEDS);
@@ -299,7 +299,9 @@ public final class Verdicts {
         if (isContested || timeline.waits()) {
             relyOnAll(home, timeline, lives, passes, work);
         }
-        Time from = born;
+        // What has been judged before stays as it is up to the change.
+        Stamp floor = passes.isEmpty() ? horizon : horizon.max(new Stamp(since.clock() - 1, 0));
+        Time from = born.max(Time.of(floor));
         Time until = died;
         List<Timeline.Life> near = lives.stream()
                 .filter(life ->
@@ -325,7 +327,7 @@ public final class Verdicts {
             Time time = moments.get(i).time();
             if (moments.get(i).passes()
                     && stretches.stream().noneMatch(each -> !time.isBefore(each[0]) && time.isBefore(each[1]))) {
-                Time start = i == 0 && isFirst ? Time.ALWAYS : time;
+                Time start = i == 0 && isFirst && floor.isBefore(born.stamp()) ? Time.ALWAYS : time;
                 Pass pass = new Pass(fact, token(home, fact, start), start, work.needs);
                 stretches.add(new Time[] {start, stop(moments, start)});
                 revisions.add(new Revision(time, pass.token, pass, stop(moments, start), Time.NEVER));

@@ -51,6 +51,7 @@ final class Work {
         this.rows = rows;
         needs = marks.isStable(carrier) ? Marks.NO_NEEDS : new Stamp[] {carrier};
         count = startedAt;
+        rows.work = this;
     }
 
     long count() {
@@ -150,6 +151,13 @@ final class Work {
         for (Change change : changes) {
             change.row.change = null;
             dropRevised(change.row);
+            Archive.Top top = change.row.archived;
+            if (top.needs().length > 1 && needs.length > 0 && change.row.isDirty) {
+                // The carrier is after them all, so it can stand for them.
+                rely(top.needs(), change.row.id);
+                change.row.archived = top.needing(needs);
+            }
         }
+        rows.work = null;
     }
 }

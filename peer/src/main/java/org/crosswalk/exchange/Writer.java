@@ -67,6 +67,7 @@ public final class Writer {
             rowIds(row.members);
             stamp(row.archived.horizon());
             stamp(row.archived.latestCut()).number(row.archived.segments());
+            needs(row.archived.needs());
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.crosswalk.exchange.Fact;
 
 /** Finds one peer's held set: it holds whatever is blamed, and then lifts whatever can be lifted. */
 final class Holds {
@@ -67,7 +68,7 @@ final class Holds {
         history.rows().stream()
                 .flatMap(row -> history.speltIn(row).stream())
                 .flatMap(spell ->
-                        Stream.concat(Stream.of(spell.source(), spell.start()), Stream.ofNullable(spell.end())))
+                        Stream.concat(spell.fact().is(Fact.RESTATED) ? Stream.of(spell.start()) : Stream.of(spell.source(), spell.start()), Stream.ofNullable(spell.end())))
                 .filter(unit -> site.trust().strictOrder().contains(site.origin(unit.stamp())))
                 .filter(unit -> blamed.stream()
                         .anyMatch(
