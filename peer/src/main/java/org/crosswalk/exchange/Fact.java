@@ -82,7 +82,11 @@ public record Fact(int column, Value value, Stamp source, Stamp reference, int f
 
     /** Whether nothing can be observed of the other while this one is there, here or further on. */
     boolean dominates(Fact other) {
-        return depth <= other.depth && (conversions < other.conversions ? isOfFamily(other) : saysSame(other));
+        if (depth > other.depth || conversions >= other.conversions) {
+            return depth <= other.depth && saysSame(other);
+        }
+        // Evidence binds a linked placeholder even in a worse copy, and a failed copy meets fewer reads.
+        return isOfFamily(other) && (!Policy.isLinked(other.value) || value.equals(other.value)) && (other.is(FAILED) || !is(FAILED));
     }
 
     // The generated methods go through method handles, which only the optimising compiler sees through.
