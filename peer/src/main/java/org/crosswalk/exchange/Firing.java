@@ -49,6 +49,9 @@ final class Firing implements Matcher.Sink {
     private boolean hasFreshEnd;
     private boolean hasRevision;
 
+    /** Whether the last shadow that was found is cast by a premise that is not fresh. */
+    private boolean isOldShadow;
+
     /**
      * One pass over changed rows.
      *
@@ -227,7 +230,7 @@ final class Firing implements Matcher.Sink {
                 // What is shadowed now may have been sent before, so its ends still go.
                 boolean isGiven = run.work().isExhaustive && !premise.derivation.is(Derivation.COPY);
                 Shadow deepest = isGiven ? worst : shadow;
-                if (read.namesHolder() && (hasFreshEnd || isGiven)) {
+                if ((read.namesHolder() && (hasFreshEnd || isGiven)) || (hasFreshEnd && !isOldShadow && !premise.isFresh && !isGiven)) {
                     choose(cell, mode, next + 1, count + 1, deepest, spare);
                 } else if (spare > 0 && (isGiven || premise.hasFreshEnd || (hasRevision && !premise.ends.isEmpty()))) {
                     choose(cell, mode, next + 1, count + 1, deepest, spare - 1);
@@ -271,8 +274,9 @@ final class Firing implements Matcher.Sink {
             needs = chosen[i].addNeeds(needs, marks);
         }
         Shadow deepest = Shadow.NONE;
+        isOldShadow = false;
         boolean isFree = isFree(premise, born, needs, count);
-        for (int j = 0; j < candidates.size() && deepest != Shadow.STRONG; j++) {
+        for (int j = 0; j < candidates.size() && (deepest != Shadow.STRONG || (hasFreshEnd && !isOldShadow)); j++) {
             Premise other = candidates.get(j);
             if (j != k
                     && meets(other, read, isCarrier, mode)
@@ -283,6 +287,7 @@ final class Firing implements Matcher.Sink {
                 // A later one covers only if it is better, or each could be left out for the other.
                 shadow =
                         j < k || shadow == Shadow.LIFTED || (shadow == Shadow.STRONG && !isFree) ? shadow : Shadow.NONE;
+                isOldShadow |= isShadowed(shadow) && !other.isFresh;
                 deepest = shadow.compareTo(deepest) > 0 ? shadow : deepest;
             }
         }
