@@ -3,6 +3,7 @@ package org.crosswalk.completion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -10,7 +11,6 @@ import java.util.TreeMap;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
-import java.util.List;
 
 /** Puts on the board what a piece of work has relied on, but for what this peer has already said of those transactions in turn. */
 record Reliances(Board board, int self, Sightings tags) {
@@ -19,7 +19,8 @@ record Reliances(Board board, int self, Sightings tags) {
     void publish(Stamp carrier, Set<Exchange.Reliance> reliances) {
         NavigableMap<Stamp, List<Part>> open = new TreeMap<>();
         for (Exchange.Reliance each : reliances) {
-            open.computeIfAbsent(each.on(), _ -> new ArrayList<>()).add(Part.of(each.row(), each.isRestated(), List.of(), tags));
+            open.computeIfAbsent(each.on(), _ -> new ArrayList<>())
+                    .add(Part.of(each.row(), each.isRestated(), List.of(), tags));
         }
         open.replaceAll((_, parts) -> parts.size() > MOST_PARTS ? List.of() : parts);
         dropImplied(carrier, open);
@@ -32,7 +33,9 @@ record Reliances(Board board, int self, Sightings tags) {
 
     private void dropImplied(Stamp carrier, NavigableMap<Stamp, List<Part>> open) {
         for (Notice notice : board.of(carrier)) {
-            if (notice instanceof Notice.After after && after.peer() == self && after.parts().equals(open.get(after.on()))) {
+            if (notice instanceof Notice.After after
+                    && after.peer() == self
+                    && after.parts().equals(open.get(after.on()))) {
                 open.remove(after.on());
                 dropImplied(after.on(), after.parts(), open);
             }

@@ -86,7 +86,9 @@ public record Fact(int column, Value value, Stamp source, Stamp reference, int f
             return depth <= other.depth && saysSame(other);
         }
         // Evidence binds a linked placeholder even in a worse copy, and a failed copy meets fewer reads.
-        return isOfFamily(other) && (!Policy.isLinked(other.value) || value.equals(other.value)) && (other.is(FAILED) || !is(FAILED));
+        return isOfFamily(other)
+                && (!Policy.isLinked(other.value) || value.equals(other.value))
+                && (other.is(FAILED) || !is(FAILED));
     }
 
     // The generated methods go through method handles, which only the optimising compiler sees through.

@@ -230,7 +230,8 @@ final class Firing implements Matcher.Sink {
                 // What is shadowed now may have been sent before, so its ends still go.
                 boolean isGiven = run.work().isExhaustive && !premise.derivation.is(Derivation.COPY);
                 Shadow deepest = isGiven ? worst : shadow;
-                if ((read.namesHolder() && (hasFreshEnd || isGiven)) || (hasFreshEnd && !isOldShadow && !premise.isFresh && !isGiven)) {
+                if ((read.namesHolder() && (hasFreshEnd || isGiven))
+                        || (hasFreshEnd && !isOldShadow && !premise.isFresh && !isGiven)) {
                     choose(cell, mode, next + 1, count + 1, deepest, spare);
                 } else if (spare > 0 && (isGiven || premise.hasFreshEnd || (hasRevision && !premise.ends.isEmpty()))) {
                     choose(cell, mode, next + 1, count + 1, deepest, spare - 1);
@@ -321,7 +322,10 @@ final class Firing implements Matcher.Sink {
             }
             if (premise.restsOn(end.token) || end.isMatchedAmong(premise.ends, marks)) {
                 shadow = Shadow.WEAK;
-            } else if (end.addedAt <= run.since() && hasFreshEnd && !cover.isFresh && since.isBefore(end.time.stamp())) {
+            } else if (end.addedAt <= run.since()
+                    && hasFreshEnd
+                    && !cover.isFresh
+                    && since.isBefore(end.time.stamp())) {
                 // What had ended before it may have been archived when this end came, and so was not sent then.
                 return Shadow.LIFTED;
             } else if (end.addedAt <= run.since() && marks.areStable(end.needs)) {

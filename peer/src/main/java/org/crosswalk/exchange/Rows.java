@@ -25,7 +25,8 @@ public final class Rows {
     private Map<RowId, Row> old = new HashMap<>();
 
     /** The work that is under way. */
-    @Nullable Work work;
+    @Nullable
+    Work work;
 
     public Rows(Batch batch, Marks marks) {
         this.batch = batch;

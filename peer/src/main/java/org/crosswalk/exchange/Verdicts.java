@@ -263,7 +263,13 @@ public final class Verdicts {
     }
 
     private void judge(
-            Row home, Timeline.Life own, List<Timeline.Life> lives, Stamp horizon, Stamp since, List<Revision> revisions, Work work) {
+            Row home,
+            Timeline.Life own,
+            List<Timeline.Life> lives,
+            Stamp horizon,
+            Stamp since,
+            List<Revision> revisions,
+            Work work) {
         Fact fact = own.fact();
         Relation table = home.id.isOfTable() ? parts.catalogue().relation(home.id.owner()) : null;
         Timeline timeline = new Timeline(

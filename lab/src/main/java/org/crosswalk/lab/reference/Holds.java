@@ -67,8 +67,11 @@ final class Holds {
         }
         history.rows().stream()
                 .flatMap(row -> history.speltIn(row).stream())
-                .flatMap(spell ->
-                        Stream.concat(spell.fact().is(Fact.RESTATED) ? Stream.of(spell.start()) : Stream.of(spell.source(), spell.start()), Stream.ofNullable(spell.end())))
+                .flatMap(spell -> Stream.concat(
+                        spell.fact().is(Fact.RESTATED)
+                                ? Stream.of(spell.start())
+                                : Stream.of(spell.source(), spell.start()),
+                        Stream.ofNullable(spell.end())))
                 .filter(unit -> site.trust().strictOrder().contains(site.origin(unit.stamp())))
                 .filter(unit -> blamed.stream()
                         .anyMatch(
