@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.crosswalk.completion.Limits;
 import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.driver.ThreadCoroutine;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
@@ -88,6 +89,6 @@ class DamagedFramesTest {
 
     private static Engine engine(String name) {
         Identity identity = new Identity(name, new byte[32], new byte[32], false, name.hashCode());
-        return new Engine(NETWORK, identity, new MemoryStore(), Limits.USUAL);
+        return new Engine(NETWORK, identity, new MemoryStore(), Limits.USUAL, ThreadCoroutine::new);
     }
 }

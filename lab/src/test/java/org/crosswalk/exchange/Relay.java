@@ -58,7 +58,9 @@ final class Relay {
             var parts = new Exchange.Parts(CATALOGUE, batch, rows, index, new Policy(CATALOGUE, name), marks);
             peers.put(
                     Ids.of(name),
-                    new Peer(new Exchange(name, parts, plan, new Names(new byte[32]), new byte[32]), parts));
+                    new Peer(
+                            new Exchange(name, parts, plan, new Names(new byte[32]), new byte[32], Integer.MAX_VALUE),
+                            parts));
         }
     }
 

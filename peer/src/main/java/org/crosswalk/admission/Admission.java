@@ -107,6 +107,11 @@ public final class Admission {
         return admit(opened);
     }
 
+    /** Takes note of what another has stored, on a branch that is merged. */
+    public void adopt(Admission other) {
+        disputes.adopt(other.disputes);
+    }
+
     /** Whether any row may show what an earlier definition made of it. */
     public boolean isStale() {
         return isStale;

@@ -33,6 +33,12 @@ final class Disputes {
         watched = filter();
     }
 
+    /** The other has read all watches, so none has come here since. */
+    void adopt(Disputes other) {
+        watched = other.watched;
+        room = other.room;
+    }
+
     boolean isEmpty() {
         return batch.counter(WATCHES) == 0;
     }

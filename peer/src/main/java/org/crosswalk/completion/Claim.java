@@ -33,6 +33,14 @@ final class Claim implements Notice {
         this.parts = parts;
     }
 
+    /**
+     * A peer's claim on itself, which keeps nothing from showing. It keeps a large transaction unstable until that peer has
+     * admitted it, so that those which overtake it there say if they rely on it.
+     */
+    static Claim whileAdmitting(Stamp carrier, int peer) {
+        return new Claim(carrier, peer, peer, 0, 0, 0, List.of(new Part(0, List.of(), true, List.of())));
+    }
+
     static Claim read(Decoder in) {
         return new Claim(
                 Stamp.read(in),

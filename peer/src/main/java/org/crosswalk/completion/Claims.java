@@ -21,9 +21,20 @@ final class Claims {
     /** What a closing must be preceded by. It returns false while none may be published. */
     private final Predicate<Stamp> mayClose;
 
+    /** Whether it is this peer's on itself, and still has its cause. */
+    private final Predicate<Claim> isAdmitting;
+
     private final Set<Claim> watched = new HashSet<>();
 
-    Claims(int self, Board board, Debts debts, Map<Integer, Link> links, Sightings tags, Predicate<Stamp> mayClose) {
+    Claims(
+            int self,
+            Board board,
+            Debts debts,
+            Map<Integer, Link> links,
+            Sightings tags,
+            Predicate<Stamp> mayClose,
+            Predicate<Claim> isAdmitting) {
+        this.isAdmitting = isAdmitting;
         this.self = self;
         this.board = board;
         this.debts = debts;
@@ -68,7 +79,7 @@ final class Claims {
 
     /** Looks at a claim that is new or has changed, or whose message has just been taken or acknowledged. */
     void follow(@Nullable Claim claim) {
-        if (claim == null || (claim.sender != self && claim.addressee != self)) {
+        if (claim == null || (claim.sender != self && claim.addressee != self) || isAdmitting.test(claim)) {
             return;
         }
         Link link = links.get(claim.sender == self ? claim.addressee : claim.sender);
@@ -105,6 +116,9 @@ final class Claims {
     /** Closes the claims on links that the definition no longer has or reaches, since no end of those may ever do so. */
     void closeFormer(Catalogue catalogue) {
         for (Claim claim : board.allOpenClaims()) {
+            if (claim.sender == claim.addressee && board.page(claim.sender) != null) {
+                continue;
+            }
             if (board.page(claim.sender) == null
                     || !catalogue
                             .network()

@@ -57,11 +57,15 @@ public final class Completion {
     private final Map<Integer, Link> links = new LinkedHashMap<>();
     private final Board board;
     private final Claims claims;
+    private final FanOuts fanOuts;
     private final Launcher launcher;
     private final Visibility visibility;
     private final Customs customs;
     private final Function<Stamp, List<RowId>> shownRows;
     private final long markEveryMs;
+
+    /** A laptop may not, since nobody waits for it. */
+    private final boolean mayClaimItself;
 
     /** The stable marks as they were when others' were last looked at. */
     private final long[] marksBefore;
@@ -97,10 +101,12 @@ public final class Completion {
                     && network.neighbours(neighbour).size() == 1;
             links.put(Ids.of(neighbour), new Link(neighbour, isLaptop, parts.batch(), limits, debts));
         }
+        mayClaimItself = network.peer(name).link() != null;
         board = new Board(parts.batch(), parts.marks());
         board.listen(new News());
-        claims = new Claims(self, board, debts, links, exchange.sightings(), this::mayFinish);
-        launcher = new Launcher(parts.batch(), self, debts, limits.unsealedRows(), this::post);
+        claims = new Claims(self, board, debts, links, exchange.sightings(), this::mayFinish, this::isAdmitting);
+        fanOuts = new FanOuts(parts.batch(), exchange, debts);
+        launcher = new Launcher(parts.batch(), self, debts, limits.unsealedRows(), this::post, fanOuts);
         Relevance relevance = new Relevance(parts.catalogue(), name, exchange.sightings(), exchange.parents(), flows);
         visibility = new Visibility(
                 parts, board, relevance, holds, shownRows, page -> forEachGossip(gossip -> gossip.ask(page)));
@@ -172,13 +178,21 @@ public final class Completion {
     /** Sends an own transaction, or a repair that is all made, on its way. */
     public void commit(Stamp transaction, Exchange.Result result) {
         publish(transaction, result);
+        result.unfinished().forEach(rest -> fanOuts.add(new Wave(transaction, 1), rest));
         launcher.commit(transaction, letters(transaction, 1, result.outgoing()), isConnected(), nowMs);
     }
 
     /** Sends what has come of work under a transaction that is in flight, as its wave of this depth. */
     public void spread(Stamp carrier, int depth, Exchange.Result result) {
         publish(carrier, result);
+        result.unfinished().forEach(rest -> fanOuts.add(new Wave(carrier, depth), rest));
         visibility.add(carrier, result.arrivals(), result.earlier());
+        if (mayClaimItself
+                && withheld == null
+                && carrier.origin() != self
+                && visibility.rowsInFlight(carrier) >= limits.largeRows()) {
+            board.add(Claim.whileAdmitting(carrier, self), null);
+        }
         for (Launcher.Letter letter : letters(carrier, depth, result.outgoing())) {
             post(letter);
         }
@@ -288,6 +302,7 @@ public final class Completion {
                 changed();
             }
         }
+        fanOuts.advance(this::maySend, this::sendSlice);
         board.seal(launcher.seal(), null);
         if (mayLaunch()) {
             launcher.launchQueued(nowMs);
@@ -322,7 +337,7 @@ public final class Completion {
     }
 
     public long wakeAtMs() {
-        long wakeMs = mayLaunch() ? 0 : visibility.wakeAtMs();
+        long wakeMs = mayLaunch() || fanOuts.hasAny(this::maySend) ? 0 : visibility.wakeAtMs();
         for (Link link : links.values()) {
             Link.Connection connection = link.connection;
             wakeMs = Math.min(
@@ -351,7 +366,7 @@ public final class Completion {
                 return false;
             }
         }
-        return !mayLaunch() && visibility.wakeAtMs() == Long.MAX_VALUE;
+        return !mayLaunch() && !fanOuts.hasAny(this::maySend) && visibility.wakeAtMs() == Long.MAX_VALUE;
     }
 
     public List<Status.Link> status() {
@@ -537,6 +552,23 @@ public final class Completion {
         List<Delivery> deliveries = link.translator.translate(old.carrier(), old.deliveries());
         return Message.of(old.carrier(), old.depth(), old.inventory(), deliveries, parts.marks())
                 .numbered(old.number());
+    }
+
+    private boolean isAdmitting(Claim claim) {
+        return claim.sender == claim.addressee && visibility.isAhead(claim.carrier());
+    }
+
+    private boolean maySend(Wave wave) {
+        return wave.depth() > 1 || launcher.isLaunched(wave.carrier());
+    }
+
+    private void sendSlice(Wave wave, Exchange.Result slice) {
+        if (wave.depth() == 1) {
+            publish(wave.carrier(), slice);
+            launcher.add(wave.carrier(), letters(wave.carrier(), 1, slice.outgoing()), nowMs);
+        } else {
+            spread(wave.carrier(), wave.depth(), slice);
+        }
     }
 
     private boolean mayLaunch() {

@@ -40,8 +40,8 @@ final class Decision {
         this.members = members;
         this.context = context;
         for (Pending next : members.values()) {
-            if (next.obstacle != null || next.isArriving) {
-                outcomes.put(next.stamp, next.isArriving ? Outcome.KEPT_BACK : Outcome.WAITS);
+            if (next.obstacle != null || isKeptItself(next)) {
+                outcomes.put(next.stamp, isKeptItself(next) ? Outcome.KEPT_BACK : Outcome.WAITS);
             }
         }
         // What only waits in line is not listed for that, so time runs out only on one that is after a transaction in
@@ -62,6 +62,17 @@ final class Decision {
         return blockers.get(transaction);
     }
 
+    /** Whether one that is set aside could show by itself, once those have that show now. */
+    boolean standsAlone(Pending large) {
+        return large.after.stream().allMatch(other -> of(other) == Outcome.SHOWS)
+                && members.headMap(large.stamp).keySet().stream()
+                        .noneMatch(other -> other.origin() == large.stamp.origin() && of(other) == Outcome.KEPT_BACK);
+    }
+
+    private static boolean isKeptItself(Pending next) {
+        return next.isArriving || next.isSetAside;
+    }
+
     private void spread() {
         for (boolean hasChanged = true; hasChanged; ) {
             hasChanged = false;
@@ -71,7 +82,7 @@ final class Decision {
         }
         outcomes.entrySet()
                 .removeIf(each -> each.getValue() == Outcome.KEPT_BACK
-                        && !requireNonNull(members.get(each.getKey())).isArriving
+                        && !isKeptItself(requireNonNull(members.get(each.getKey())))
                         && forget(each.getKey()));
         for (boolean hasChanged = true; hasChanged; ) {
             hasChanged = false;

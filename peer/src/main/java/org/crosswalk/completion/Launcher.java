@@ -47,10 +47,12 @@ final class Launcher {
     private final Debts debts;
     private final int window;
     private final Post post;
+    private final FanOuts fanOuts;
     private final NavigableMap<Long, Flight> flights = new TreeMap<>();
     private int rows;
 
-    Launcher(Batch batch, int self, Debts debts, int window, Post post) {
+    Launcher(Batch batch, int self, Debts debts, int window, Post post, FanOuts fanOuts) {
+        this.fanOuts = fanOuts;
         this.batch = batch;
         this.self = self;
         this.debts = debts;
@@ -63,6 +65,22 @@ final class Launcher {
         flights.computeIfAbsent(message.carrier().clock(), _ -> new Flight())
                 .last
                 .put(neighbour, message.number());
+    }
+
+    /** Whether no earlier transaction waits to be launched. */
+    boolean isLaunched(Stamp transaction) {
+        return queued() == 0 || transaction.clock() <= batch.counter(LAUNCHED);
+    }
+
+    /** Sends more of a transaction that is launched. */
+    void add(Stamp transaction, List<Letter> letters, long nowMs) {
+        Flight flight = flights.computeIfAbsent(transaction.clock(), _ -> new Flight());
+        flight.launchedAtMs = flight.last.isEmpty() ? nowMs : flight.launchedAtMs;
+        for (Letter letter : letters) {
+            flight.last.put(letter.neighbour(), post.send(letter));
+            flight.rows += letter.message().rows();
+            rows += letter.message().rows();
+        }
     }
 
     long queued() {
@@ -110,8 +128,8 @@ final class Launcher {
                 && !debts.isOpen(new Wave(new Stamp(flights.firstKey(), self), 1))) {
             rows -= flights.pollFirstEntry().getValue().rows;
         }
-        return new Stamp(
-                flights.isEmpty() ? batch.counter(queued() > 0 ? LAUNCHED : COMMITTED) : flights.firstKey() - 1, self);
+        long clock = flights.isEmpty() ? batch.counter(queued() > 0 ? LAUNCHED : COMMITTED) : flights.firstKey() - 1;
+        return new Stamp(Math.min(clock, fanOuts.firstOwn() - 1), self);
     }
 
     /** Gives a neighbour the claims that would let it seal every transaction up to this one, if this peer vanished. */
@@ -122,7 +140,7 @@ final class Launcher {
         for (Map.Entry<Long, Flight> flight :
                 flights.subMap(heir.willsTold, false, upTo, true).entrySet()) {
             Stamp carrier = new Stamp(flight.getKey(), self);
-            if (carrier.isRepair()) {
+            if (carrier.isRepair() || carrier.clock() >= fanOuts.firstOwn()) {
                 // Its messages are not known beforehand.
                 return;
             }
@@ -142,14 +160,7 @@ final class Launcher {
     }
 
     private void launch(long clock, List<Letter> letters, long nowMs) {
-        Flight flight = new Flight();
-        flight.launchedAtMs = nowMs;
-        for (Letter letter : letters) {
-            flight.last.put(letter.neighbour(), post.send(letter));
-            flight.rows += letter.message().rows();
-        }
-        flights.put(clock, flight);
-        rows += flight.rows;
+        add(new Stamp(clock, self), letters, nowMs);
         batch.setCounter(LAUNCHED, clock);
     }
 }

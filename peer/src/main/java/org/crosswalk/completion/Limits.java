@@ -7,7 +7,15 @@ package org.crosswalk.completion;
  * @param unsealedRows how much of its own transactions an origin has under way
  * @param untakenBytes how much is sent on a link before the neighbour has taken it in
  * @param fewClaims with no more open claims than this, everybody is told, and need not rely on one route for the news
+ * @param rowsPerSlice how much of a large piece of work is done in one turn
+ * @param largeRows a transaction with so many edits, or so many rows at a receiver, is committed or admitted in slices
  */
-public record Limits(int rowsPerMessage, int unsealedRows, int untakenBytes, int fewClaims) {
+public record Limits(
+        int rowsPerMessage, int unsealedRows, int untakenBytes, int fewClaims, int rowsPerSlice, int largeRows) {
     public static final Limits USUAL = new Limits(200, 4_000, 256 * 1024, 64);
+
+    /** With large work cut up as usual. */
+    public Limits(int rowsPerMessage, int unsealedRows, int untakenBytes, int fewClaims) {
+        this(rowsPerMessage, unsealedRows, untakenBytes, fewClaims, 256, 2_000);
+    }
 }

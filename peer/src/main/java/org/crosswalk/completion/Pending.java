@@ -51,6 +51,12 @@ final class Pending {
     /** Whether a wave is bringing more of it now. */
     boolean isArriving;
 
+    /** Whether it is kept back only so that it can be admitted in slices. */
+    boolean isSetAside;
+
+    /** Whether that is done, so that the next decision has no rows of it to show. */
+    boolean isAdmitted;
+
     List<Stamp> after = List.of();
 
     /** Why it waits, as its hold says. */

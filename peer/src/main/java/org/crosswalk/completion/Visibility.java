@@ -55,6 +55,9 @@ public final class Visibility implements Opening.Shown {
     /** Those that are after a transaction which will soon be decided, or may never be sealed. */
     private final Set<Pending> polled = new LinkedHashSet<>();
 
+    /** The large transaction that would have shown by the last decision, and is to be admitted in slices. */
+    private @Nullable Stamp nextLarge;
+
     private boolean hasNews = true;
     private boolean isPaused;
     private long wakeAtMs = Long.MAX_VALUE;
@@ -158,9 +161,36 @@ public final class Visibility implements Opening.Shown {
     }
 
     /** The rows in which a transaction has hidden items. */
-    Set<RowId> hiddenRows(Stamp transaction) {
+    public Set<RowId> hiddenRows(Stamp transaction) {
         Pending found = find(transaction);
         return found == null ? Set.of() : found.rows(batch);
+    }
+
+    /** How many rows a transaction has here before its seal. */
+    int rowsInFlight(Stamp transaction) {
+        Pending found = find(transaction);
+        return found == null || transaction.isRepair() || board.isSealed(transaction)
+                ? 0
+                : found.rows(batch).size();
+    }
+
+    /** Whether a transaction has parts here, and has yet to have its turn. */
+    boolean isAhead(Stamp transaction) {
+        return find(transaction) != null && !hasShown(transaction);
+    }
+
+    public @Nullable Stamp nextLarge() {
+        return isPaused ? null : nextLarge;
+    }
+
+    /** Lets a large transaction have its turn with the next decision, with all its rows unless those are admitted. */
+    public void release(Stamp large, boolean isAdmitted) {
+        if (isAdmitted) {
+            requireNonNull(find(large)).isAdmitted = true;
+        } else {
+            closeOwnClaim(large);
+        }
+        hasNews = true;
     }
 
     public boolean isDue(long nowMs) {
@@ -181,13 +211,13 @@ public final class Visibility implements Opening.Shown {
         hasNews = false;
         wakeAtMs = Long.MAX_VALUE;
         NavigableMap<Stamp, Pending> members = members(nowMs);
-        Decision decision = new Decision(members, new Outside(), nowMs);
+        Decision decision = setLargeAside(members, new Decision(members, new Outside(), nowMs), nowMs);
         Map<Stamp, Set<RowId>> shown = new LinkedHashMap<>();
         Map<Integer, Long> keptBack = new HashMap<>();
         for (Pending next : members.values()) {
             Decision.Outcome outcome = decision.of(next.stamp);
             if (outcome == Decision.Outcome.SHOWS) {
-                shown.put(next.stamp, next.rows(batch));
+                shown.put(next.stamp, next.isAdmitted ? Set.of() : next.rows(batch));
             } else if (outcome == Decision.Outcome.WAITS || next.state != Pending.State.IN_FLIGHT) {
                 putOff(next, decision);
             } else {
@@ -211,6 +241,52 @@ public final class Visibility implements Opening.Shown {
     void save() {
         unsaved.forEach(each -> each.save(batch));
         unsaved.clear();
+    }
+
+    /** Keeps back the large transactions that would show, if one of them can be admitted without the others. */
+    private Decision setLargeAside(NavigableMap<Stamp, Pending> members, Decision plain, long nowMs) {
+        Stamp last = nextLarge;
+        nextLarge = null;
+        List<Pending> large = board.openClaims() == 0
+                ? List.of()
+                : members.values().stream()
+                        .filter(next -> !next.isAdmitted
+                                && ownClaim(next.stamp) != null
+                                && plain.of(next.stamp) == Decision.Outcome.SHOWS)
+                        .toList();
+        boolean isReturn =
+                large.stream().anyMatch(next -> next.state == Pending.State.WAITING && !next.stamp.equals(last))
+                        && members.values().stream()
+                                        .filter(next -> next.state != Pending.State.IN_FLIGHT)
+                                        .filter(next -> plain.of(next.stamp) == Decision.Outcome.SHOWS)
+                                        .count()
+                                > 1;
+        // All that has waited for a peer shows in one step.
+        if (large.isEmpty() || isReturn) {
+            return plain;
+        }
+        large.forEach(next -> next.isSetAside = true);
+        Decision without = new Decision(members, new Outside(), nowMs);
+        for (Pending next : large) {
+            next.isSetAside = false;
+            if (without.standsAlone(next) && (nextLarge == null || next.stamp.equals(last))) {
+                nextLarge = next.stamp;
+            }
+        }
+        return nextLarge == null ? plain : without;
+    }
+
+    private @Nullable Claim ownClaim(Stamp transaction) {
+        Claim claim =
+                board.claim(transaction, parts.policy().self(), parts.policy().self(), 0);
+        return claim != null && claim.isOpen() ? claim : null;
+    }
+
+    private void closeOwnClaim(Stamp transaction) {
+        Claim claim = board.openClaims() == 0 ? null : ownClaim(transaction);
+        if (claim != null) {
+            board.add(claim.at(Claim.CLOSED), null);
+        }
     }
 
     private NavigableMap<Stamp, Pending> members(long nowMs) {
@@ -357,7 +433,10 @@ public final class Visibility implements Opening.Shown {
     private void remove(Pending done) {
         pending.get(board.marks.indexOf(done.stamp.origin())).remove(done.stamp.clock());
         done.delete(batch);
-        if (done.state == Pending.State.WAITING) {
+        closeOwnClaim(done.stamp);
+        if (done.isAdmitted) {
+            waiting.forget(done.stamp);
+        } else if (done.state == Pending.State.WAITING) {
             waiting.remove(done.stamp);
         }
     }

@@ -76,8 +76,13 @@ record Waiting(Exchange.Parts parts, Holds holds) {
                 edited != null ? edited : rows.isEmpty() ? RowId.of(tables.getFirst(), List.of()) : rows.getFirst());
     }
 
-    void remove(Stamp transaction) {
+    /** Leaves its hold alone, which is a constraint's once it has been admitted. */
+    void forget(Stamp transaction) {
         parts.batch().delete(key(transaction));
+    }
+
+    void remove(Stamp transaction) {
+        forget(transaction);
         if (!parts.policy().isOwn(transaction)) {
             holds.remove(transaction);
         }

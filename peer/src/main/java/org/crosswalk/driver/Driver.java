@@ -81,6 +81,7 @@ final class Driver implements Receiver {
         requests.failAll(why);
         synchronized (turning) {
             isStopped = true;
+            engine.close();
         }
     }
 

@@ -162,7 +162,7 @@ public final class Keeper {
                     new SecureRandom().nextLong());
             opened = new Instance(
                     network.peer(name),
-                    new Engine(network, identity, store, Limits.USUAL),
+                    new Engine(network, identity, store, Limits.USUAL, ThreadCoroutine::new),
                     store,
                     data.tables(),
                     links,

@@ -10,22 +10,13 @@ import org.crosswalk.admission.Tables;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Limits;
 import org.crosswalk.completion.Visibility;
-import org.crosswalk.exchange.Companions;
 import org.crosswalk.exchange.Exchange;
-import org.crosswalk.exchange.Index;
 import org.crosswalk.exchange.Marks;
 import org.crosswalk.exchange.Opening;
-import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.Row;
-import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Stamp;
-import org.crosswalk.exchange.Transaction;
-import org.crosswalk.log.Author;
 import org.crosswalk.log.Log;
-import org.crosswalk.log.RefusedException;
-import org.crosswalk.log.Runs;
-import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.CellFlows;
 import org.crosswalk.plan.Names;
@@ -36,17 +27,18 @@ import org.crosswalk.protocol.Step;
 import org.crosswalk.recovery.Recheck;
 import org.crosswalk.recovery.Recovery;
 import org.crosswalk.recovery.Resumption;
-import org.crosswalk.request.IdMaker;
-import org.crosswalk.request.Intake;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Store;
+import org.crosswalk.store.Trunk;
 import org.crosswalk.upgrade.Upgrade;
-import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a peer, opened on its store. They are all opened anew when the peer starts over. */
 final class Core {
+    final Trunk trunk;
     final Batch batch;
+    final Workspace.Setup setup;
+    final Workspace workspace;
     final Rows rows;
     final Exchange exchange;
     final Holds holds;
@@ -58,41 +50,25 @@ final class Core {
     final Steps steps;
     final Recovery recovery;
 
-    private final String self;
-    private final Exchange.Parts parts;
-    private final Author author;
-    private final IdMaker ids;
     private final List<Step> shown = new ArrayList<>();
 
     Core(Catalogue catalogue, byte[] networkKey, Recovery.Start start, Store store, Limits limits) {
-        self = start.name();
-        batch = new Batch(store);
+        String self = start.name();
+        trunk = new Trunk(store);
+        batch = new Batch(trunk);
         Plan plan = Plan.of(catalogue, self);
         Supplier<CellFlows> flows = Suppliers.memoize(() -> new CellFlows(catalogue));
-        Marks marks = new Marks(catalogue.connectedWith(self));
-        rows = new Rows(batch, marks);
-        parts = new Exchange.Parts(
-                catalogue,
-                batch,
-                rows,
-                new Index(catalogue, self, plan, batch, rows),
-                new Policy(catalogue, self),
-                marks);
-        exchange = new Exchange(self, parts, plan, new Names(networkKey), start.peerKey());
-        holds = new Holds(catalogue, batch);
-        tables = new Tables(parts, self);
-        admission = new Admission(parts, tables, holds);
+        setup = new Workspace.Setup(catalogue, plan, flows, new Names(networkKey), start, limits.rowsPerSlice());
+        workspace = new Workspace(setup, batch, new Marks(catalogue.connectedWith(self)), start.nonce());
+        Exchange.Parts parts = workspace.parts;
+        rows = parts.rows();
+        exchange = workspace.exchange;
+        holds = workspace.holds;
+        tables = workspace.tables;
+        admission = workspace.admission;
         completion = new Completion(self, parts, exchange, holds, admission::rowsOf, flows, limits);
         visibility = completion.visibility();
         log = new Log(parts, start.nonce());
-        author = new Author(
-                self,
-                parts,
-                tables,
-                admission,
-                new Runs(batch, admission, flows, self),
-                new Companions(catalogue, self));
-        ids = new IdMaker(self, catalogue.network().peers().keySet(), start.peerKey(), start.nonce());
         steps = new Steps(batch, catalogue, self, start.nonce());
         Recovery.Parts all = new Recovery.Parts(parts, plan, exchange, completion, log, admission);
         recovery = new Recovery(start, all);
@@ -122,24 +98,32 @@ final class Core {
 
     /** Runs, shows, logs and sends a client's edits, unless they are refused or were committed before. */
     Outcome commit(@Nullable String id, List<Edit> edits, long wallMs) {
-        Outcome earlier = Log.answerTo(id, edits, parts);
-        if (earlier != null) {
-            return earlier;
-        }
-        return switch (Intake.of(id, edits, this::visible, ids, batch)) {
-            case Intake.Refused(var refusal) -> refusal;
-            case Intake.Accepted request -> commit(request, log.draw(wallMs));
+        return conclude(workspace.apply(id, edits, () -> log.draw(wallMs), visibility));
+    }
+
+    /** Logs and sends a transaction that has run. */
+    Outcome conclude(Workspace.Attempt attempt) {
+        return switch (attempt) {
+            case Workspace.Answered(var outcome) -> outcome;
+            case Workspace.Applied own -> {
+                Outcome outcome = log.append(own.stamp(), own.request(), own.page());
+                completion.commit(own.stamp(), own.exchanged());
+                addStep(own.admitted());
+                yield outcome;
+            }
         };
     }
 
-    List<Value> reserveIds(Table table, int column, int count) {
-        return ids.reserve(table, column, count, this::visible, batch);
+    /** Writes all changes so far to the store. */
+    void save() {
+        rows.save();
+        batch.commit();
     }
 
     /** Shows, in one step, the transactions whose turn has come. */
     void show(long nowMs) {
         while (visibility.isDue(nowMs)) {
-            Opening opening = new Opening(rows, parts.policy(), visibility);
+            Opening opening = workspace.opening(visibility);
             visibility.decide(nowMs).forEach((carrier, pending) -> pending.forEach(row -> opening.open(row, carrier)));
             admit(opening);
         }
@@ -157,29 +141,8 @@ final class Core {
         return taken;
     }
 
-    private Outcome commit(Intake.Accepted request, Stamp stamp) {
-        record Run(Exchange.Result exchanged, Admission.Result admitted) {}
-        List<Run> runs = new ArrayList<>(1);
-        Transaction transaction;
-        try {
-            transaction = author.apply(request.edits(), stamp, own -> {
-                Exchange.Result exchanged = exchange.commit(own, stamp);
-                Opening opening = new Opening(rows, parts.policy(), visibility);
-                exchanged.arrivals().forEach(row -> opening.open(row, stamp));
-                runs.add(new Run(exchanged, admission.admit(opening.opened())));
-                return runs.getLast().admitted();
-            });
-        } catch (RefusedException e) {
-            return e.outcome();
-        }
-        Outcome outcome = log.append(stamp, request, Log.encode(transaction, request.memo(), parts.catalogue()));
-        completion.commit(stamp, runs.getLast().exchanged());
-        addStep(runs.getLast().admitted());
-        return outcome;
-    }
-
     private Opening open(List<Row> recovered) {
-        Opening opening = new Opening(rows, parts.policy(), visibility);
+        Opening opening = workspace.opening(visibility);
         recovered.forEach(row -> opening.open(row.id(), Stamp.FIRST));
         return opening;
     }
@@ -194,9 +157,5 @@ final class Core {
         if (!admitted.changes().isEmpty()) {
             shown.add(steps.add(admitted.transactions(), admitted.changes()));
         }
-    }
-
-    private @Nullable List<Value> visible(Table table, List<Value> key) {
-        return tables.get(RowId.of(parts.catalogue().relation(self, table.name()), key));
     }
 }

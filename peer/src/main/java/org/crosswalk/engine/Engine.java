@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.crosswalk.admission.Listing;
 import org.crosswalk.completion.Limits;
@@ -45,11 +46,14 @@ public final class Engine {
     private final Catalogue catalogue;
     private final Store store;
     private final Limits limits;
+    private final Function<Runnable, Coroutine> coroutines;
     private Core core;
+    private LargeWork large;
     /** How often it has started over since it was opened. */
     private long session;
 
     private final Queue<Submission> submissions = new ArrayDeque<>();
+    private final Queue<Submission> largeSubmissions = new ArrayDeque<>();
     private final List<Ready.Answer> answers = new ArrayList<>();
     /** What the links have reported, to be acted on once the next turn tells the time. */
     private final Queue<Runnable> events = new ArrayDeque<>();
@@ -64,24 +68,27 @@ public final class Engine {
     private long timeMs;
     private long wallMs;
 
-    public Engine(Network network, Identity identity, Store store, Limits limits) {
+    public Engine(
+            Network network, Identity identity, Store store, Limits limits, Function<Runnable, Coroutine> coroutines) {
+        this.coroutines = coroutines;
         this.limits = limits;
         self = identity.name();
         this.identity = identity;
         this.store = store;
         catalogue = new Catalogue(network);
         core = open(false);
+        large = new LargeWork(core, coroutines);
         isOffline = core.batch.counter(OFFLINE) != 0;
     }
 
     /** Queues a local transaction. A later turn answers it under {@code request}. */
     public void submit(long request, @Nullable String id, List<Edit> edits) {
-        submissions.add(new Submission(request, id, edits));
+        (edits.size() < limits.largeRows() ? submissions : largeSubmissions).add(new Submission(request, id, edits));
     }
 
     /** New ids for a generated column. The store notes them with the next turn. */
     public List<Value> reserveIds(Table table, int column, int count) {
-        return core.reserveIds(table, column, count);
+        return core.workspace.reserveIds(table, column, count);
     }
 
     /** A new connection, with a number never used before, replaces any older one to this neighbour. */
@@ -135,6 +142,7 @@ public final class Engine {
         hasTurned = true;
         // The first turn is at 1 ms, so that what was found on disk is older.
         setTime(nowMs - startMs + 1, wallMs);
+        doLargeWork();
         while (!events.isEmpty()) {
             events.remove().run();
         }
@@ -163,12 +171,17 @@ public final class Engine {
                 (neighbour, connection, frame) -> frames.add(new Ready.Frame(neighbour, connection, frame)));
         core.rows.trim();
         core.batch.commit();
-        long sleepMs = submissions.isEmpty() && !core.recovery.isDue()
+        long sleepMs = !hasWork() && !core.recovery.isDue()
                 ? Math.clamp(core.completion.wakeAtMs() - timeMs, 0, LONGEST_SLEEP_MS)
                 : 0;
         Ready ready = new Ready(mustSync, shown, List.copyOf(answers), frames, nowMs + sleepMs);
         answers.clear();
         return ready;
+    }
+
+    /** Drops large work that is under way. It takes no more turns. */
+    public void close() {
+        large.close();
     }
 
     /** Whether a transaction has had its turn here: it shows, or a constraint holds it. */
@@ -201,7 +214,7 @@ public final class Engine {
                 Listing.orphans(core.batch).status(),
                 core.exchange.stopped(),
                 core.recovery.onOneDisk(),
-                submissions.isEmpty() && events.isEmpty() && core.completion.isIdle() && core.recovery.isIdle(),
+                !hasWork() && events.isEmpty() && core.completion.isIdle() && core.recovery.isIdle(),
                 core.completion.activity() + core.recovery.activity() + core.steps.last(),
                 core.completion.status());
     }
@@ -273,6 +286,23 @@ public final class Engine {
         core.recovery.setTime(wallMs);
     }
 
+    private boolean hasWork() {
+        return !submissions.isEmpty() || !largeSubmissions.isEmpty() || large.isDue();
+    }
+
+    /** A job reads the store and goes by the last decision of what shows, so it comes before all that changes those. */
+    private void doLargeWork() {
+        boolean wasAdmitting = large.admit(timeMs);
+        Submission next = largeSubmissions.peek();
+        if (next != null && !wasAdmitting) {
+            Outcome outcome =
+                    core.recovery.isRecovering() ? commit(next) : large.commit(next.id(), next.edits(), wallMs);
+            if (outcome != null) {
+                answers.add(new Ready.Answer(largeSubmissions.remove().request(), outcome));
+            }
+        }
+    }
+
     private Outcome commit(Submission next) {
         return core.recovery.isRecovering()
                 ? new Outcome.Unavailable("recovering", self + " is recovering its data")
@@ -280,10 +310,11 @@ public final class Engine {
     }
 
     private void startOver() {
-        core.rows.save();
-        core.batch.commit();
+        large.close();
+        core.save();
         session++;
         core = open(true);
+        large = new LargeWork(core, coroutines);
         setTime(timeMs, wallMs);
         announced.forEach(core.recovery::connected);
     }

@@ -29,6 +29,9 @@ final class Change {
 
     boolean isUnsettled;
 
+    /** Whether another changed row has left a match to this one. */
+    boolean findsForOthers;
+
     /** Whether the reader has something new. */
     boolean hasArrivals;
 

@@ -53,7 +53,7 @@ final class Combination {
                 ends.addAll(premise.ends);
             }
         }
-        if (!isFresh && !hasFreshEnd) {
+        if ((!isFresh && !hasFreshEnd) || born.stamp().clock() > work.horizon) {
             return Due.NOTHING;
         }
         End now = End.deciding(ends, Long.MAX_VALUE);

@@ -1,6 +1,8 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +36,14 @@ public final class Exchange {
      * @param outgoing by the id of the neighbour
      * @param arrivals the rows that have something new for the reader
      * @param earlier the earlier transactions of the carrier's origin that those need
+     * @param unfinished what has more for the neighbours, through {@link #goOn}
      */
     public record Result(
-            Map<Integer, List<Delivery>> outgoing, Set<Reliance> reliances, List<RowId> arrivals, Set<Stamp> earlier) {}
+            Map<Integer, List<Delivery>> outgoing,
+            Set<Reliance> reliances,
+            List<RowId> arrivals,
+            Set<Stamp> earlier,
+            List<FanOut> unfinished) {}
 
     /** The writes of a transaction from one position up to another. */
     public record Slice(Transaction transaction, int from, int to) {}
@@ -53,17 +60,20 @@ public final class Exchange {
     private final Sightings sightings;
     private final Parents parents;
     private final Scouts scouts;
+    private final List<Program> programs;
     private final List<Firing> firings;
     private final Triggers local;
     private final Triggers remote;
+    private final int rowsPerSlice;
     private long count;
     private boolean isMuted;
 
-    public Exchange(String name, Parts parts, Plan plan, Names names, byte[] peerKey) {
+    public Exchange(String name, Parts parts, Plan plan, Names names, byte[] peerKey, int rowsPerSlice) {
+        this.rowsPerSlice = rowsPerSlice;
         this.parts = parts;
         rows = parts.rows();
         self = parts.policy().self();
-        List<Program> programs = Program.of(plan, parts.catalogue(), name);
+        programs = Program.of(plan, parts.catalogue(), name);
         verdicts = new Verdicts(parts, programs, plan.distinctions(), peerKey);
         picker = new Picker(rows, parts.index(), verdicts::changed);
         cuts = new Cuts(rows, parts.index(), picker);
@@ -102,6 +112,11 @@ public final class Exchange {
     /** For a mapping whose rules have changed. */
     public void forgetStop(int mapping) {
         stops.remove(mapping);
+    }
+
+    /** Takes note of what another has stored, on a branch that is merged. */
+    public void adopt(Exchange other) {
+        stops.mappings().addAll(other.stops.mappings());
     }
 
     /** While a peer gathers its rows again it makes nothing for its neighbours, who get it all in an {@link Inventory}. */
@@ -152,13 +167,36 @@ public final class Exchange {
         return finish(work);
     }
 
+    /** Fires the next slice of a row's matches. {@code horizon} is this peer's clock when that was cut off. */
+    public Result goOn(FanOut fanOut, Stamp carrier, long horizon) {
+        Work work = begin(carrier, false);
+        work.horizon = horizon;
+        work.quota.beginRow(true);
+        Firing.Run run = new Firing.Run(work, work.startedAt, false);
+        Row row = rows.get(fanOut.row);
+        rows.thaw(row, fanOut.since);
+        fanOut.refresh(row, work);
+        Deque<Matcher.Rest> rests = fanOut.rests;
+        if (rests == null) {
+            rests = new ArrayDeque<>();
+            remote.fire(row, Change.ALL, fanOut.since, run);
+        }
+        while (!rests.isEmpty() && !work.quota.isSpent()) {
+            Matcher.Rest next = rests.remove();
+            firings.get(programs.indexOf(next.program())).goOn(next, fanOut.since, run);
+        }
+        work.quota.rests.reversed().forEach(rests::addFirst);
+        work.quota.rests.clear();
+        fanOut.rests = rests;
+        return finish(work);
+    }
+
     public Inventory inventory() {
         return new Inventory(this, parts, following, scouts, verdicts);
     }
 
     public Tracer tracer() {
-        return new Tracer(
-                this, parts, firings.stream().map(firing -> firing.program).toList());
+        return new Tracer(this, parts, programs);
     }
 
     Triggers triggers(IntPredicate isTarget) {
@@ -170,7 +208,7 @@ public final class Exchange {
     }
 
     Work begin(Stamp carrier, boolean avoidsReliance) {
-        return new Work(carrier, avoidsReliance, count, parts.marks(), rows);
+        return new Work(carrier, avoidsReliance, count, parts.marks(), rows, new Quota(rowsPerSlice));
     }
 
     /** Ends work whose results are only looked at. */
@@ -192,12 +230,13 @@ public final class Exchange {
         } while (verdicts.reviseEarliest(work));
         Firing.Run run = new Firing.Run(work, work.startedAt, false);
         List<RowId> arrivals = new ArrayList<>(work.changes.size());
+        List<FanOut> unfinished = new ArrayList<>(0);
         for (Change change : work.changes) {
             Row row = change.row;
             if (change.forRemote != 0 && row.id.isOfTable()) {
                 scouts.follow(row, work.startedAt, work.mail);
                 if (!isMuted) {
-                    remote.fire(row, change.forRemote, change.since, run);
+                    fireRemote(change, run, unfinished);
                 }
             } else if (change.forRemote != 0 && !isMuted) {
                 following.send(row, run, _ -> true);
@@ -210,7 +249,21 @@ public final class Exchange {
         work.close();
         count = work.count();
         Map<Integer, List<Delivery>> outgoing = work.mail.takeAll();
-        return new Result(isMuted ? Map.of() : outgoing, work.reliances, arrivals, work.earlier);
+        return new Result(isMuted ? Map.of() : outgoing, work.reliances, arrivals, work.earlier, unfinished);
+    }
+
+    /** Only a wave that is awaited can be kept open for the rest of a fan-out. */
+    private void fireRemote(Change change, Firing.Run run, List<FanOut> unfinished) {
+        Work work = run.work();
+        work.quota.beginRow(
+                work.needs.length > 0 && !work.carrier.isRepair() && FanOut.canWait(change, work.startedAt));
+        remote.fire(change.row, change.forRemote, change.since, run);
+        if (!work.quota.rests.isEmpty()) {
+            unfinished.add(FanOut.of(change, work.startedAt, work.quota.rests));
+            work.quota.rests.clear();
+            // Later rows must find the matches that they share with it.
+            change.forRemote = 0;
+        }
     }
 
     private void commit(Transaction transaction, int position, Work work) {

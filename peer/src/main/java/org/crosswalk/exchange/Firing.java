@@ -1,5 +1,7 @@
 package org.crosswalk.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -93,7 +95,14 @@ final class Firing implements Matcher.Sink {
         since = from;
         run = current;
         trigger = atom;
-        matcher.from(row, atom, since);
+        matcher.from(row, atom, since, run.work().quota);
+    }
+
+    void goOn(Matcher.Rest rest, Stamp from, Run current) {
+        since = from;
+        run = current;
+        trigger = rest.trigger();
+        matcher.goOn(rest, since, run.work().quota);
     }
 
     @Override
@@ -101,6 +110,7 @@ final class Firing implements Matcher.Sink {
         for (int atom = 0; atom < trigger; atom++) {
             if ((run.changed(matched[atom]) & program.columns[atom]) != 0) {
                 // That row finds this match too.
+                requireNonNull(matched[atom].change).findsForOthers = true;
                 return;
             }
         }

@@ -22,6 +22,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows that have ever had a value in a column. One index serves joins, foreign keys, bindings and gathered parents.
@@ -88,11 +89,20 @@ public final class Index {
 
     /** Visits the rows that may have this value in a column, while the visitor returns true. */
     public void find(Relation table, int column, Value value, Predicate<RowId> visitor) {
+        find(table, column, value, null, visitor);
+    }
+
+    /** The same, from a row on that an earlier search has come to. */
+    void find(Relation table, int column, Value value, @Nullable RowId first, Predicate<RowId> visitor) {
         if (table.keyPosition(column) == 0) {
-            rows.scanKeys(table, List.of(value), visitor);
-        } else {
-            visit(prefix(value, table.id(), column), 0, visitor);
+            rows.scanKeys(table, List.of(value), first, visitor);
+            return;
         }
+        Encoder prefix = prefix(value, table.id(), column);
+        batch.scan(
+                prefix,
+                first == null ? prefix : key(value, table.id(), column, first),
+                (key, _) -> visitor.test(RowId.read(new Decoder(key, prefix.size() + 2))));
     }
 
     /** The rows that have ever named a bindable placeholder. */
@@ -177,7 +187,11 @@ public final class Index {
     }
 
     private void put(Value value, int owner, int column, RowId row) {
-        batch.put(row.write(short16(prefix(value, owner, column), (int) row.fingerprint())), Batch.NOTHING);
+        batch.put(key(value, owner, column, row), Batch.NOTHING);
+    }
+
+    private static Encoder key(Value value, int owner, int column, RowId row) {
+        return row.write(short16(prefix(value, owner, column), (int) row.fingerprint()));
     }
 
     private static Encoder prefix(Value value, int owner, int column) {

@@ -117,7 +117,7 @@ public final class Inventory {
 
     /** The scouts that have gone to every peer. */
     public Exchange.Result renamed(int neighbour) {
-        return new Exchange.Result(Map.of(neighbour, scouts.renamed()), Set.of(), List.of(), Set.of());
+        return new Exchange.Result(Map.of(neighbour, scouts.renamed()), Set.of(), List.of(), Set.of(), List.of());
     }
 
     /** Ends, as if they had never been, the chosen derivations in these rows. */

@@ -19,6 +19,15 @@ public final class Marks {
         clocks = new long[this.origins.length];
     }
 
+    private Marks(int[] origins, long[] clocks) {
+        this.origins = origins;
+        this.clocks = clocks;
+    }
+
+    public Marks copy() {
+        return new Marks(origins, clocks.clone());
+    }
+
     public int size() {
         return origins.length;
     }

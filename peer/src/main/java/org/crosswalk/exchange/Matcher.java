@@ -2,10 +2,13 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.crosswalk.plan.Body;
 import org.crosswalk.plan.Join;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the rows that match a body, with each value that their joined cells have had. Conditions are left to the firing. */
 final class Matcher {
@@ -14,6 +17,16 @@ final class Matcher {
         void match(Row[] rows, Value[] slots);
     }
 
+    /**
+     * A search that has run out of its quota.
+     *
+     * @param trigger the atom of the changed row
+     * @param matched the rows that were chosen before this step, by atom
+     * @param next the first row that it has not visited
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Rest(Program program, int trigger, int step, Map<Integer, RowId> matched, Value[] slots, RowId next) {}
+
     private final Program program;
     private final Rows store;
     private final Index index;
@@ -21,6 +34,8 @@ final class Matcher {
     private final Sink sink;
     private List<Join.Lookup> lookups = List.of();
     private Stamp since = Stamp.FIRST;
+    private Quota quota = new Quota(0);
+    private int trigger;
 
     Matcher(Program program, Rows store, Index index, Sink sink) {
         this.program = program;
@@ -32,9 +47,28 @@ final class Matcher {
 
     /** The matches that have this row at this atom, with what had not ended before a transaction. */
     void from(Row row, int atom, Stamp from) {
-        lookups = program.joins[atom].lookups();
-        since = from;
+        from(row, atom, from, new Quota(0));
+    }
+
+    void from(Row row, int atom, Stamp from, Quota allowed) {
+        begin(atom, from, allowed);
         visit(0, atom, row, program.constants);
+    }
+
+    void goOn(Rest rest, Stamp from, Quota allowed) {
+        begin(rest.trigger(), from, allowed);
+        rest.matched().forEach((atom, id) -> {
+            rows[atom] = store.get(id);
+            store.thaw(rows[atom], since);
+        });
+        lookUp(rest.step(), rest.slots(), rest.next());
+    }
+
+    private void begin(int atom, Stamp from, Quota allowed) {
+        lookups = program.joins[atom].lookups();
+        trigger = atom;
+        since = from;
+        quota = allowed;
     }
 
     private void visit(int step, int at, Row row, Value[] before) {
@@ -59,7 +93,7 @@ final class Matcher {
             next++;
         }
         if (next == cells.size()) {
-            lookUp(step, slots);
+            lookUp(step, slots, null);
             return;
         }
         Body.Use use = cells.get(next);
@@ -79,7 +113,7 @@ final class Matcher {
         }
     }
 
-    private void lookUp(int step, Value[] slots) {
+    private void lookUp(int step, Value[] slots, @Nullable RowId first) {
         if (step == lookups.size()) {
             sink.match(rows, slots);
             return;
@@ -90,7 +124,7 @@ final class Matcher {
         if (lookup.column() >= 0) {
             Value value = Program.exactly(table.type(lookup.column()), slots[lookup.slot()]);
             if (value != null) {
-                index.find(table, lookup.column(), value, id -> goOn(step, lookup, id, slots));
+                index.find(table, lookup.column(), value, first, id -> visitOrLeave(step, id, slots));
             }
             return;
         }
@@ -104,14 +138,20 @@ final class Matcher {
             key[i] = value;
         }
         if (key.length == atom.key().size()) {
-            goOn(step, lookup, RowId.of(table, List.of(key)), slots);
+            visit(step + 1, lookup.atom(), store.get(RowId.of(table, List.of(key))), slots);
         } else {
-            store.scanKeys(table, List.of(key), id -> goOn(step, lookup, id, slots));
+            store.scanKeys(table, List.of(key), first, id -> visitOrLeave(step, id, slots));
         }
     }
 
-    private boolean goOn(int step, Join.Lookup lookup, RowId id, Value[] slots) {
-        visit(step + 1, lookup.atom(), store.get(id), slots);
-        return true;
+    private boolean visitOrLeave(int step, RowId id, Value[] slots) {
+        if (quota.take()) {
+            visit(step + 1, lookups.get(step).atom(), store.get(id), slots);
+            return true;
+        }
+        Map<Integer, RowId> matched = new TreeMap<>(Map.of(trigger, rows[trigger].id));
+        lookups.subList(0, step).forEach(done -> matched.put(done.atom(), rows[done.atom()].id));
+        quota.rests.add(new Rest(program, trigger, step, matched, slots.clone(), id));
+        return false;
     }
 }

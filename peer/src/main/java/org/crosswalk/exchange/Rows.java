@@ -36,6 +36,7 @@ public final class Rows {
 
     /** One of which nothing is known is empty. */
     public Row get(RowId id) {
+        batch.pace();
         Row row = young.get(id);
         if (row == null) {
             row = old.remove(id);
@@ -56,9 +57,13 @@ public final class Rows {
 
     /** Visits the keys alone. */
     void scanKeys(Relation table, List<Value> prefix, Predicate<RowId> visitor) {
+        scanKeys(table, prefix, null, visitor);
+    }
+
+    void scanKeys(Relation table, List<Value> prefix, @Nullable RowId first, Predicate<RowId> visitor) {
         Encoder start = RowId.of(table, prefix)
                 .writePrefix(Space.ROW.key(), table.table().key().size());
-        batch.scan(start, start, (key, _) -> visitor.test(RowId.read(Decoder.ofKey(key))));
+        batch.scan(start, first == null ? start : key(first), (key, _) -> visitor.test(RowId.read(Decoder.ofKey(key))));
     }
 
     /** The next rows of one kind and owner, in the store's order. */
@@ -83,6 +88,7 @@ public final class Rows {
 
     /** Brings back what had not ended before this transaction. */
     public void thaw(Row row, Stamp since) {
+        batch.pace();
         while (row.archived.segments() > 0 && !row.archived.horizon().isBefore(since)) {
             archive.pop(row);
             touch(row);
@@ -117,6 +123,7 @@ public final class Rows {
     public void save() {
         for (int i = 0; i < dirty.size(); i++) {
             Row row = dirty.get(i);
+            batch.pace();
             archive.push(row);
             Encoder out = new Encoder(512);
             new Writer(out, marks).row(row);

@@ -32,6 +32,10 @@ final class Work {
     /** Whether it leaves out no derivation for another, since it has to make again whichever were sent before. */
     boolean isExhaustive;
 
+    /** What is born after this clock has come since the fresh items did, and has met them then. */
+    long horizon = Long.MAX_VALUE;
+
+    final Quota quota;
     final Mail mail = new Mail();
     final List<Change> changes = new ArrayList<>();
     final Queue<Change> unsettled = new ArrayDeque<>();
@@ -43,7 +47,8 @@ final class Work {
     private final Rows rows;
     private long count;
 
-    Work(Stamp carrier, boolean avoidsReliance, long startedAt, Marks marks, Rows rows) {
+    Work(Stamp carrier, boolean avoidsReliance, long startedAt, Marks marks, Rows rows, Quota quota) {
+        this.quota = quota;
         this.carrier = carrier;
         this.avoidsReliance = avoidsReliance;
         this.startedAt = startedAt;

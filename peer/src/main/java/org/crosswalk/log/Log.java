@@ -70,6 +70,10 @@ public final class Log {
     }
 
     public long clock() {
+        return clockIn(batch);
+    }
+
+    public static long clockIn(Batch batch) {
         return batch.counter(CLOCK);
     }
 
@@ -133,6 +137,19 @@ public final class Log {
         Stamp repair = draw(wallMs).nextRepair();
         observe(repair.clock());
         return repair;
+    }
+
+    /**
+     * A stamp that this peer's clock should not reach for a while. It is good only until that has.
+     *
+     * @param isFromClock whether the whole lead counts from the clock, too, if that is ahead of the time of day. If it always
+     *     did, the leads of a series of transactions would add up.
+     */
+    public Stamp drawAhead(long wallMs, long leadUs, boolean isFromClock) {
+        Stamp now = draw(wallMs);
+        long clock = Math.max(wallMs * 1000 + leadUs, now.clock() + (isFromClock ? leadUs : leadUs / 16));
+        Stamp ahead = new Stamp(clock, now.origin());
+        return ahead.isRepair() ? new Stamp(clock + 1, now.origin()) : ahead;
     }
 
     public List<Transaction> after(long clock, int limit) {

@@ -30,8 +30,34 @@ public final class Batch {
     private final List<Runnable> keeping = new ArrayList<>();
     private final Deque<Integer> marks = new ArrayDeque<>();
 
+    /** For a branch: the batch that its own counters are added to, and what it does at each {@link #pace}. */
+    private final @Nullable Batch trunk;
+
+    private final Runnable pacer;
+
     public Batch(Store store) {
+        this(store, null, () -> {});
+    }
+
+    private Batch(Store store, @Nullable Batch trunk, Runnable pacer) {
         this.store = store;
+        this.trunk = trunk;
+        this.pacer = pacer;
+    }
+
+    /** A batch that lasts many turns, and is then merged or dropped. It may add to counters while this one does. */
+    public Batch branch(Branch branch, Runnable mayPause) {
+        return new Batch(branch, this, mayPause);
+    }
+
+    public void merge(Batch branch) {
+        writes.putAll(branch.writes);
+        branch.counters.forEach(this::count);
+    }
+
+    /** Marks a place in a long loop, at which work on a branch may pause. */
+    public void pace() {
+        pacer.run();
     }
 
     public byte @Nullable [] get(Encoder key) {
@@ -55,20 +81,26 @@ public final class Batch {
     }
 
     public long counter(String name) {
+        if (trunk != null) {
+            return trunk.counter(name) + counters.getOrDefault(name, 0L);
+        }
         return counters.computeIfAbsent(name, _ -> {
             byte[] value = store.get(Space.COUNTER.key().text(name).toBytes());
             return value == null ? 0 : new Decoder(value).number();
         });
     }
 
-    /** Whether a look for what this counts can be spared. */
+    /** Whether a look for what this counts can be spared. A branch has to look, so that it learns of any that come. */
     public boolean hasNone(String counter) {
-        return counter(counter) == 0;
+        return trunk == null && counter(counter) == 0;
     }
 
     public void setCounter(String name, long value) {
         long before = counter(name);
-        if (before != value) {
+        if (trunk != null) {
+            onUndo(() -> counters.merge(name, before - value, Long::sum));
+            counters.merge(name, value - before, Long::sum);
+        } else if (before != value) {
             onUndo(() -> counters.put(name, before));
             counters.put(name, value);
             changedCounters.putIfAbsent(name, before);

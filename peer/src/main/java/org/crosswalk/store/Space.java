@@ -52,6 +52,8 @@ public enum Space {
     PROGRESS('e'),
     /** transaction, number: rows that have hidden items which need it. */
     PENDING('p'),
+    /** number: a changed row whose matches are not all fired. */
+    FAN_OUT('f'),
     /** transaction: it waits for a peer. */
     WAITING('w'),
     /** kind, an earlier key: what an upgrade has set aside. */

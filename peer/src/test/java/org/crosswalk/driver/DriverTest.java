@@ -61,8 +61,12 @@ class DriverTest {
                     }
                     return method.invoke(store, arguments);
                 });
-        Engine engine =
-                new Engine(network, new Identity("north", new byte[32], new byte[32], false, 1), store, Limits.USUAL);
+        Engine engine = new Engine(
+                network,
+                new Identity("north", new byte[32], new byte[32], false, 1),
+                store,
+                Limits.USUAL,
+                ThreadCoroutine::new);
         Links links = Links.start(network, "north", new Keyring(Credentials.of(folder, "north")), sockets);
         steps = new Steps(engine.stepSeries(), engine.lastStep(), _ -> {}, meters);
         driver = new Driver(engine, disk, links, steps, meters);

@@ -42,7 +42,7 @@ final class EngineBackend implements Backend, Observer {
     EngineBackend(Network network, long seed, History history) {
         this.history = history;
         random = new SplittableRandom(seed);
-        timing = seed % 2 == 0 ? Timing.USUAL : Timing.drawn(random, Limits.USUAL.fewClaims());
+        timing = seed % 2 == 0 ? Timing.USUAL : Timing.drawn(random, Limits.USUAL.fewClaims(), 32);
         cluster = new Cluster(network, random.nextLong(), timing, this);
     }
 

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.crosswalk.driver.ThreadCoroutine;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
 import org.crosswalk.engine.Ready;
@@ -88,7 +89,7 @@ public final class Host {
                 name, networkKey, peerKey, hasRun, schedule.random().nextLong());
         Engine engine;
         try {
-            engine = new Engine(network, identity, disk, timing.limits());
+            engine = new Engine(network, identity, disk, timing.limits(), ThreadCoroutine::new);
         } catch (MemoryStore.Full _) {
             failed();
             return;

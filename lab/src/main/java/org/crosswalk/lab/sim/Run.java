@@ -82,6 +82,7 @@ final class Run {
 
     void end() {
         ended = true;
+        engine.close();
         List<Consumer<Outcome>> waiting = new ArrayList<>(clients.values());
         clients.clear();
         waiting.forEach(client -> client.accept(NO_ANSWER));

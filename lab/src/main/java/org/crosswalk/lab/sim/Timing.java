@@ -18,18 +18,18 @@ public record Timing(int turnMs, int syncMs, int frameMs, int dialMs, int giveUp
 
     /** Disks and networks from instant to sluggish, so that either may overtake the other. */
     public static Timing drawn(RandomGenerator random) {
-        return drawn(random, 0);
+        return drawn(random, 0, 1);
     }
 
-    /** The same, where every peer still hears of an outage that leaves this many claims open. */
-    public static Timing drawn(RandomGenerator random, int fewClaims) {
+    /** The same, where every peer still hears of an outage that leaves this many claims open, and slices are so many times as large. */
+    public static Timing drawn(RandomGenerator random, int fewClaims, int sliceScale) {
         return new Timing(
                 1 << random.nextInt(5),
                 1 << random.nextInt(7),
                 1 << random.nextInt(9),
                 1 << random.nextInt(11),
                 8_000,
-                random.nextBoolean() ? Limits.USUAL : tiny(random, fewClaims));
+                random.nextBoolean() ? Limits.USUAL : tiny(random, fewClaims, sliceScale));
     }
 
     /** Fast enough to keep up with a steady load, and to converge in the promised time. The pieces are small all the same. */
@@ -45,8 +45,14 @@ public record Timing(int turnMs, int syncMs, int frameMs, int dialMs, int giveUp
                 random.nextBoolean() ? Limits.USUAL : small);
     }
 
-    private static Limits tiny(RandomGenerator random, int fewClaims) {
+    private static Limits tiny(RandomGenerator random, int fewClaims, int sliceScale) {
+        int rows = 1 << random.nextInt(4);
         return new Limits(
-                1 << random.nextInt(4), 1 << random.nextInt(8), 1 << random.nextInt(16), fewClaims + random.nextInt(3));
+                rows,
+                1 << random.nextInt(8),
+                1 << random.nextInt(16),
+                fewClaims + random.nextInt(3),
+                sliceScale * Math.max(1, rows / 2),
+                Math.max(2, rows / 2));
     }
 }

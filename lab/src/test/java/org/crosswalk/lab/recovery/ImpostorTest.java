@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.crosswalk.completion.Limits;
 import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.driver.ThreadCoroutine;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
 import org.crosswalk.engine.Ready;
@@ -148,7 +149,7 @@ class ImpostorTest {
 
     private static Engine engine(Network network, String name) {
         Identity identity = new Identity(name, new byte[32], new byte[32], false, name.hashCode());
-        return new Engine(network, identity, new MemoryStore(), Limits.USUAL);
+        return new Engine(network, identity, new MemoryStore(), Limits.USUAL, ThreadCoroutine::new);
     }
 
     private static Network network(String mappings) {

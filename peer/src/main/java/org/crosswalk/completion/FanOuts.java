@@ -1,0 +1,89 @@
+package org.crosswalk.completion;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.FanOut;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.log.Log;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+
+/** The fan-outs that are not yet all made. Each is a debt of its wave, over a restart too, and they take turns. */
+final class FanOuts {
+    /** {@code horizon} is the peer's clock when it was cut off. */
+    private record Open(long number, Wave wave, long horizon, FanOut fanOut) {}
+
+    private final Batch batch;
+    private final Exchange exchange;
+    private final Debts debts;
+    private final Queue<Open> open = new ArrayDeque<>();
+    private long lastNumber;
+
+    FanOuts(Batch batch, Exchange exchange, Debts debts) {
+        this.batch = batch;
+        this.exchange = exchange;
+        this.debts = debts;
+        batch.forEach(Space.FAN_OUT.key(), (key, value) -> {
+            Decoder in = new Decoder(value);
+            lastNumber = Decoder.ofKey(key).fixed64();
+            list(new Open(lastNumber, new Wave(Stamp.read(in), in.integer()), in.number(), FanOut.read(in)));
+        });
+    }
+
+    void add(Wave wave, FanOut fanOut) {
+        Open next = new Open(++lastNumber, wave, Log.clockIn(batch), fanOut);
+        Encoder out = wave.carrier().write(new Encoder()).number(wave.depth()).number(next.horizon());
+        batch.put(key(next), fanOut.write(out));
+        list(next);
+    }
+
+    /** The clock of the first own transaction whose own messages are not all made, or the last clock. */
+    long firstOwn() {
+        long first = Long.MAX_VALUE;
+        for (Open next : open) {
+            first = next.wave().depth() == 1
+                    ? Math.min(first, next.wave().carrier().clock())
+                    : first;
+        }
+        return first;
+    }
+
+    boolean hasAny(Predicate<Wave> maySend) {
+        return !open.isEmpty() && open.stream().anyMatch(next -> maySend.test(next.wave()));
+    }
+
+    /** Makes and hands over one slice of the next fan-out whose wave may be sent. */
+    void advance(Predicate<Wave> maySend, BiConsumer<Wave, Exchange.Result> send) {
+        for (int tries = open.size(); tries > 0; tries--) {
+            Open next = open.remove();
+            boolean isDue = maySend.test(next.wave());
+            if (isDue) {
+                send.accept(
+                        next.wave(), exchange.goOn(next.fanOut(), next.wave().carrier(), next.horizon()));
+            }
+            if (next.fanOut().isDone()) {
+                batch.delete(key(next));
+                debts.pay(next.wave());
+            } else {
+                open.add(next);
+            }
+            if (isDue) {
+                return;
+            }
+        }
+    }
+
+    private void list(Open next) {
+        open.add(next);
+        debts.add(next.wave());
+    }
+
+    private static Encoder key(Open next) {
+        return Space.FAN_OUT.key().fixed64(next.number());
+    }
+}

@@ -1,0 +1,13 @@
+package org.crosswalk.engine;
+
+/** Runs plain code a piece at a time, and only while its caller waits. Nothing is concurrent, so a simulation repeats. */
+public interface Coroutine {
+    /** Runs the code until it pauses or ends, and returns whether it has ended. It throws what the code has thrown. */
+    boolean resume();
+
+    /** For the code to call. */
+    void pause();
+
+    /** Makes the pause that the code is in throw. */
+    void cancel();
+}

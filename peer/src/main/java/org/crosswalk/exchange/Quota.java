@@ -1,0 +1,37 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** How many more rows the searches of one piece of work may go through, and what they have left for later. */
+final class Quota {
+    /** Each changed row adds this share of a slice, so that many rows with a few matches each are not cut off. */
+    private static final int SHARE_OF_A_ROW = 32;
+
+    final List<Matcher.Rest> rests = new ArrayList<>(0);
+    private final int slice;
+    private int left;
+    private boolean isBinding;
+
+    /** It does not bind until it is told to. */
+    Quota(int slice) {
+        this.slice = slice;
+        left = slice;
+    }
+
+    void beginRow(boolean mayCut) {
+        isBinding = mayCut;
+        left = Math.max(left, slice / SHARE_OF_A_ROW);
+    }
+
+    boolean isSpent() {
+        return isBinding && left == 0;
+    }
+
+    /** Returns whether one more row may be visited. */
+    boolean take() {
+        boolean hasRoom = !isSpent();
+        left = Math.max(0, left - 1);
+        return hasRoom;
+    }
+}
