@@ -259,7 +259,7 @@ public final class Admission {
         Footprint footprint = new Footprint();
         named.forEach(stamp -> footprint.add(stamp, parts.policy()));
         trial.accused().keySet().forEach(unit -> footprint.add(unit.stamp(), parts.policy()));
-        trial.scene.actors().values().forEach(actor -> footprint.add(actor, trial.scene.histories));
+        trial.scene.actors().values().forEach(actor -> footprint.add(actor, trial.scene.histories, false));
         Set<Long> touched = disputes.watching(footprint.probes());
         for (long id : touched) {
             Disputes.Dispute dispute = disputes.remove(id);

@@ -30,7 +30,9 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
         NEEDED,
         /** A row has had this referred value at some time, so whoever ended that may be blamed for an orphan. */
         FORMER,
-        UNIQUE
+        UNIQUE,
+        /** No row has this key, even if nothing is held. */
+        ABSENT
     }
 
     Footprint() {
@@ -47,7 +49,8 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
         addBoth(hash(alias.write(start(Kind.ROW))));
     }
 
-    void add(Scene.Actor actor, Histories histories) {
+    /** A row of a {@link Doom doomed} transaction needs its parents only while nothing is held. */
+    void add(Scene.Actor actor, Histories histories, boolean isDoomed) {
         Tables tables = histories.tables;
         RowId row = actor.view.id;
         Relation relation = actor.view.relation;
@@ -59,6 +62,10 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
         long itself = hash(row.write(start(Kind.ROW)));
         long missed = hash(row.write(start(Kind.MISSED)));
         probes.add(itself);
+        if (!tables.toChildren(relation).isEmpty()
+                && View.unheld(row, histories).values() == null) {
+            probes.add(absent(row));
+        }
         if (isOnlyMissed(actor)) {
             watches.add(missed);
             return;
@@ -74,7 +81,12 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
             }
             for (Reference reference : tables.toParents(relation)) {
                 Slot parent = reference.parentOf(state);
-                if (parent != null) {
+                RowId keyed = isDoomed && parent != null && parent.isKey()
+                        ? RowId.of(parent.relation(), parent.values())
+                        : null;
+                if (keyed != null && View.unheld(keyed, histories).values() != null) {
+                    watches.add(absent(keyed));
+                } else if (parent != null) {
                     add(parent, Kind.NEEDED, Kind.FILLED);
                     if (!parent.isKey()) {
                         watches.add(hash(parent.first().write(start(Kind.FORMER))));
@@ -94,6 +106,10 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
                 }
             }
         }
+    }
+
+    private static long absent(RowId row) {
+        return hash(row.write(start(Kind.ABSENT)));
     }
 
     private static boolean isOnlyMissed(Scene.Actor actor) {

@@ -57,6 +57,7 @@ final class Inspector {
         return lent;
     }
 
+    /** The rows to inspect again for the sake of the loans: a child, or a parent in place of all its children. */
     Set<RowId> borrowers() {
         return borrowers;
     }
@@ -178,8 +179,25 @@ final class Inspector {
                     .forEach(deserted::add);
             deserted.remove(reference.childrenOf(parent.view.values()));
             for (Slot slot : deserted) {
-                scene.overlay.find(slot).forEach(child -> inspectParent(scene.actor(child).view, reference));
+                inspectChildren(parent, reference, slot);
             }
+        }
+    }
+
+    /** A course can have very many exams, so they are looked at only if they can be at fault. */
+    private void inspectChildren(Scene.Actor parent, Reference reference, Slot slot) {
+        boolean isByKey = reference
+                .key()
+                .parentColumns()
+                .equals(parent.view.relation.table().key());
+        boolean wasVisible = !isByKey || parent.states.getFirst() != null;
+        View loan = isByKey && wasVisible ? loan(parent.view.id) : null;
+        if (loan == null) {
+            (wasVisible ? scene.overlay.find(slot) : scene.overlay.findEntered(slot))
+                    .forEach(child -> inspectParent(scene.actor(child).view, reference));
+        } else if (scene.overlay.hasAny(slot)) {
+            lent.put(loan.id, loan);
+            borrowers.add(loan.id);
         }
     }
 

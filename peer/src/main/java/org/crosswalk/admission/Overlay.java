@@ -38,6 +38,24 @@ public final class Overlay {
         return found;
     }
 
+    /** The same for a slot that no visible row is in, which spares the search. */
+    List<RowId> findEntered(Slot slot) {
+        return slot.isKey()
+                ? find(slot)
+                : entered.getOrDefault(slot, List.of()).stream()
+                        .distinct()
+                        .filter(row -> slot.holds(current.apply(row)))
+                        .toList();
+    }
+
+    boolean hasAny(Slot slot) {
+        List<RowId> found = new ArrayList<>(findEntered(slot));
+        if (found.isEmpty()) {
+            tables.visit(slot, row -> !(slot.holds(current.apply(row)) && found.add(row)));
+        }
+        return !found.isEmpty();
+    }
+
     /** The rows that are in the slot in the visible tables, or in any state that was noted. */
     List<RowId> candidates(Slot slot) {
         List<RowId> found = tables.find(slot);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Derivation;
@@ -99,25 +100,30 @@ public final class Tables {
 
     /** The rows in a slot of the primary key, of a UNIQUE rule or of a foreign key; some may not be visible. */
     List<RowId> find(Slot slot) {
-        Relation relation = slot.relation();
         List<RowId> found = new ArrayList<>(1);
+        visit(slot, found::add);
+        return found;
+    }
+
+    /** Visits the rows that {@link #find} gives while the visitor returns true. */
+    void visit(Slot slot, Predicate<RowId> visitor) {
+        Relation relation = slot.relation();
         if (slot.isKey()) {
-            found.add(RowId.of(relation, slot.values()));
+            var _ = visitor.test(RowId.of(relation, slot.values()));
         } else if (relation.table().uniques().contains(slot.columns())) {
             byte[] key = batch.get(slot.write(Space.UNIQUE.key()));
             if (key != null) {
-                found.add(RowId.of(relation, new Decoder(key).tuple()));
+                var _ = visitor.test(RowId.of(relation, new Decoder(key).tuple()));
             }
         } else if (startsKey(relation, slot.columns())) {
-            rows.scan(relation, slot.values(), slot.values(), row -> row.shown() == null || found.add(row.id()));
+            rows.scan(relation, slot.values(), slot.values(), row -> row.shown() == null || visitor.test(row.id()));
         } else {
             index.find(
                     relation,
                     slot.columns().getFirst(),
                     slot.values().getFirst(),
-                    row -> !slot.holds(get(row)) || found.add(row));
+                    row -> !slot.holds(get(row)) || visitor.test(row));
         }
-        return found;
     }
 
     /** The rows that may ever have had the first value of this slot, which a foreign key refers to. */

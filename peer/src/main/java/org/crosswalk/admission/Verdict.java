@@ -6,7 +6,6 @@ import com.google.common.graph.MutableGraph;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,9 +52,12 @@ record Verdict(SortedMap<Stamp, Holds.Reason> holds, List<Disputes.Dispute> disp
         trial.accused().forEach((unit, involved) -> {
             Footprint footprint = footprints.computeIfAbsent(unit.stamp(), _ -> new Footprint());
             footprint.add(unit.stamp(), policy);
-            Set<RowId> rows = new LinkedHashSet<>(involved);
-            rows.addAll(trial.rowsOf(unit.stamp()));
-            rows.forEach(row -> footprint.add(trial.scene.actor(row), trial.scene.histories));
+            Set<RowId> rows = trial.rowsOf(unit.stamp());
+            boolean isDoomed = Doom.isDoomed(unit.stamp(), rows, trial.scene.histories);
+            Set<RowId> own = Set.copyOf(rows);
+            rows.addAll(involved);
+            rows.forEach(
+                    row -> footprint.add(trial.scene.actor(row), trial.scene.histories, isDoomed && own.contains(row)));
             trial.touchedBy(unit.stamp()).values().stream()
                     .flatMap(Set::stream)
                     .filter(row -> !row.isOfTable())

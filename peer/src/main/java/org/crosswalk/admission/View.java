@@ -71,6 +71,10 @@ final class View {
         values = shown[0] == null ? null : assemble();
     }
 
+    static View unheld(RowId id, Histories histories) {
+        return new View(id, histories, _ -> false, false);
+    }
+
     /** Null if the row does not show. */
     @Nullable
     List<Value> values() {
