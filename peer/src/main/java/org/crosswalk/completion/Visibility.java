@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -413,12 +414,13 @@ public final class Visibility implements Opening.Shown {
     /** Why it waits, or the first in the line of those that it is after. */
     private String cause(Pending next, Decision decision) {
         Pending first = next;
-        // A blocker was decided before those that follow it, so the line has an end.
+        Set<Stamp> seen = new HashSet<>();
         for (Stamp blocker = decision.blocker(first.stamp);
                 first.obstacle == null && blocker != null;
                 blocker = decision.blocker(first.stamp)) {
             Pending before = find(blocker);
             if (before == null
+                    || !seen.add(blocker)
                     || (before.obstacle == null && decision.blocker(blocker) == null && before.cause.isEmpty())) {
                 return waiting.incomplete(blocker);
             }

@@ -223,7 +223,15 @@ final class Firing implements Matcher.Sink {
                     || (read.slot() >= 0 && !program.bind(slots, read.slot(), premise.derivation.value))) {
                 continue;
             }
-            if (!prospects.take(premise, next, count, rows[trigger].id)) {
+            chosen[count] = premise;
+            chosenFor[count] = read;
+            if (!prospects.take(premise, next, count)) {
+                End killer = prospects.stillborn();
+                if (killer != null
+                        && !run.work().marks.areStable(killer.needs)
+                        && !isGivenWithout(killer, cell, mode, count + 1)) {
+                    run.work().rely(killer.needs, rows[trigger].id);
+                }
                 unbind(read, before);
                 continue;
             }
@@ -232,8 +240,6 @@ final class Firing implements Matcher.Sink {
                 premise.derivation.state &= ~Derivation.IDLE;
                 store.touch(premise.row);
             }
-            chosen[count] = premise;
-            chosenFor[count] = read;
             if (!isShadowed(shadow)) {
                 choose(cell, mode, next + 1, count + 1, shadow.compareTo(worst) > 0 ? shadow : worst, spare);
             } else if (!premise.derivation.is(Derivation.IDLE)) {
@@ -249,6 +255,57 @@ final class Firing implements Matcher.Sink {
             }
             unbind(read, before);
         }
+    }
+
+    /** Whether a reader who lacks the end gets all that the first so many premises would give, with another in the place of one. */
+    private boolean isGivenWithout(End killer, Program.Cell cell, Mode mode, int count) {
+        Marks marks = run.work().marks;
+        Stamp[] needs = Marks.NO_NEEDS;
+        Time born = Time.ALWAYS;
+        for (int i = 0; i < count; i++) {
+            needs = chosen[i].addNeeds(needs, marks);
+            born = born.max(chosen[i].born);
+        }
+        for (int i = 0; i < count; i++) {
+            Program.Read read = chosenFor[i];
+            boolean isCarrier = read.equals(cell.reads[cell.carrier]);
+            for (Premise other : read.tests() ? withUnjudged(read) : candidates(read)) {
+                if (meets(other, read, isCarrier, mode)
+                        && givesSame(other, chosen[i], read, isCarrier)
+                        && !born.stamp().isBefore(other.born.stamp())
+                        && other.addNeeds(needs, marks).length == needs.length
+                        && other.ends.stream().allMatch(end -> marks.areAmong(killer.needs, end.needs))
+                        && liveTogether(other, i, count)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** What has just come gets its pass later in this work, or else a verdict that relies on all in its cell. */
+    private List<Premise> withUnjudged(Program.Read read) {
+        List<Premise> all = new ArrayList<>(candidates(read));
+        Row row = rows[read.atom()];
+        for (Derivation next : run.isLocal() ? row.derivations : List.<Derivation>of()) {
+            if (next.isPickedFor(read.column())
+                    && next.pickedAt > run.work().startedAt
+                    && row.passes.stream().noneMatch(pass -> pass.fact.saysSame(next.fact))) {
+                all.add(Premise.carrying(row, next, run.since()));
+            }
+        }
+        return all;
+    }
+
+    private boolean liveTogether(Premise other, int inPlaceOf, int count) {
+        Time born = Time.ALWAYS;
+        Time died = Time.NEVER;
+        for (int i = 0; i < count; i++) {
+            Premise premise = i == inPlaceOf ? other : chosen[i];
+            born = born.max(premise.born);
+            died = died.min(End.death(premise.ends));
+        }
+        return born.isBefore(died);
     }
 
     private void unbind(Program.Read read, @Nullable Value before) {

@@ -23,6 +23,9 @@ final class Picker {
     /** So many derivations of a fact are picked before a transaction rather relies on another. */
     private static final int SPARES = 3;
 
+    /** A copy is cheap, and a transaction that relied on one which does not show yet would wait for as long as that does. */
+    private static final int SPARE_COPIES = 64;
+
     private static final Comparator<Derivation> BEST_FIRST = (a, b) -> {
         int order = a.born.compareTo(b.born);
         order = order != 0 ? order : Integer.compare(a.fact.conversions(), b.fact.conversions());
@@ -193,7 +196,9 @@ final class Picker {
             return false;
         }
         Stamp[] fewestDoubts = null;
+        boolean coverShows = false;
         int picks = 0;
+        int ofSender = 0;
         for (int i = 0; i < row.derivations.size(); i++) {
             Derivation old = row.derivations.get(i);
             if (!old.is(Derivation.PICKED) || !old.dominates(next)) {
@@ -202,7 +207,11 @@ final class Picker {
             if (next.restsOn(old.token)) {
                 return false;
             }
-            if (work.isExhaustive && !next.is(Derivation.LOCAL | Derivation.COPY)) {
+            // It may have been picked before the disk was lost. Without a limit, each recovery would multiply what the
+            // last gave.
+            if (work.isExhaustive
+                    && !next.is(Derivation.LOCAL | Derivation.COPY)
+                    && (old.sender != next.sender || ++ofSender < SPARES)) {
                 continue;
             }
             List<End> ends = row.endsOf(old);
@@ -212,10 +221,15 @@ final class Picker {
                 if (doubts.length == 0) {
                     return false;
                 }
-                fewestDoubts = fewestDoubts == null || doubts.length < fewestDoubts.length ? doubts : fewestDoubts;
+                if (fewestDoubts == null
+                        || (old.isVisible() == coverShows ? doubts.length < fewestDoubts.length : !coverShows)) {
+                    fewestDoubts = doubts;
+                    coverShows = old.isVisible();
+                }
             }
         }
-        if (fewestDoubts == null || picks < SPARES || work.avoidsReliance) {
+        int spares = next.is(Derivation.COPY) && !coverShows ? SPARE_COPIES : SPARES;
+        if (fewestDoubts == null || picks < spares || work.avoidsReliance) {
             return true;
         }
         work.rely(fewestDoubts, subject, next.is(Derivation.COPY));

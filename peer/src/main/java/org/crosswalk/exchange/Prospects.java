@@ -17,6 +17,7 @@ final class Prospects {
 
     private Firing.Run run;
     private boolean hasRevision;
+    private @Nullable End stillborn;
 
     @SuppressWarnings("NullAway") // Each cell begins by setting the run.
     Prospects(int mostReads) {
@@ -49,13 +50,20 @@ final class Prospects {
         }
     }
 
+    /** The end for which the premise that was last refused would have been dead at birth, if that was the reason. */
+    @Nullable
+    End stillborn() {
+        return stillborn;
+    }
+
     /** Adds a premise for a read to the first so many. Returns false if nothing can come of them. */
-    boolean take(Premise premise, int read, int count, RowId about) {
+    boolean take(Premise premise, int read, int count) {
         // Whatever has a fresh end beside it may have to stand in for that.
         boolean isDue = isStirred[count] || premise.isFresh || endsFreshly[read];
         End own = premise.ends.isEmpty() ? null : End.deciding(premise.ends, run.since());
         End killer = killers[count];
         killer = own != null && (killer == null || own.time.isBefore(killer.time)) ? own : killer;
+        stillborn = null;
         isStirred[count + 1] = isDue;
         born[count + 1] = born[count].max(premise.born);
         killers[count + 1] = killer;
@@ -66,7 +74,7 @@ final class Prospects {
             return true;
         }
         if (!born[count + 1].isBefore(killer.time)) {
-            run.work().rely(killer.needs, about);
+            stillborn = killer;
             return false;
         }
         return isDue

@@ -54,8 +54,9 @@ public final class Samples {
         row.introductions = rarely(() -> new Row.Introduction(random.nextInt(), stamp()));
         row.places = rarely(this::rowId);
         row.members = rarely(this::rowId);
-        row.archived =
-                random.nextInt(4) == 0 ? new Archive.Top(stamp(), stamp(), 1 + random.nextInt(200)) : row.archived;
+        row.archived = random.nextInt(4) == 0
+                ? new Archive.Top(stamp(), stamp(), 1 + random.nextInt(200), needs())
+                : row.archived;
         return row;
     }
 
