@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Reader {
     private final Decoder in;
     private final Stamp[] recent = new Stamp[Writer.RECENT_STAMPS];
+    private final TokenCodec tokens = new TokenCodec();
     private int stamps;
     private Derivation last = Writer.BLANK;
 
@@ -76,15 +77,12 @@ public final class Reader {
         Fact fact = (differs & Writer.KIND) != 0
                 ? new Fact(column, value, source, reference, in.integer(), in.integer(), in.integer())
                 : new Fact(column, value, source, reference, before.flags(), before.conversions(), before.depth());
-        long[] shared = (differs & Writer.SHARED) != 0 ? in.longs() : last.shared;
+        long[] shared = (differs & Writer.SHARED) != 0 ? tokens.read(in, last.shared) : last.shared;
         Stamp[] needs = (differs & Writer.NEEDS) != 0 ? needs() : last.needs;
-        long token = token(last.token);
-        long[] own = new long[in.count()];
-        for (int i = 0; i < own.length; i++) {
-            own[i] = token(i < last.own.length ? last.own[i] : 0);
-        }
+        long token = tokens.read(in, last.token);
+        long[] own = tokens.read(in, last.own);
         Derivation next = new Derivation(fact, token, born, shared, own, needs);
-        next.echo = (differs & Writer.ECHO) != 0 ? token(last.echo) : last.echo;
+        next.echo = (differs & Writer.ECHO) != 0 ? tokens.read(in, last.echo) : last.echo;
         next.route = (differs & Writer.ROUTE) != 0 ? route() : last.route;
         next.parent = (differs & Writer.PARENT) != 0 ? rowId() : last.parent;
         boolean hasState = (differs & Writer.STATE) != 0;
@@ -111,11 +109,6 @@ public final class Reader {
             route[i] = in.fixed32();
         }
         return route;
-    }
-
-    private long token(long before) {
-        long column = in.number();
-        return column == 0 ? in.fixed64() : Tokens.writeOf(before) | (column - 1);
     }
 
     private Stamp[] needs() {

@@ -30,6 +30,7 @@ public final class Writer {
     private final Encoder out;
     private final Marks marks;
     private final Stamp[] recent = new Stamp[RECENT_STAMPS];
+    private final TokenCodec tokens = new TokenCodec();
     private int stamps;
     private Derivation last = BLANK;
 
@@ -99,18 +100,15 @@ public final class Writer {
             out.number(fact.flags()).number(fact.conversions()).number(fact.depth());
         }
         if ((differs & SHARED) != 0) {
-            out.longs(next.shared);
+            tokens.write(out, next.shared, last.shared);
         }
         if ((differs & NEEDS) != 0) {
             needs(next.needs);
         }
-        token(next.token, last.token);
-        out.number(next.own.length);
-        for (int i = 0; i < next.own.length; i++) {
-            token(next.own[i], i < last.own.length ? last.own[i] : 0);
-        }
+        tokens.write(out, next.token, last.token);
+        tokens.write(out, next.own, last.own);
         if ((differs & ECHO) != 0) {
-            token(next.echo, last.echo);
+            tokens.write(out, next.echo, last.echo);
         }
         if ((differs & ROUTE) != 0) {
             out.number(next.route.length);
@@ -172,14 +170,6 @@ public final class Writer {
                 .flag(marker.isUndo())
                 .fixed64(marker.edit())
                 .octet(marker.reach().ordinal());
-    }
-
-    private void token(long token, long before) {
-        if (Tokens.writeOf(token) == Tokens.writeOf(before)) {
-            out.number((token & Tokens.COLUMN_MASK) + 1);
-        } else {
-            out.octet(0).fixed64(token);
-        }
     }
 
     private void needs(Stamp[] needs) {

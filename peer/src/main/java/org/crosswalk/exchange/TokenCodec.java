@@ -1,0 +1,70 @@
+package org.crosswalk.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/** Writes or reads the tokens of one record. Long witnesses overlap, so once there has been one, a known token goes by its place. */
+final class TokenCodec {
+    private static final int LONG_WITNESS = 8;
+    private static final int PLACES = 128;
+
+    /** The first byte: a whole token follows; from 1 on, a place and then its column; from here on, a column of the token before. */
+    private static final int SAME_WRITE = PLACES + 1;
+
+    private long @Nullable [] known;
+
+    void write(Encoder out, long[] tokens, long[] before) {
+        out.number(tokens.length);
+        expect(tokens.length);
+        for (int i = 0; i < tokens.length; i++) {
+            write(out, tokens[i], i < before.length ? before[i] : 0);
+        }
+    }
+
+    long[] read(Decoder in, long[] before) {
+        long[] tokens = new long[in.count()];
+        expect(tokens.length);
+        for (int i = 0; i < tokens.length; i++) {
+            tokens[i] = read(in, i < before.length ? before[i] : 0);
+        }
+        return tokens;
+    }
+
+    void write(Encoder out, long token, long before) {
+        int column = (int) (token & Tokens.COLUMN_MASK);
+        if (Tokens.writeOf(token) == Tokens.writeOf(before) && SAME_WRITE + column <= 0xff) {
+            out.octet(SAME_WRITE + column);
+        } else if (known != null && known[place(token)] == Tokens.writeOf(token)) {
+            out.octet(place(token) + 1).number(column);
+        } else {
+            out.octet(0).fixed64(learn(token));
+        }
+    }
+
+    long read(Decoder in, long before) {
+        int first = in.octet();
+        if (first >= SAME_WRITE) {
+            return Tokens.writeOf(before) | (first - SAME_WRITE);
+        }
+        return first == 0 ? learn(in.fixed64()) : requireNonNull(known)[first - 1] | (in.number() & Tokens.COLUMN_MASK);
+    }
+
+    private void expect(int tokens) {
+        known = known == null && tokens > LONG_WITNESS ? new long[PLACES] : known;
+    }
+
+    private long learn(long token) {
+        if (known != null) {
+            known[place(token)] = Tokens.writeOf(token);
+        }
+        return token;
+    }
+
+    /** The edits of one transaction differ in their low bits alone. */
+    private static int place(long token) {
+        return (int) ((Tokens.writeOf(token) * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - 7));
+    }
+}
