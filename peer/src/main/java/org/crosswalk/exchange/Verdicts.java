@@ -228,6 +228,9 @@ public final class Verdicts {
         for (Timeline.Life life : lives) {
             testsAll |= Policy.isLinked(life.fact().value());
         }
+        if (testsAll && isNewlyTested(home, cell.column(), lives, floor)) {
+            return judge(cell, Stamp.FIRST, work);
+        }
         List<Revision> revisions = new ArrayList<>();
         List<Fact> judged = new ArrayList<>();
         for (Timeline.Life life : lives) {
@@ -245,6 +248,14 @@ public final class Verdicts {
             }
         }
         return revisions;
+    }
+
+    /** Whether the cell had no verdicts when the row's past was archived, so that none can be taken for granted. */
+    private static boolean isNewlyTested(Row home, int column, List<Timeline.Life> lives, Stamp floor) {
+        return !floor.equals(Stamp.FIRST)
+                && home.passes.stream().noneMatch(pass -> pass.fact.column() == column)
+                && lives.stream()
+                        .anyMatch(life -> life.fact().column() == column && !floor.isBefore(life.born().stamp()));
     }
 
     private static boolean hasPass(Row row, Fact fact) {

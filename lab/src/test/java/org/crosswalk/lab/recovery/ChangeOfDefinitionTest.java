@@ -1,5 +1,8 @@
 package org.crosswalk.lab.recovery;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.google.common.base.Splitter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -175,6 +178,28 @@ class ChangeOfDefinitionTest {
         assertThat(rows("south")).containsExactly("2 6");
         assertThat(cluster.host("north").engine().status().links()).allMatch(link -> link.backlog() == 0);
         assertThat(cluster.host("north").engine().status().onOneDisk()).isZero();
+    }
+
+    /** South still has the end that north gave the row, and north has forgotten that. */
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "north south", "south north"})
+    void rowsComeBackWithTheirMappingAfterALostDisk(String struck) {
+        List<String> peers = List.of("east", "north", "south", "west");
+        String onward = TO_SOUTH + "mapping c: south.exam(id: i, grade: g) -> west.exam(id: i, grade: g).\n";
+        Cluster four = new Cluster(network(peers, "", FROM_EAST + onward), 1, Timing.USUAL, new Observer() {});
+        four.startAll();
+        Table exam = Objects.requireNonNull(four.host("east").tables().peer().tables().get("exam"));
+        four.commit("east", null, List.of(new Edit.Insert(exam, Map.of(0, new Value.Int(1)))));
+        four.runUntilQuiet();
+        redefine(four, network(peers, "", onward), peers);
+        assertThat(four.host("west").tables().rows("exam")).isEmpty();
+        for (String peer : Splitter.on(' ').split(struck)) {
+            four.host(peer).wipe();
+            four.host(peer).start();
+            four.runUntilQuiet();
+        }
+        redefine(four, network(peers, "", FROM_EAST + onward), peers);
+        assertThat(four.hosts()).allMatch(host -> host.tables().rows("exam").size() == 1);
     }
 
     @Test
@@ -367,6 +392,10 @@ class ChangeOfDefinitionTest {
     }
 
     private void redefine(Network network, String... peers) {
+        redefine(cluster, network, List.of(peers));
+    }
+
+    private static void redefine(Cluster cluster, Network network, List<String> peers) {
         for (String peer : peers) {
             cluster.host(peer).redefine(network);
             cluster.host(peer).start();
