@@ -57,6 +57,7 @@ public final class Exchange {
     private final Bindings bindings;
     private final Following following;
     private final Stops stops;
+    private final Doubts doubts;
     private final Sightings sightings;
     private final Parents parents;
     private final Scouts scouts;
@@ -80,6 +81,7 @@ public final class Exchange {
         bindings = new Bindings(parts, plan, cuts);
         following = new Following(parts, picker, bindings);
         stops = new Stops(parts.batch());
+        doubts = new Doubts(this, parts);
         sightings = new Sightings(parts.batch(), names);
         parents = new Parents(parts.batch(), names, Spill.parentPositions(parts.catalogue(), name));
         scouts = new Scouts(name, parts, plan.identifiers(), sightings);
@@ -90,6 +92,10 @@ public final class Exchange {
                 .toList();
         local = triggers(target -> target == self);
         remote = triggers(target -> target != self);
+    }
+
+    public Doubts doubts() {
+        return doubts;
     }
 
     public Sightings sightings() {
@@ -163,6 +169,9 @@ public final class Exchange {
             delivery.ends.forEach(end -> end.needs = work.with(end.needs));
             parents.note(delivery);
             deliver(delivery, work);
+            if (!delivery.derivations.isEmpty()) {
+                doubts.check(rows.get(delivery.row), delivery, sender);
+            }
         }
         return finish(work);
     }

@@ -129,7 +129,7 @@ public final class Inventory {
                 // It may be what takes their place, and have come with a repair that does not show yet.
                 work.rely(Arrays.stream(other.needs).filter(Stamp::isRepair).toArray(Stamp[]::new), row.id);
             }
-            chosen.forEach(next -> revise(row, next, next.born, parts, work));
+            chosen.forEach(next -> revise(row, next.token, next.bornIn(), next.born, parts, work));
         }
         return exchange.finish(work);
     }
@@ -162,7 +162,7 @@ public final class Inventory {
         }
         if (!known.isLogged() && !row.ends.isEmpty() && isWithdrawn(row, known)) {
             row.endsOf(known.token).forEach(end -> work.rely(end.needs, row.id));
-            revise(row, known, Time.NEVER, parts, work);
+            revise(row, known.token, known.bornIn(), Time.NEVER, parts, work);
         }
     }
 
@@ -182,8 +182,9 @@ public final class Inventory {
         return !End.death(ends).equals(Time.NEVER);
     }
 
-    private static void revise(Row row, Derivation derivation, Time time, Exchange.Parts parts, Work work) {
+    /** Says anew when a token of this peer's stops, which may change the outcome of a transaction and all later ones. */
+ static void revise(Row row, long token, Stamp from, Time time, Exchange.Parts parts, Work work) {
         long version = parts.batch().count(Verdicts.VERSION, 1);
-        work.add(row, new End(derivation.token, time, version, derivation.born.stamp(), derivation.token, work.needs));
+        work.add(row, new End(token, time, version, from, token, work.needs));
     }
 }

@@ -201,13 +201,15 @@ public final class Verdicts {
             work.add(row, new End(revision.token(), revision.stop(), version, from, revision.token(), work.needs));
         }
         if (cell.column() != ERASURES) {
-            work.stir(row, Change.bit(cell.column()), revision.time().stamp());
-            for (RowId place : cell.row().isOfTable() ? row.places : List.<RowId>of()) {
-                work.stir(
-                        rows.get(place),
-                        Change.bit(cell.column()),
-                        revision.time().stamp());
-            }
+            stir(row, cell.column(), revision.time().stamp(), rows, work);
+        }
+    }
+
+    /** Has a cell read again wherever its facts are placed, since a pass of one has changed. */
+    static void stir(Row row, int column, Stamp since, Rows rows, Work work) {
+        work.stir(row, Change.bit(column), since);
+        for (RowId place : row.id.isOfTable() ? row.places : List.<RowId>of()) {
+            work.stir(rows.get(place), Change.bit(column), since);
         }
     }
 

@@ -122,14 +122,7 @@ final class LinkRevision {
                     ? Stamp.FIRST
                     : null;
         }
-        return row.derivations().stream()
-                .filter(next -> next.parent() == null && next.fact().column() == Relation.EXISTS && row.isLiving(next))
-                .map(Derivation::bornIn)
-                .min(Stamp::compareTo)
-                .orElse(
-                        row.derivations().isEmpty()
-                                ? Stamp.FIRST
-                                : row.derivations().getFirst().bornIn());
+        return RowQueue.maker(row);
     }
 
     private void finish() {

@@ -25,6 +25,7 @@ final class Revision {
     private final Batch batch;
     private final NewColumns newColumns;
     private final OwnRevision own;
+    private final DoubtedTokens doubted;
     private final Map<Neighbour, LinkRevision> links = new LinkedHashMap<>();
 
     /** The jobs take turns. */
@@ -38,6 +39,7 @@ final class Revision {
         batch = parts.shared().batch();
         newColumns = new NewColumns(parts.shared());
         own = new OwnRevision(parts);
+        doubted = new DoubtedTokens(parts, neighbours);
         neighbours.forEach(neighbour -> links.put(neighbour, new LinkRevision(parts, neighbour, definition)));
         Rulebook old = Rulebook.stored(batch);
         Rulebook now = Rulebook.of(parts.shared(), parts.plan(), self);
@@ -65,6 +67,10 @@ final class Revision {
         requireNonNull(links.get(neighbour)).given(definition, inventory, wish);
     }
 
+    void doubt(List<Long> tokens) {
+        doubted.add(tokens);
+    }
+
     boolean isUnderWay() {
         return !own.isDone() || links.values().stream().anyMatch(LinkRevision::isUnderWay);
     }
@@ -74,10 +80,10 @@ final class Revision {
                 || (own.isDone()
                         && newColumns.isEmpty()
                         && links.values().stream().allMatch(LinkRevision::isDone));
-        return !isOver
+        return doubted.isDue() || (!isOver
                 && (own.isDue()
                         || links.values().stream().anyMatch(link -> link.isDue(own.mayGive()))
-                        || hasAllDefaults());
+                        || hasAllDefaults()));
     }
 
     /** Does a bounded part of one job. */
@@ -89,6 +95,9 @@ final class Revision {
         links.values().stream()
                 .filter(link -> link.isDue(own.mayGive()))
                 .forEach(link -> due.add(() -> link.work(wallMs)));
+        if (doubted.isDue()) {
+            due.add(() -> doubted.work(wallMs));
+        }
         if (hasAllDefaults()) {
             due.add(newColumns::clear);
         }

@@ -1,5 +1,7 @@
 package org.crosswalk.recovery;
 
+import org.crosswalk.plan.Relation;
+import org.crosswalk.exchange.Derivation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -51,6 +53,18 @@ final class RowQueue {
         batch = parts.batch();
         flip = order == Order.OLDEST_FIRST ? 0 : -1;
         first = prefix();
+    }
+
+    /** The transaction that has made a row as it is now, or else any that it has had something from. */
+    static Stamp maker(Row row) {
+        return row.derivations().stream()
+                .filter(next -> next.parent() == null && next.fact().column() == Relation.EXISTS && row.isLiving(next))
+                .map(Derivation::bornIn)
+                .min(Stamp::compareTo)
+                .orElse(
+                        row.derivations().isEmpty()
+                                ? Stamp.FIRST
+                                : row.derivations().getFirst().bornIn());
     }
 
     boolean isEmpty() {
