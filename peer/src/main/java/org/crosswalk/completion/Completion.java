@@ -550,8 +550,10 @@ public final class Completion {
                                     new LinkedHashSet<>(shownRows.apply(stamp)), visibility.hiddenRows(stamp)));
         }
         List<Delivery> deliveries = link.translator.translate(old.carrier(), old.deliveries());
-        return Message.of(old.carrier(), old.depth(), old.inventory(), deliveries, parts.marks())
-                .numbered(old.number());
+        Message next = Message.of(old.carrier(), old.depth(), old.inventory(), deliveries, parts.marks());
+        // It is made of the rows as they are now, in which a repair may have replaced what the transaction brought.
+        next.needs().stream().filter(Stamp::isRepair).forEach(repair -> order(old.carrier(), repair));
+        return next.numbered(old.number());
     }
 
     private boolean isAdmitting(Claim claim) {

@@ -84,7 +84,8 @@ public final class Doubts {
             End end = row.ends.get(i);
             if (end.version != 0
                     && parts.marks().areStable(end.needs)
-                    && delivery.derivations.stream().anyMatch(next -> next.token != end.token && next.restsOn(end.token))
+                    && delivery.derivations.stream()
+                            .anyMatch(next -> next.token != end.token && next.restsOn(end.token))
                     && delivery.ends.stream().noneMatch(other -> other.token == end.token)
                     && !End.death(row.endsOf(end.token)).equals(Time.NEVER)) {
                 add(sender, end.token);

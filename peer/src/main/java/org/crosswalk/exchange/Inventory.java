@@ -1,6 +1,5 @@
 package org.crosswalk.exchange;
 
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -125,9 +125,12 @@ public final class Inventory {
         Work work = exchange.begin(carrier, true);
         for (Row row : rows) {
             List<Derivation> chosen = toWithdraw(row, isChosen);
-            for (Derivation other : chosen.isEmpty() ? List.<Derivation>of() : row.derivations) {
-                // It may be what takes their place, and have come with a repair that does not show yet.
-                work.rely(Arrays.stream(other.needs).filter(Stamp::isRepair).toArray(Stamp[]::new), row.id);
+            if (!chosen.isEmpty()) {
+                // What takes their place may have come, or come back, with a repair that does not show yet.
+                Stream<Stamp> needs = Stream.concat(
+                        row.derivations.stream().flatMap(other -> other.needs().stream()),
+                        row.ends.stream().flatMap(end -> end.needs().stream()));
+                work.rely(needs.filter(Stamp::isRepair).toArray(Stamp[]::new), row.id);
             }
             chosen.forEach(next -> revise(row, next.token, next.bornIn(), next.born, parts, work));
         }
@@ -183,7 +186,7 @@ public final class Inventory {
     }
 
     /** Says anew when a token of this peer's stops, which may change the outcome of a transaction and all later ones. */
- static void revise(Row row, long token, Stamp from, Time time, Exchange.Parts parts, Work work) {
+    static void revise(Row row, long token, Stamp from, Time time, Exchange.Parts parts, Work work) {
         long version = parts.batch().count(Verdicts.VERSION, 1);
         work.add(row, new End(token, time, version, from, token, work.needs));
     }

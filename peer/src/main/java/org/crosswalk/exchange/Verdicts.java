@@ -257,7 +257,8 @@ public final class Verdicts {
         return !floor.equals(Stamp.FIRST)
                 && home.passes.stream().noneMatch(pass -> pass.fact.column() == column)
                 && lives.stream()
-                        .anyMatch(life -> life.fact().column() == column && !floor.isBefore(life.born().stamp()));
+                        .anyMatch(life -> life.fact().column() == column
+                                && !floor.isBefore(life.born().stamp()));
     }
 
     private static boolean hasPass(Row row, Fact fact) {

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.crosswalk.completion.Link;
-import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Inventory;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowWalk;

@@ -80,10 +80,11 @@ final class Revision {
                 || (own.isDone()
                         && newColumns.isEmpty()
                         && links.values().stream().allMatch(LinkRevision::isDone));
-        return doubted.isDue() || (!isOver
-                && (own.isDue()
-                        || links.values().stream().anyMatch(link -> link.isDue(own.mayGive()))
-                        || hasAllDefaults()));
+        return doubted.isDue()
+                || (!isOver
+                        && (own.isDue()
+                                || links.values().stream().anyMatch(link -> link.isDue(own.mayGive()))
+                                || hasAllDefaults()));
     }
 
     /** Does a bounded part of one job. */

@@ -1,15 +1,15 @@
 package org.crosswalk.recovery;
 
-import org.crosswalk.plan.Relation;
-import org.crosswalk.exchange.Derivation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.RowWalk;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;

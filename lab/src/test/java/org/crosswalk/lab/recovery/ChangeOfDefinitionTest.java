@@ -1,11 +1,9 @@
 package org.crosswalk.lab.recovery;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.google.common.base.Splitter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +28,8 @@ import org.crosswalk.recovery.Change;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In a chain of three peers: east feeds north, and north feeds south. */
 class ChangeOfDefinitionTest {
@@ -188,7 +188,8 @@ class ChangeOfDefinitionTest {
         String onward = TO_SOUTH + "mapping c: south.exam(id: i, grade: g) -> west.exam(id: i, grade: g).\n";
         Cluster four = new Cluster(network(peers, "", FROM_EAST + onward), 1, Timing.USUAL, new Observer() {});
         four.startAll();
-        Table exam = Objects.requireNonNull(four.host("east").tables().peer().tables().get("exam"));
+        Table exam = Objects.requireNonNull(
+                four.host("east").tables().peer().tables().get("exam"));
         four.commit("east", null, List.of(new Edit.Insert(exam, Map.of(0, new Value.Int(1)))));
         four.runUntilQuiet();
         redefine(four, network(peers, "", onward), peers);
