@@ -35,14 +35,14 @@ public final class Admission {
     public record Result(
             SortedSet<Stamp> transactions, List<Step.Change> changes, Set<Stamp> lifted, List<Stamp> newlyHeld) {}
 
+    private static final String STALE = "stale rows";
+
     private final Exchange.Parts parts;
     private final Holds holds;
     private final Disputes disputes;
     private final Listing collisions;
     private final Listing orphaned;
     private final Trial.Court court;
-
-    private boolean isStale;
 
     public Admission(Exchange.Parts parts, Tables tables, Holds holds) {
         this.parts = parts;
@@ -76,7 +76,7 @@ public final class Admission {
             // Where there is a fault, the past decides who is held and what shows instead.
             if (!trial.accused().isEmpty() && histories.thaw()) {
                 histories = new Histories(court);
-            } else if (!reopen(trial, named.keySet(), rows, wereHeld) && !(isStale && rows.addAll(changed(views)))) {
+            } else if (!reopen(trial, named.keySet(), rows, wereHeld) && !(isStale() && rows.addAll(changed(views)))) {
                 break;
             }
         }
@@ -114,11 +114,11 @@ public final class Admission {
 
     /** Whether any row may show what an earlier definition made of it. */
     public boolean isStale() {
-        return isStale;
+        return !parts.batch().hasNone(STALE);
     }
 
     public void setStale(boolean stale) {
-        isStale = stale;
+        parts.batch().setCounter(STALE, stale ? 1 : 0);
     }
 
     /** For when the UNIQUE rules have changed. All rows must be {@linkplain #listUniques listed} before any is admitted. */

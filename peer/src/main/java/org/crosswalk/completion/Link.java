@@ -52,7 +52,7 @@ public final class Link {
     final int id;
 
     /** It is a laptop with no other neighbour, so nobody waits for it. */
-    final boolean isLaptop;
+    public final boolean isLaptop;
 
     final Outbox outbox;
 

@@ -296,7 +296,9 @@ public final class Exchange {
                         ? Tokens.of(
                                 Tokens.mix(
                                         Tokens.mix(edit, entry.reference()),
-                                        write.entries().indexOf(entry)),
+                                        isLate
+                                                ? entry.value().hashCode()
+                                                : write.entries().indexOf(entry)),
                                 entry.column())
                         : edit;
                 Derivation logged = new Derivation(

@@ -183,6 +183,13 @@ final class Rebuild {
     }
 
     private boolean isAwaited(Neighbour neighbour) {
+        // Nothing here depends on what a laptop makes of the inventory, so that can wait for it as any backlog does.
+        if (neighbour.link.isLaptop
+                && neighbour.open() == null
+                && neighbour.is(Neighbour.Fact.HAS_SUPPLIED)
+                && !neighbour.is(Neighbour.Fact.IS_FELLOW)) {
+            return false;
+        }
         return switch (stage()) {
             case READY -> false;
             case GATHERING -> !neighbour.is(Neighbour.Fact.HAS_SUPPLIED);
