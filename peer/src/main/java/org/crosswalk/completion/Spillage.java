@@ -27,7 +27,6 @@ final class Spillage {
     private final Parents parents;
     private final Supplier<Ways> ways;
     private final Supplier<Set<Integer>> routing;
-    private final Map<String, Map<Relation, Spill>> spills = new HashMap<>();
     private final Map<Relation, List<Integer>> parentPositions = new HashMap<>();
 
     Spillage(Catalogue catalogue, Parents parents, Supplier<Ways> ways) {
@@ -110,9 +109,6 @@ final class Spillage {
 
     /** Null if the row has no subject. */
     private @Nullable Spill spillOf(Relation table, Part part) {
-        return part.key().size() != table.table().key().size()
-                ? null
-                : spills.computeIfAbsent(table.peer(), peer -> Spill.of(catalogue, peer))
-                        .get(table);
+        return part.key().size() != table.table().key().size() ? null : catalogue.spillOf(table);
     }
 }

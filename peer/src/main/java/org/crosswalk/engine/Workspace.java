@@ -90,7 +90,7 @@ final class Workspace {
                 tables,
                 admission,
                 new Runs(batch, admission, setup.flows(), self),
-                new Companions(catalogue, self));
+                new Companions(catalogue));
         ids = new IdMaker(self, catalogue.network().peers().keySet(), peerKey, nonce);
     }
 

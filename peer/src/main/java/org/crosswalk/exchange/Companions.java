@@ -4,12 +4,10 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Routing;
 import org.crosswalk.plan.Spill;
 import org.crosswalk.value.Value;
@@ -27,12 +25,10 @@ public final class Companions {
 
     private final Catalogue catalogue;
     private final Supplier<Set<Integer>> routing;
-    private final Supplier<Map<Relation, Spill>> spills;
 
-    public Companions(Catalogue catalogue, String self) {
+    public Companions(Catalogue catalogue) {
         this.catalogue = catalogue;
         routing = Suppliers.memoize(() -> Routing.tables(catalogue));
-        spills = Suppliers.memoize(() -> Spill.of(catalogue, self));
     }
 
     public static boolean isOne(int hint) {
@@ -69,6 +65,6 @@ public final class Companions {
     }
 
     private @Nullable Spill spillOf(RowId row) {
-        return row.isOfTable() ? spills.get().get(catalogue.relation(row.owner())) : null;
+        return row.isOfTable() ? catalogue.spillOf(catalogue.relation(row.owner())) : null;
     }
 }

@@ -41,7 +41,9 @@ final class Timeline {
     private enum Obstacle {
         NONE,
         TOO_NEW,
-        BETTER_COPY
+        BETTER_COPY,
+        /** It stops nothing that passes. It is often an echo, which would take away what it rests on. */
+        EQUAL_COPY
     }
 
     /** A fact is stopped no more often than this in a transaction, so disputes end. */
@@ -109,6 +111,7 @@ final class Timeline {
             passes = (wasThere && found.equals(obstacle)) || time.phase() > Verdicts.MAX_PHASE
                     ? passed
                     : found == Obstacle.NONE
+                            || (passed && found == Obstacle.EQUAL_COPY)
                             || (passed && (stops >= MAX_STOPS || time.phase() > Verdicts.LAST_STOP || bindsToName()));
             stops += passed && !passes ? 1 : 0;
             obstacle = found;
@@ -139,9 +142,11 @@ final class Timeline {
             return Obstacle.TOO_NEW;
         }
         List<Life> mine = placements.isEmpty() ? List.of(own) : placements;
+        boolean hasEqualCopy = false;
         for (Life placement : mine) {
             List<Life> row = new ArrayList<>(placements.isEmpty() ? mine : List.of());
             before.stream().filter(life -> life.row().equals(placement.row())).forEach(row::add);
+            hasEqualCopy |= row.removeIf(life -> isEqualCopy(life, placement));
             if (!placement.standsAmong(row) || placement.isStaleAmong(row)) {
                 return Obstacle.BETTER_COPY;
             }
@@ -151,7 +156,13 @@ final class Timeline {
                 return new Winner(winner.value(), winner.fact().source());
             }
         }
-        return Obstacle.NONE;
+        return hasEqualCopy ? Obstacle.EQUAL_COPY : Obstacle.NONE;
+    }
+
+    private static boolean isEqualCopy(Life life, Life placement) {
+        return life.fact().outranks(placement.fact(), false)
+                && life.value().equals(placement.value())
+                && life.fact().is(Fact.FAILED) == placement.fact().is(Fact.FAILED);
     }
 
     private boolean agree(Life a, Life b) {

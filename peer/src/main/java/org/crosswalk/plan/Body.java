@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,12 +99,14 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
 
     /** Whether a NULL in this slot fails a join or a constant. */
     public boolean isJoined(int slot) {
-        return constants.get(slot) != null
-                || atoms.stream()
-                                .flatMap(Atom::slots)
-                                .filter(used -> used == slot)
-                                .count()
-                        > 1;
+        int uses = 0;
+        for (Atom atom : atoms) {
+            uses += Collections.frequency(atom.key(), slot);
+            for (Use use : atom.cells()) {
+                uses += use.slot() == slot ? 1 : 0;
+            }
+        }
+        return constants.get(slot) != null || uses > 1;
     }
 
     /** The constants in an atom's key, by column. */

@@ -1,5 +1,7 @@
 package org.crosswalk.plan;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
@@ -12,8 +14,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
+import org.jspecify.annotations.Nullable;
 
 /** Finds peers, tables and mappings by their {@link Ids}. Rows outlive a definition, so they may name peers and mappings that are gone. */
 public final class Catalogue {
@@ -23,9 +27,12 @@ public final class Catalogue {
     private final Network network;
     private final Map<Integer, String> peers = new HashMap<>();
     private final Map<Integer, Relation> relations = new LinkedHashMap<>();
+    private final HashBasedTable<String, String, Relation> byName = HashBasedTable.create();
     private final Map<Integer, Mapping> mappings = new HashMap<>();
     private final Map<Integer, String> formerPeers = new HashMap<>();
     private final Map<Integer, Mapping> formerMappings = new HashMap<>();
+
+    private final Supplier<Map<Relation, Spill>> spills = Suppliers.memoize(() -> Spill.of(this));
 
     public Catalogue(Network network) {
         this.network = network;
@@ -35,11 +42,17 @@ public final class Catalogue {
                     .forEach((table, shape) -> register(
                             relations, Ids.of(name + "." + table), name + "." + table, new Relation(name, shape)));
         });
+        relations.values().forEach(each -> byName.put(each.peer(), each.table().name(), each));
         network.mappings().forEach(mapping -> register(mappings, Ids.of(mapping), mapping.name(), mapping));
     }
 
     public Network network() {
         return network;
+    }
+
+    /** Null for a table that is not routed by subject. */
+    public @Nullable Spill spillOf(Relation table) {
+        return spills.get().get(table);
     }
 
     /** Notes the names of a mapping that an earlier definition had. */
@@ -81,7 +94,8 @@ public final class Catalogue {
     }
 
     public Relation relation(String peer, String table) {
-        return relation(Ids.of(peer + "." + table));
+        Relation relation = byName.get(peer, table);
+        return relation != null ? relation : relation(Ids.of(peer + "." + table));
     }
 
     public Collection<Relation> relations() {

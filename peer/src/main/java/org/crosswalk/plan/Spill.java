@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param columns the cells that some mapping carries into a shared parent, as an exam's credits may become its course's
  */
 public record Spill(int subject, long role, List<Integer> columns) {
-    /** For those tables of a peer that its guards route. */
-    public static Map<Relation, Spill> of(Catalogue catalogue, String peer) {
+    /** For those tables of the network that their peers' guards route. */
+    static Map<Relation, Spill> of(Catalogue catalogue) {
         Map<Column, List<Column>> sources = new HashMap<>();
         List<Column> ofParents = new ArrayList<>();
         Map<Relation, Subject> subjects = new HashMap<>();
@@ -35,7 +35,7 @@ public record Spill(int subject, long role, List<Integer> columns) {
                 Subject subject = Subject.in(body, atom, guard.subject());
                 if (guard.isShared(atom)) {
                     atom.slots().forEach(slot -> ofParents.add(new Column(atom.relation(), atom.columnOf(slot))));
-                } else if (subject != null && mapping.source().equals(peer)) {
+                } else if (subject != null) {
                     subjects.putIfAbsent(atom.relation(), subject);
                 }
             }

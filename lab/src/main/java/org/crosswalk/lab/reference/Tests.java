@@ -21,7 +21,8 @@ final class Tests {
     private enum Plain implements Obstacle {
         NONE,
         TOO_NEW,
-        BETTER_COPY
+        BETTER_COPY,
+        EQUAL_COPY
     }
 
     private record Winner(Value value, Stamp source) implements Obstacle {}
@@ -67,7 +68,8 @@ final class Tests {
                     ? last.passes()
                     : obstacle == Plain.NONE
                             || (last.passes()
-                                    && (stops.getOrDefault(statement, 0) >= MOST_STOPS
+                                    && (obstacle == Plain.EQUAL_COPY
+                                            || stops.getOrDefault(statement, 0) >= MOST_STOPS
                                             || phase > Verdicts.LAST_STOP
                                             || bindsToName(statement)));
             if (last.passes() && !passes) {
@@ -106,13 +108,17 @@ final class Tests {
             placements = new ArrayList<>(placements);
             placements.sort(Comparator.comparing(placement -> placement.row().key(), Winners.BY_KEY));
         }
+        boolean hasEqualCopy = false;
         for (Placement placement : placements) {
-            Obstacle obstacle = obstacle(statement, placements, before.in(placement.row()));
+            List<Placement> row = new ArrayList<>(before.in(placement.row()));
+            hasEqualCopy |=
+                    row.removeIf(other -> other.statement().isBetterCopyOf(statement) && agree(other, placement));
+            Obstacle obstacle = obstacle(statement, placements, row);
             if (obstacle != Plain.NONE) {
                 return obstacle;
             }
         }
-        return Plain.NONE;
+        return hasEqualCopy ? Plain.EQUAL_COPY : Plain.NONE;
     }
 
     private Obstacle obstacle(Statement statement, List<Placement> placements, List<Placement> row) {
