@@ -2,6 +2,7 @@ package org.crosswalk.lab.faults;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Holds the record of a run against one promise, a peer at a time. */
@@ -17,6 +18,10 @@ interface Checker {
                 new OriginsKeepTheirOrder(),
                 new ReadsKeepTheSchema(),
                 new RowsHaveSupport(),
+                new RemarksStand(),
+                new TimetablesMatchTheirSheets(),
+                new TimetablesConverge(),
+                new WaitingEnds(withinMs),
                 new PeersConverge(withinMs),
                 new ConnectedPeersGoOn(withinMs));
     }
@@ -34,6 +39,20 @@ interface Checker {
                     });
                     return found.stream();
                 })
+                .toList();
+    }
+
+    static void compare(String what, Set<?> expected, Set<?> actual, Consumer<String> complain) {
+        if (!expected.equals(actual)) {
+            complain.accept(
+                    "%s: missing %s, extra %s".formatted(what, someOf(expected, actual), someOf(actual, expected)));
+        }
+    }
+
+    private static List<?> someOf(Set<?> these, Set<?> butNot) {
+        return these.stream()
+                .filter(one -> !butNot.contains(one))
+                .limit(COMPLAINTS_KEPT)
                 .toList();
     }
 }

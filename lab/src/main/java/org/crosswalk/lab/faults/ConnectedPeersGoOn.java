@@ -23,8 +23,7 @@ record ConnectedPeersGoOn(long withinMs) implements Checker {
             if (ack.entry().deed() instanceof Entry.Write(Sheet sheet)
                     && removalTimes.getOrDefault(sheet.id(), Long.MAX_VALUE) > dueMs
                     && logbook.faults.stream()
-                            .noneMatch(fault -> fault.fromMs() <= dueMs
-                                    && fault.toMs() >= ack.atMs()
+                            .noneMatch(fault -> fault.overlaps(ack.atMs(), dueMs)
                                     && (fault.touched().contains(origin)
                                             || fault.touched().contains(peer)))) {
                 var shown = shownAt.getOrDefault(sheet.id(), new TreeMap<>()).ceilingEntry(sheet.entry());

@@ -32,6 +32,11 @@ record Entry(long number, Deed deed) {
 
     record Withdraw(String course, long id) implements Deed {}
 
+    /** Gives a section its real id. */
+    record Schedule(Timetable.Section section) implements Deed {}
+
+    record Cancel(Timetable.Section section, long id) implements Deed {}
+
     static int origin(long number) {
         return (int) (number % Ring.MOST_CAMPUSES);
     }
@@ -67,16 +72,18 @@ record Entry(long number, Deed deed) {
             case Publish(String course) ->
                 edits.add(new Edit.Insert(catalogue, cells(List.of(self, new Value.Text(course)))));
             case Withdraw withdrawal -> edits.add(new Edit.Delete(catalogue, key(withdrawal.id())));
+            case Schedule _, Cancel _ -> {}
         }
+        edits.addAll(Timetable.edits(this, peer));
         edits.add(new Edit.Upsert(table(peer, "tally"), cells(List.of(new Value.Int(0), self))));
         return edits;
     }
 
-    private static Table table(Peer peer, String name) {
+    static Table table(Peer peer, String name) {
         return Objects.requireNonNull(peer.tables().get(name));
     }
 
-    private static Map<Integer, Value> cells(List<Value> row) {
+    static Map<Integer, Value> cells(List<Value> row) {
         Map<Integer, Value> cells = new HashMap<>();
         row.forEach(value -> cells.put(cells.size(), value));
         return cells;

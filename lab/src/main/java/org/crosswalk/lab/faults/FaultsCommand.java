@@ -28,8 +28,14 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--rate", description = "Transactions a second at each campus, at most.")
     private int rate = 10;
 
-    @Option(names = "--harms", split = ",", description = "The faults to take in turn.")
-    private List<Harm> harms = new ArrayList<>(List.of(Harm.values()));
+    @Option(
+            names = "--harms",
+            split = ",",
+            description = "The faults to take in turn. Without --tangled, all but LEG and RESTORE.")
+    private List<Harm> harms = new ArrayList<>();
+
+    @Option(names = "--tangled", description = "Adds nested ids, joined and tested columns, and keys that are reused.")
+    private boolean isTangled;
 
     @Option(names = "--at-once", description = "How many faults may overlap.")
     private int atOnce = 2;
@@ -45,7 +51,15 @@ public final class FaultsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Trial trial = new Trial(new Ring(peers), seconds, rate, harms, atOnce, longestFault * 1_000, seed);
+        List<Harm> usual = isTangled ? List.of(Harm.values()) : Harm.PLAIN;
+        Trial trial = new Trial(
+                new Ring(peers, isTangled),
+                seconds,
+                rate,
+                harms.isEmpty() ? usual : harms,
+                atOnce,
+                longestFault * 1_000,
+                seed);
         if (virtual > 0) {
             long failed = VirtualFaults.complaints(trial, virtual, Checker.all(PROMISED_MS))
                     .peek(System.out::println)

@@ -14,6 +14,8 @@ final class Ledger {
 
     final Map<String, Long> courseIds = new HashMap<>();
 
+    final Map<Timetable.Section, Long> sectionIds = new HashMap<>();
+
     Ledger(List<Entry> entries) {
         entries.forEach(this::add);
     }
@@ -32,6 +34,8 @@ final class Ledger {
             }
             case Entry.Publish(String course) -> courseIds.put(course, entry.number());
             case Entry.Withdraw withdrawal -> courseIds.remove(withdrawal.course());
+            case Entry.Schedule(Timetable.Section section) -> sectionIds.put(section, entry.number());
+            case Entry.Cancel cancel -> sectionIds.remove(cancel.section());
             case Entry.Remark _ -> {}
         }
     }

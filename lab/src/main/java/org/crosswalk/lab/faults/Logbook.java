@@ -36,7 +36,11 @@ final class Logbook implements Follower.Listener {
     record View(Tables tables, long atMs) {}
 
     /** {@code touched} are the peers that were down, or had a line cut. */
-    record Fault(Harm harm, Set<String> touched, long fromMs, long toMs) {}
+    record Fault(Harm harm, Set<String> touched, long fromMs, long toMs) {
+        boolean overlaps(long startMs, long endMs) {
+            return fromMs <= endMs && toMs >= startMs;
+        }
+    }
 
     record Wipe(String peer, long saidOnOneDisk, List<Ack> lost) {}
 
@@ -45,6 +49,9 @@ final class Logbook implements Follower.Listener {
 
     /** By entry. Those that went with a disk are moved to their {@link Wipe}. */
     final NavigableMap<Long, Ack> acks = new ConcurrentSkipListMap<>();
+
+    /** Each with the time of its answer. */
+    final List<Sent> refusals = new CopyOnWriteArrayList<>();
 
     final List<Fault> faults = new CopyOnWriteArrayList<>();
     final List<Wipe> wipes = new CopyOnWriteArrayList<>();
@@ -111,6 +118,13 @@ final class Logbook implements Follower.Listener {
             }
         }
         return times;
+    }
+
+    /** A restored peer shows its old rows until it meets a neighbour. */
+    boolean mayBeAnOldCopy(String peer, long fromMs, long toMs) {
+        return faults.stream()
+                .anyMatch(fault ->
+                        fault.harm() == Harm.RESTORE && fault.touched().contains(peer) && fault.overlaps(fromMs, toMs));
     }
 
     Ledger ledgerOf(String origin) {

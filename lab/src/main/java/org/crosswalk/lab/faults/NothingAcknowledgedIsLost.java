@@ -18,6 +18,7 @@ record NothingAcknowledgedIsLost() implements Checker {
             acks.reversed().stream()
                     .filter(ack -> ack.atMs() < look.beganMs())
                     .findFirst()
+                    .filter(_ -> !logbook.mayBeAnOldCopy(peer, look.beganMs(), look.endedMs()))
                     .filter(ack -> Logbook.tally(look.before()) < ack.entry().number())
                     .ifPresent(ack -> complain.accept("a read at " + look.beganMs() + " ms lacks " + ack));
         }

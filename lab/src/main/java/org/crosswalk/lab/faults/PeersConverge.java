@@ -15,7 +15,7 @@ import org.crosswalk.value.Value;
 
 /** Promise 5. Soon after the last fault, the tables and holds are those that the acknowledged entries alone dictate. */
 record PeersConverge(long withinMs) implements Checker {
-    private static final Value UNKNOWN = new Value.Text("a placeholder");
+    static final Value UNKNOWN = new Value.Text("a placeholder");
 
     /** How long after the calm began this peer took its last step. */
     static long tookMs(Logbook logbook, String peer) {
@@ -43,14 +43,14 @@ record PeersConverge(long withinMs) implements Checker {
                         .forEach(sheet -> held.add(Objects.requireNonNull(logbook.acks.get(sheet.entry()))
                                         .transaction() + " check"));
             } else if (distance == Ring.NEXT) {
-                compare("courses and sittings", sittings(ledger), sittings(last.after()), complain);
+                Checker.compare("final courses and sittings", sittings(ledger), sittings(last.after()), complain);
             }
         }
         Set<List<Value>> shown = new HashSet<>(last.after().rows("sheet").values());
         shown.addAll(last.after().rows("grade").values());
-        compare("sheets and grades", rows, shown, complain);
-        compare(
-                "holds",
+        Checker.compare("final sheets and grades", rows, shown, complain);
+        Checker.compare(
+                "final holds",
                 held,
                 last.held().stream()
                         .map(hold -> hold.transaction() + " " + hold.reason())
@@ -58,8 +58,8 @@ record PeersConverge(long withinMs) implements Checker {
                 complain);
         Tables streamed = Logbook.replay(logbook.streams(peer).getLast(), _ -> {});
         for (String table : streamed.peer().tables().keySet()) {
-            compare(
-                    "stream of " + table,
+            Checker.compare(
+                    "final stream of " + table,
                     last.after().rows(table).entrySet(),
                     streamed.rows(table).entrySet(),
                     complain);
@@ -69,7 +69,7 @@ record PeersConverge(long withinMs) implements Checker {
         }
     }
 
-    private static Map<Long, Value> latestRemarks(Logbook logbook) {
+    static Map<Long, Value> latestRemarks(Logbook logbook) {
         Map<Long, Value> remarks = new HashMap<>();
         logbook.acks.values().stream()
                 .sorted(Comparator.comparing(Logbook.Ack::stamp))
@@ -85,12 +85,14 @@ record PeersConverge(long withinMs) implements Checker {
     private static Set<List<Value>> sittings(Ledger ledger) {
         Set<List<Value>> facts = new HashSet<>();
         ledger.courseIds.forEach((code, id) -> facts.add(List.of(new Value.Int(id), new Value.Text(code))));
+        Set<String> codes = new HashSet<>();
+        ledger.sectionIds.keySet().forEach(section -> codes.add(section.course()));
         for (Sheet sheet : ledger.sheets.values()) {
             facts.add(List.of(new Value.Int(sheet.id()), new Value.Text(sheet.course())));
-            if (!ledger.courseIds.containsKey(sheet.course())) {
-                facts.add(List.of(UNKNOWN, new Value.Text(sheet.course())));
-            }
+            codes.add(sheet.course());
         }
+        codes.removeAll(ledger.courseIds.keySet());
+        codes.forEach(code -> facts.add(List.of(UNKNOWN, new Value.Text(code))));
         return facts;
     }
 
@@ -104,19 +106,5 @@ record PeersConverge(long withinMs) implements Checker {
             facts.add(List.of(row.getFirst(), course.getLast()));
         }
         return facts;
-    }
-
-    private static void compare(String what, Set<?> expected, Set<?> actual, Consumer<String> complain) {
-        if (!expected.equals(actual)) {
-            complain.accept("final %s: missing %s, extra %s"
-                    .formatted(what, someOf(expected, actual), someOf(actual, expected)));
-        }
-    }
-
-    private static List<?> someOf(Set<?> these, Set<?> butNot) {
-        return these.stream()
-                .filter(one -> !butNot.contains(one))
-                .limit(COMPLAINTS_KEPT)
-                .toList();
     }
 }

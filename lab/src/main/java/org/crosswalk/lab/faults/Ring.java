@@ -15,11 +15,14 @@ import java.util.stream.IntStream;
  * </pre>
  *
  * At 1 each sheet's course gets a placeholder id, until 0 publishes a real one. At 2 a mark over 100 is held.
+ *
+ * @param isTangled whether it also has a {@link Timetable}
  */
-record Ring(int size) {
+record Ring(int size, boolean isTangled) {
     static final int REACH = 4;
     static final int NEXT = 1;
     static final int STRICT = 2;
+    static final int FAR = 3;
     static final int MOST_CAMPUSES = 1_000;
 
     private static final int[][] SHEET_HOPS = {{0, 1}, {1, 3}, {3, 2}, {0, 2}, {1, 2}};
@@ -29,6 +32,10 @@ record Ring(int size) {
         if (size < REACH || size > MOST_CAMPUSES) {
             throw new IllegalArgumentException("a ring has from " + REACH + " to " + MOST_CAMPUSES + " campuses");
         }
+    }
+
+    Ring(int size) {
+        this(size, false);
     }
 
     static int index(String campus) {
@@ -43,6 +50,11 @@ record Ring(int size) {
         return IntStream.range(0, size).mapToObj(this::name).toList();
     }
 
+    /** The far corner of the diamond that this campus relays. */
+    String acrossFrom(String campus) {
+        return name(index(campus) + FAR - NEXT);
+    }
+
     /** How many places a campus is after another's home. */
     int distance(long home, String campus) {
         return Math.floorMod(index(campus) - home, size);
@@ -51,11 +63,13 @@ record Ring(int size) {
     Map<String, String> files(IntSupplier ports) {
         Map<String, String> files = new HashMap<>();
         for (int home = 0; home < size; home++) {
-            files.put("peers/" + name(home) + "/schema.sql", schema(home));
+            files.put("peers/" + name(home) + "/schema.sql", schema(home) + (isTangled ? Timetable.SCHEMA : ""));
             files.put(
                     "peers/" + name(home) + "/peer.toml",
                     "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(ports.getAsInt(), ports.getAsInt()));
-            files.put("mappings/" + name(home) + ".map", mappings(home));
+            files.put(
+                    "mappings/" + name(home) + ".map",
+                    mappings(home) + (isTangled ? Timetable.mappings(this, home) : ""));
         }
         return files;
     }

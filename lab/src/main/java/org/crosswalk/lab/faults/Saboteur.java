@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Machine;
 import org.crosswalk.lab.process.Patience;
+import org.crosswalk.protocol.Status;
 
 /** Harms peers, with each kind of harm in turn, and mends each fault after a while. Several threads may share it. */
 final class Saboteur {
@@ -53,7 +54,7 @@ final class Saboteur {
                 victim.requireAlive();
                 victim.kill();
                 Patience.sleep(durationMs);
-                restart(victim);
+                restart(victim, false);
             }
             case FREEZE -> {
                 victim.setFrozen(true);
@@ -63,15 +64,22 @@ final class Saboteur {
             case ISOLATE -> cut(around(Set.of(name)), durationMs);
             case MUTE -> cut(List.of(List.of(name, next(name))), durationMs);
             case SPLIT -> cut(around(Set.of(name, next(name))), durationMs);
-            case WIPE, WIPE_OFFLINE -> wipe(victim, harm == Harm.WIPE_OFFLINE, durationMs);
+            case LEG -> {
+                String far = logbook.ring.acrossFrom(name);
+                cut(List.of(List.of(name, far), List.of(far, name)), durationMs);
+            }
+            case WIPE, WIPE_OFFLINE, RESTORE -> takeDisk(victim, harm, durationMs);
         }
         return harm == Harm.SPLIT ? Set.of(name, next(name)) : Set.of(name);
     }
 
     /** One disk at a time, since two that are lost together may hold the only copies of an entry. */
-    private synchronized void wipe(Machine victim, boolean offlineFirst, int durationMs) throws IOException {
-        if (offlineFirst) {
+    private synchronized void takeDisk(Machine victim, Harm harm, int durationMs) throws IOException {
+        if (harm == Harm.WIPE_OFFLINE) {
             victim.api().setOffline(true);
+            Patience.sleep(durationMs);
+        } else if (harm == Harm.RESTORE) {
+            victim.saveBackup();
             Patience.sleep(durationMs);
         }
         Clerk clerk = Objects.requireNonNull(clerks.get(victim.name()));
@@ -79,19 +87,28 @@ final class Saboteur {
         try {
             long saidOnOneDisk = victim.api().status().onOneDisk();
             victim.wipe();
-            restart(victim);
+            if (harm == Harm.RESTORE) {
+                victim.restoreBackup();
+            }
+            restart(victim, harm == Harm.RESTORE);
             clerk.takeStock(saidOnOneDisk);
         } finally {
             clerk.desk.unlock();
         }
     }
 
-    private static void restart(Machine victim) throws IOException {
+    private static void restart(Machine victim, boolean isRestored) throws IOException {
         victim.launch();
         Patience.await(victim.name() + " is ready", () -> {
             victim.requireAlive();
-            return victim.api().status().state().equals("ready");
+            return isBack(victim.api().status(), isRestored);
         });
+    }
+
+    /** A restored peer is ready with its old rows until it meets a neighbour. */
+    static boolean isBack(Status status, boolean isRestored) {
+        return status.state().equals("ready")
+                && (!isRestored || status.links().stream().anyMatch(Status.Link::connected));
     }
 
     private void cut(List<List<String>> directions, int durationMs) {

@@ -10,6 +10,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.MemoryStore;
+import org.crosswalk.recovery.Reset;
 import org.jspecify.annotations.Nullable;
 
 /** Does a {@link Saboteur}'s harms in virtual time. Half of the kills are power cuts, and half of the freezes are lags. */
@@ -70,7 +72,7 @@ final class VirtualSaboteur {
             }
             Harm harm = trial.harms().get(random.nextInt(trial.harms().size()));
             // One disk at a time, since two that are lost together may hold the only copies of an entry.
-            if ((isWipe(harm) && victims.values().stream().anyMatch(VirtualSaboteur::isWipe))
+            if ((harm.takesTheDisk() && victims.values().stream().anyMatch(Harm::takesTheDisk))
                     || victims.putIfAbsent(victim, harm) != null) {
                 plan();
                 return;
@@ -97,14 +99,21 @@ final class VirtualSaboteur {
             case ISOLATE -> isOther ? victim::setOffline : on -> cutAround(touched, on);
             case SPLIT -> on -> cutAround(touched, on);
             case MUTE -> on -> cluster.setCut(victim.name(), next(victim), on);
-            case WIPE -> _ -> {};
+            case LEG ->
+                on -> {
+                    String far = trial.ring().acrossFrom(victim.name());
+                    cluster.setCut(victim.name(), far, on);
+                    cluster.setCut(far, victim.name(), on);
+                };
+            case WIPE, RESTORE -> _ -> {};
             case WIPE_OFFLINE -> either(() -> victim.setOffline(true), () -> {});
         };
+        MemoryStore nextDisk = harm == Harm.RESTORE ? backUp(victim) : new MemoryStore();
         set.accept(true);
         cluster.after(harm == Harm.WIPE ? 0 : durationMs, () -> {
             set.accept(false);
-            if (isWipe(harm)) {
-                wipe(victim, mended);
+            if (harm.takesTheDisk()) {
+                replaceDisk(victim, nextDisk, harm == Harm.RESTORE, mended);
             } else {
                 // The switch must be on disk before the next harm, or a crash would bring back its old position.
                 cluster.after(SETTLING_MS, mended);
@@ -112,17 +121,19 @@ final class VirtualSaboteur {
         });
     }
 
-    private static boolean isWipe(Harm harm) {
-        return harm == Harm.WIPE || harm == Harm.WIPE_OFFLINE;
+    private static MemoryStore backUp(Host host) {
+        MemoryStore backup = host.disk().copy();
+        Reset.markRestored(backup);
+        return backup;
     }
 
-    private void wipe(Host victim, Runnable mended) {
+    private void replaceDisk(Host victim, MemoryStore disk, boolean isRestored, Runnable mended) {
         wiped = victim;
         once(() -> !asking.contains(victim.name()), () -> {
             long saidOnOneDisk = victim.engine().status().onOneDisk();
-            victim.wipe();
+            victim.restore(disk);
             victim.start();
-            once(() -> victim.engine().status().state().equals("ready"), () -> {
+            once(() -> Saboteur.isBack(victim.engine().status(), isRestored), () -> {
                 requireNonNull(workloads.get(victim.name())).takeStock(Logbook.tally(victim.read()), saidOnOneDisk);
                 wiped = null;
                 mended.run();

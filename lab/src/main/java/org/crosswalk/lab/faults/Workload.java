@@ -1,7 +1,11 @@
 package org.crosswalk.lab.faults;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.value.Value;
 
@@ -37,6 +41,8 @@ final class Workload {
         } else if (!(entry.deed() instanceof Entry.Remark)) {
             // Only another campus's grade can be gone without this clerk knowing.
             throw new AssertionError(campus + " answered " + answer + " to " + entry);
+        } else {
+            logbook.refusals.add(new Logbook.Sent(entry, logbook.nowMs()));
         }
     }
 
@@ -53,6 +59,11 @@ final class Workload {
     private Entry.Deed nextDeed() {
         int dice = random.nextInt(100);
         String course = "K" + random.nextInt(COURSES);
+        if (logbook.ring.isTangled() && random.nextInt(10) == 0) {
+            Timetable.Section section = new Timetable.Section(course, random.nextInt(Timetable.TERMS));
+            Long id = ledger.sectionIds.get(section);
+            return id == null ? new Entry.Schedule(section) : new Entry.Cancel(section, id);
+        }
         if (dice < 5) {
             Long id = ledger.courseIds.get(course);
             return id == null ? new Entry.Publish(course) : new Entry.Withdraw(course, id);
@@ -64,15 +75,32 @@ final class Workload {
         }
         List<Sheet> open = List.copyOf(ledger.sheets.values());
         if (open.isEmpty() || (dice < 50 && open.size() < OPEN_SHEETS)) {
-            return new Entry.Write(new Sheet(number, number, course, 1 + random.nextInt(8), false));
+            Sheet.Booking booking = logbook.ring.isTangled() ? new Sheet.Booking(freeRoom(), 0) : null;
+            return new Entry.Write(new Sheet(number, number, course, 1 + random.nextInt(8), false, booking));
         }
         Sheet sheet = open.get(random.nextInt(open.size()));
         if (dice < 60) {
             return new Entry.Remove(sheet);
         }
         // Never twice in a row, since the promises leave open whether the first of two would stay listed.
+        boolean tooHigh = dice >= 94 && !sheet.tooHigh();
+        Sheet.Booking was = sheet.booking();
+        // A sheet that is held keeps its course and room, so that what is held concerns it alone.
+        boolean moves = was != null && !tooHigh && random.nextBoolean();
+        Sheet.Booking booking = was == null ? null : new Sheet.Booking(moves ? freeRoom() : was.room(), was.room());
         return new Entry.Write(
-                new Sheet(sheet.id(), number, sheet.course(), sheet.size(), dice >= 94 && !sheet.tooHigh()));
+                new Sheet(sheet.id(), number, moves ? course : sheet.course(), sheet.size(), tooHigh, booking));
+    }
+
+    /** The lowest, so that a key is used again soon after it is given up. */
+    private long freeRoom() {
+        Set<Long> taken = ledger.sheets.values().stream()
+                .map(sheet -> Objects.requireNonNull(sheet.booking()).room())
+                .collect(Collectors.toSet());
+        return LongStream.iterate(Ring.MOST_CAMPUSES + Ring.index(campus), room -> room + Ring.MOST_CAMPUSES)
+                .filter(room -> !taken.contains(room))
+                .findFirst()
+                .orElseThrow();
     }
 
     private List<List<Value>> gradesLastSeen() {

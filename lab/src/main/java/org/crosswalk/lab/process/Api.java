@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.http.HttpRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.client.Addresses;
@@ -109,6 +112,12 @@ public final class Api {
 
     public JsonNode why(Table table, List<Value> key) throws IOException {
         return client.why(table.name(), new String(Json.bytes(out -> ValueJson.writeKey(out, table, key)), UTF_8));
+    }
+
+    void saveBackup(Path file) throws IOException {
+        try (InputStream backup = client.backup()) {
+            Files.copy(backup, file, StandardCopyOption.REPLACE_EXISTING);
+        }
     }
 
     public void setOffline(boolean offline) throws IOException {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.crosswalk.rocks.Backups;
 import org.jspecify.annotations.Nullable;
 
 /** One peer's process and its data folder. */
@@ -112,6 +113,16 @@ public final class Machine {
     public void restore() throws IOException {
         wipe();
         Folders.replace(data(), home.resolve("backup"));
+    }
+
+    /** As {@code crosswalk backup}, while the peer runs. */
+    public void saveBackup() throws IOException {
+        api.saveBackup(home.resolve("backup.zip"));
+    }
+
+    /** As {@code crosswalk restore}, after a {@link #wipe}. */
+    public void restoreBackup() throws IOException {
+        Backups.restore(home.resolve("backup.zip"), data());
     }
 
     public boolean stores(String text) throws IOException {

@@ -27,12 +27,12 @@ class TrialTest {
 
     @BeforeAll
     static void run() throws IOException, InterruptedException {
-        logbook = new Trial(new Ring(5), 25, 4, List.of(Harm.values()), 2, 2_000, 1).run();
+        logbook = new Trial(new Ring(5), 25, 4, Harm.PLAIN, 2, 2_000, 1).run();
     }
 
     @Test
     void everyPromiseHolds() {
-        assertThat(logbook.faults.stream().map(Logbook.Fault::harm)).contains(Harm.values());
+        assertThat(logbook.faults.stream().map(Logbook.Fault::harm)).containsAll(Harm.PLAIN);
         assertThat(logbook.acks).hasSizeGreaterThan(30);
         assertThat(Checker.all(WITHIN_MS))
                 .allSatisfy(checker -> assertThat(checker.complaints(logbook)).isEmpty());
