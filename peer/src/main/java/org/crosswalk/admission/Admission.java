@@ -35,8 +35,6 @@ public final class Admission {
     public record Result(
             SortedSet<Stamp> transactions, List<Step.Change> changes, Set<Stamp> lifted, List<Stamp> newlyHeld) {}
 
-    private static final String STALE = "stale rows";
-
     private final Exchange.Parts parts;
     private final Holds holds;
     private final Disputes disputes;
@@ -114,11 +112,11 @@ public final class Admission {
 
     /** Whether any row may show what an earlier definition made of it. */
     public boolean isStale() {
-        return !parts.batch().hasNone(STALE);
+        return court.tables().areStale();
     }
 
     public void setStale(boolean stale) {
-        parts.batch().setCounter(STALE, stale ? 1 : 0);
+        court.tables().setStale(stale);
     }
 
     /** For when the UNIQUE rules have changed. All rows must be {@linkplain #listUniques listed} before any is admitted. */

@@ -190,7 +190,8 @@ final class Inspector {
                 .key()
                 .parentColumns()
                 .equals(parent.view.relation.table().key());
-        boolean wasVisible = !isByKey || parent.states.getFirst() != null;
+        // A child shows only with its parent, unless the foreign key is new.
+        boolean wasVisible = !isByKey || parent.states.getFirst() != null || scene.tables.areStale();
         View loan = isByKey && wasVisible ? loan(parent.view.id) : null;
         if (loan == null) {
             (wasVisible ? scene.overlay.find(slot) : scene.overlay.findEntered(slot))

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** The visible tables, with the indexes that their constraints need. */
 public final class Tables {
     private static final String PLACEHOLDERS = "placeholders";
+    private static final String STALE = "stale rows";
 
     private final Catalogue catalogue;
     private final Batch batch;
@@ -156,6 +157,15 @@ public final class Tables {
             }
         }
         return slots;
+    }
+
+    /** Whether any row may show what an earlier definition made of it, and so break a constraint. */
+    boolean areStale() {
+        return !batch.hasNone(STALE);
+    }
+
+    void setStale(boolean stale) {
+        batch.setCounter(STALE, stale ? 1 : 0);
     }
 
     void forgetUniques() {
