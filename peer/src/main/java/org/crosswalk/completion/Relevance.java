@@ -93,7 +93,6 @@ final class Relevance {
                 }
                 continue;
             }
-            Relation table = catalogue.relation(part.table());
             for (Relation target : targets(claim.carrier(), claim.sender, part, isOutrun)) {
                 if (!part.effects().stream().allMatch(effect -> isExcused(part, effect, target, excuses))) {
                     return new Obstacle(claim, target);

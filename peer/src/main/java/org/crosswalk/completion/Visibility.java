@@ -503,7 +503,9 @@ public final class Visibility implements Opening.Shown {
                 relevance.noteRouting(claim);
             }
             Pending found = find(notice.carrier());
-            if (found != null) {
+            // One that is stuck stays so until that claim changes, whatever else is said of it.
+            if (found != null
+                    && (found.obstacle == null || found.obstacle.claim().equals(notice))) {
                 reopen(found);
             }
             hasNews = true;

@@ -228,7 +228,7 @@ final class Firing implements Matcher.Sink {
             if (!prospects.take(premise, next, count)) {
                 End killer = prospects.stillborn();
                 if (killer != null
-                        && !run.work().marks.areStable(killer.needs)
+                        && !run.work().hasRelied(killer.needs, rows[trigger].id)
                         && !isGivenWithout(killer, cell, mode, count + 1)) {
                     run.work().rely(killer.needs, rows[trigger].id);
                 }

@@ -84,6 +84,18 @@ final class Work {
         }
     }
 
+    /** Whether relying on them for this row would add nothing. */
+    boolean hasRelied(Stamp[] others, RowId row) {
+        for (Stamp other : others) {
+            if (!other.equals(carrier)
+                    && !marks.isStable(other)
+                    && !reliances.contains(new Exchange.Reliance(other, row, false))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Takes note of what an item for the reader needs. */
     void note(Stamp[] others) {
         for (Stamp other : others) {
