@@ -47,14 +47,6 @@ public final class Holds {
         put(stamp, new Reason(true, true, code, message, row));
     }
 
-    /** Takes a transaction off the list if it is there only because it waited for a peer. */
-    public void removeWaiting(Stamp stamp) {
-        Reason reason = get(stamp);
-        if (reason != null && reason.code().equals(WAITING)) {
-            remove(stamp);
-        }
-    }
-
     public void remove(Stamp stamp) {
         if (get(stamp) != null) {
             batch.count(COUNT, -1);

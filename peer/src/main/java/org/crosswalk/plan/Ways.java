@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.stream.Stream;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Table;
 import org.crosswalk.value.Expression;
@@ -87,19 +86,6 @@ public final class Ways {
                 .flatMapToInt(step -> Spill.parentPositions(step.guard(), step.head()))
                 .distinct()
                 .boxed()
-                .toList();
-    }
-
-    /** The tables from which one step leads to this one. */
-    public List<Relation> feeders(Relation table) {
-        return Stream.concat(
-                        writers.getOrDefault(table, List.of()).stream()
-                                .flatMap(step -> step.body().atoms().stream())
-                                .map(Body.Atom::relation),
-                        table.table().foreignKeys().stream()
-                                .map(key -> catalogue.relation(table.peer(), key.parent()))
-                                .filter(Ways::mayRekey))
-                .distinct()
                 .toList();
     }
 
