@@ -47,6 +47,7 @@ These describe the core of commit 8910e27, in its own words and with classes tha
 | [crowds](crowds.md) | many origins in one row |
 | [admission](admission.md) | deciding what to hold |
 | [recovery](recovery.md) | lost and old disks |
+| [upgrade](upgrade.md) | opening the first core's data |
 | [changes-of-definition](changes-of-definition.md) | changing a running network |
 | [large-work](large-work.md) | large transactions in a second thread |
 | [finding-rare-wrong-answers](finding-rare-wrong-answers.md) | tracing a seed's wrong answer |

@@ -1,31 +1,12 @@
 #!/usr/bin/env bash
-# Writes what users of one release have on their disks into a zip file: make.sh CHECKOUT FILE.zip
-# It runs that checkout's example network on the ports 27101 to 28104. The keys in the file guard nothing else.
-set -eu
-checkout=$(readlink -f "$1")
-file=$(readlink -f "$2")
-cd "$(mktemp -d)"
-crosswalk() { "$checkout/bin/crosswalk" "$1" network "${@:2}"; }
-sql() { crosswalk sql "$@" && crosswalk wait; }
-commit() {
-    curl --fail-with-body --silent --write-out '\n' -H "Authorization: Bearer $(cat "network/secrets/$1/token")" \
-        --data "$3" "http://$(sed -n 's/^api *= *"\(.*\)".*/\1/p' "network/peers/$1/peer.toml")/v1/transactions" >"$2.json"
-    echo "$3" >"$2.request.json"
-    crosswalk wait
-}
+# make.sh CHECKOUT FILE.zip: values of every type, ids, secrets and backups.
+source "$(dirname "$0")/common.sh"
 
-mkdir network
-cp -r "$checkout"/examples/consortium/{peers,mappings} network
-sed -i -E 's/:([78])0(0[0-9])"/:2\11\2"/' network/peers/*/peer.toml
 cat >>network/peers/north/schema.sql <<'SQL'
 CREATE TABLE sample (
   id INTEGER PRIMARY KEY, weight REAL, fee DECIMAL(30,4), note TEXT, paid BOOLEAN, day DATE, entered TIMESTAMP);
 SQL
-crosswalk up --data data
-trap '"$checkout/bin/crosswalk" down --data data' EXIT
-
-sql south "INSERT INTO scale VALUES ('A', 85, 100), ('B', 65, 84), ('C', 0, 64)"
-sql west "INSERT INTO worth VALUES ('A', 10), ('B', 8), ('C', 5); INSERT INTO recognised VALUES ('LAW1'), ('ART1')"
+start
 sql north "INSERT INTO sample VALUES
     (-9223372036854775807, 0.1, 12345678901234567890.1234, 'Žofia 学', TRUE, '2024-02-29', '2026-06-30T14:05:00.123456'),
     (2, NULL, -0.5, '', FALSE, NULL, NULL)"
@@ -53,9 +34,5 @@ crosswalk backup laptop laptop.zip
 sql laptop "INSERT INTO grade VALUES (4, 'LAW2', 3)"
 crosswalk sql south "SELECT id FROM course WHERE code = 'ART1'" --format json >placeholder.json
 
-# The laptop's battery gives out, so its last edit is in the store's log alone.
-kill -9 "$(cat data/laptop.pid)"
-"$checkout/bin/crosswalk" down --data data
-rm -f data/*.log data/*/store/LOG*
-trap - EXIT
-jar --create --no-manifest --file "$file" .
+stop
+pack

@@ -198,11 +198,6 @@ public final class Completion {
         }
     }
 
-    /** Makes own transactions up to this one stable. A repair has to send what follows from them. */
-    public void takeAsStable(Stamp last) {
-        board.mark(last, null);
-    }
-
     /** Sends a neighbour an errand, as a message of an own repair, and returns its number. */
     public long post(Link link, Stamp repair, Encoder errand) {
         return post(new Launcher.Letter(

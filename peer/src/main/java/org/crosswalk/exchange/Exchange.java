@@ -251,6 +251,7 @@ public final class Exchange {
                 following.send(row, run, _ -> true);
             }
             if (change.hasArrivals) {
+                Inherited.supersede(row, parts.batch(), work);
                 arrivals.add(row.id);
             }
         }

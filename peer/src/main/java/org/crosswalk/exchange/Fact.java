@@ -28,7 +28,7 @@ public record Fact(int column, Value value, Stamp source, Stamp reference, int f
     /** Its sharing is {@code ANY_SOURCE}, so its source is only the start of a run. */
     public static final int RESTATED = 256;
 
-    /** It is made from one that is {@link Inherited}. */
+    /** It is {@link Inherited}. */
     public static final int INHERITED = 512;
 
     /** A cycle that converts is ended long before this; it is the last resort. */

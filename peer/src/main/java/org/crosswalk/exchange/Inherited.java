@@ -1,10 +1,12 @@
 package org.crosswalk.exchange;
 
 import java.util.List;
+import org.crosswalk.store.Batch;
 
 /**
- * A neighbour's fact as an earlier release showed it: with its placeholders replaced, and resting on nothing. It stands in for what
- * that neighbour derives, until the neighbour's next {@link Inventory} ends it.
+ * A derived fact as an earlier release showed it: with its placeholders replaced, and resting on nothing. It shows until the same
+ * fact is derived again. Rules do not read it, since round a cycle nothing would tell it from its echoes. Only bindings and
+ * erasures, which are few, act as usual.
  *
  * @param end the transaction that ended it, or the last stamp
  * @param route the ids of the mappings that it came through
@@ -36,5 +38,41 @@ public record Inherited(Fact fact, Stamp born, Stamp end, List<Integer> route) {
             }
         }
         return delivery;
+    }
+
+    static boolean isOnlyShown(Row row, Derivation derivation) {
+        return derivation.fact.is(Fact.INHERITED) && row.id.isOfTable() && !derivation.fact.is(Fact.ERASURE);
+    }
+
+    /** Withdraws from a row those that it now has derivations for, whether living or ended. A reader sees both or neither. */
+    static void supersede(Row row, Batch batch, Work work) {
+        for (int i = 0; i < row.derivations.size(); i++) {
+            Derivation old = row.derivations.get(i);
+            if (isOnlyShown(row, old) && !Inventory.isWithdrawn(row, old)) {
+                row.derivations.stream()
+                        .filter(next -> next.parent == null && takesThePlaceOf(next.fact, old.fact))
+                        .findFirst()
+                        .ifPresent(next -> work.add(
+                                row,
+                                new End(
+                                        old.token,
+                                        old.born,
+                                        batch.count(Verdicts.VERSION, 1),
+                                        old.born.stamp(),
+                                        old.token,
+                                        work.with(next.needs))));
+            }
+        }
+    }
+
+    /** A restated or linked fact may have shown under another source. */
+    private static boolean takesThePlaceOf(Fact next, Fact old) {
+        return next.column() == old.column()
+                && !next.is(Fact.INHERITED | Fact.ERASURE)
+                && (old.is(Fact.DEFAULT) || !next.is(Fact.DEFAULT))
+                && (next.source().equals(old.source())
+                        || Policy.isLinked(next.value())
+                        || (next.is(Fact.RESTATED)
+                                && next.source().origin() == old.source().origin()));
     }
 }

@@ -42,8 +42,9 @@ public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long ed
             return target.equals(fact.source());
         }
         boolean isLinked = Policy.isLinked(fact.value());
-        boolean mayHaveShownSo =
-                (isLinked || fact.is(Fact.RESTATED)) && fact.source().isBefore(at);
+        boolean isRestated = fact.is(Fact.RESTATED)
+                && (target.origin() != at.origin() || fact.source().origin() == at.origin());
+        boolean mayHaveShownSo = (isLinked || isRestated) && fact.source().isBefore(at);
         return (mayHaveShownSo || target.equals(fact.source())) && !(isLinked && reach == Reach.FILLING);
     }
 

@@ -188,6 +188,9 @@ final class Picker {
 
     /** Whether rules have to read it. If not, this relies on whatever that is owed to. */
     private boolean isNeeded(Row row, Derivation next, List<End> itsEnds, Work work) {
+        if (Inherited.isOnlyShown(row, next)) {
+            return false;
+        }
         RowId subject = next.parent == null ? row.id : next.parent;
         End killer = End.deciding(itsEnds, Long.MAX_VALUE);
         Time death = killer == null ? Time.NEVER : killer.time;

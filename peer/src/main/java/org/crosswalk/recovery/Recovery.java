@@ -61,6 +61,7 @@ public final class Recovery {
     private final Supply supply;
     private final Rebuild rebuild;
     private final Revision revision;
+    private final Inheritance inheritance;
     private final Escort escort = new Deposits();
     private boolean mustSync = true;
 
@@ -85,6 +86,7 @@ public final class Recovery {
         depositor = new Depositor(batch, log, vault, neighbours.values());
         rebuild = new Rebuild(parts, neighbours.values());
         revision = new Revision(parts, start.name(), neighbours.values(), definition, start.nonce());
+        inheritance = new Inheritance(parts);
         errands = new Errands(parts, vault, depositor, rebuild, revision);
         supply = new Supply(parts, depositor, () -> rebuild.stage() == Stage.GATHERING);
     }
@@ -161,6 +163,7 @@ public final class Recovery {
     /** Whether there is work that waits for no input. */
     public boolean isDue() {
         return rebuild.isDue()
+                || inheritance.isDue()
                 || isRevisionDue()
                 || neighbours.values().stream().anyMatch(supply::isDue);
     }
@@ -181,6 +184,10 @@ public final class Recovery {
     public void work(Consumer<Admission.Result> shown) {
         if (isRevisionDue()) {
             revision.work(wallMs, shown);
+            changed();
+        }
+        if (inheritance.isDue()) {
+            inheritance.work(wallMs);
             changed();
         }
         if (rebuild.isDue()) {

@@ -2,13 +2,16 @@ package org.crosswalk.upgrade;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.plan.Identifier;
+import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -16,18 +19,38 @@ import org.crosswalk.value.Value;
 
 /** Converts one page of the log. Its entries name rows as they showed, so its markers become wide ones. */
 record OldPage(Stamp stamp, List<Identifier> identifiers) {
+    /** The lowest bits of a named placeholder. */
+    private static final long NAMED = 2;
+
     static byte[] convert(byte[] page, List<Identifier> identifiers, UnaryOperator<Transaction> amend) {
         Decoder in = new Decoder(page);
         OldReader reader = new OldReader(in);
         OldPage old = new OldPage(Stamp.read(in), identifiers);
-        Transaction transaction =
-                new Transaction(old.stamp, in.list(() -> old.write(OldRow.readId(in), in.list(reader::entry))));
+        List<Transaction.Write> writes = in.list(() -> old.write(OldRow.readId(in), in.list(reader::entry)));
+        Transaction transaction = new Transaction(old.stamp, writes).with(renamed(writes));
         Encoder out = amend.apply(transaction).write(new Encoder());
         // The widths of its tables, and its client's memo, are as they were.
         while (in.hasMore()) {
             out.octet(in.octet());
         }
         return out.toBytes();
+    }
+
+    /** What is computed from a placeholder that may be replaced was loose, and is now named. An edit of such a row goes to both. */
+    private static Map<RowId, List<Entry>> renamed(List<Transaction.Write> writes) {
+        Map<RowId, List<Entry>> renamed = new LinkedHashMap<>();
+        for (Transaction.Write write : writes) {
+            RowId row = write.row();
+            List<Value> key = row.key().stream().map(OldPage::asNamed).toList();
+            if (!key.equals(row.key())) {
+                renamed.put(
+                        new RowId(row.kind(), row.owner(), key),
+                        write.entries().stream()
+                                .filter(entry -> entry.isMarker() || entry.patch())
+                                .toList());
+            }
+        }
+        return renamed;
     }
 
     private Transaction.Write write(RowId row, List<OldEntry> entries) {
@@ -65,6 +88,12 @@ record OldPage(Stamp stamp, List<Identifier> identifiers) {
                 && all.stream()
                         .anyMatch(entry ->
                                 entry.column() == column && entry.kind().isMarker() && isOwn(entry.target()));
+    }
+
+    private static Value asNamed(Value value) {
+        return value instanceof Value.Placeholder loose && !Names.isBindable(loose)
+                ? new Value.Placeholder(loose.high(), loose.low() | NAMED)
+                : value;
     }
 
     private boolean isOwn(Stamp other) {

@@ -98,30 +98,32 @@ final class OldRow {
         checkArgument(!in.hasMore(), "a row runs on");
     }
 
-    /** What came from neighbours, by the id of each. The rest follows from that and the log. */
-    Map<Integer, List<Inherited>> inherited(Catalogue catalogue, int self, Predicate<Stamp> isHeld) {
+    /** What mappings have brought, by the id of the peer that ran the last. The rest follows from the log. */
+    Map<Integer, List<Inherited>> inherited(Catalogue catalogue, Predicate<Stamp> isHeld) {
         // Only a hold shows the past, and an erasure acts for good.
         boolean needsPast = closed.values().stream().anyMatch(isHeld);
         Map<Integer, List<Inherited>> bySender = new TreeMap<>();
         List<Advert> movedMarkers = movedMarkers();
         for (Advert advert : adverts) {
-            boolean hasCome = !advert.route().isEmpty()
-                    && catalogue.hasMapping(advert.route().getLast());
-            int sender =
-                    hasCome ? Ids.of(catalogue.mapping(advert.route().getLast()).source()) : self;
+            List<Integer> route = advert.route();
             Stamp end = end(advert, movedMarkers);
             boolean mayHaveEnded = needsPast || advert.entry().kind() == OldEntry.Kind.ERASE;
             boolean counts = mayHaveEnded ? advert.born().isBefore(end) : end.equals(Stamp.LAST);
-            if (sender != self && advert.hasShown() && counts && saysSomething(advert)) {
+            if (counts
+                    && advert.hasShown()
+                    && !route.isEmpty()
+                    && catalogue.hasMapping(route.getLast())
+                    && saysSomething(advert)) {
+                int sender = Ids.of(catalogue.mapping(route.getLast()).source());
                 add(
-                        new Inherited(fact(advert.entry()), advert.born(), end, advert.route()),
+                        new Inherited(fact(advert.entry()), advert.born(), end, route),
                         bySender.computeIfAbsent(sender, _ -> new ArrayList<>()));
             }
         }
         return bySender;
     }
 
-    /** Each further way in which a fact came would be joined with all the others. */
+    /** One way in which a fact came is enough. */
     private static void add(Inherited next, List<Inherited> all) {
         if (all.stream().noneMatch(other -> other.covers(next))) {
             all.removeIf(next::covers);
@@ -172,7 +174,7 @@ final class OldRow {
 
     private Fact fact(OldEntry entry) {
         if (!id.isOfTable()) {
-            return Fact.binding(entry.value(), entry.source());
+            return new Fact(Fact.BINDING, entry.value(), entry.source(), entry.source(), Fact.INHERITED, 0, 0);
         }
         boolean isErasure = entry.kind() == OldEntry.Kind.ERASE;
         int flags = Fact.INHERITED

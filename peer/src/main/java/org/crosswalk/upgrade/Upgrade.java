@@ -92,7 +92,7 @@ public final class Upgrade {
             Batch batch, Catalogue catalogue, int self, BiConsumer<Integer, Delivery> visitor) {
         Chunks.forEach(batch, aside().octet(ROW), (key, record) -> {
             OldRow row = row(batch, aside(), Arrays.copyOfRange(key, 1, key.length), record);
-            row.inherited(catalogue, self, stamp -> batch.get(stamp.write(aside().octet(HOLD))) != null)
+            row.inherited(catalogue, stamp -> batch.get(stamp.write(aside().octet(HOLD))) != null)
                     .forEach(
                             (sender, facts) -> visitor.accept(sender, Inherited.delivery(self, sender, row.id, facts)));
         });

@@ -13,13 +13,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.crosswalk.credentials.Bundles;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
-import org.crosswalk.process.TestNetwork;
 import org.crosswalk.protocol.Status;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,24 +41,7 @@ class EarlierReleaseTest {
 
     @BeforeEach
     void unpack() throws IOException {
-        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("/formats/8910e27.zip"))) {
-            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                Path path = folder.resolve(entry.getName());
-                if (entry.isDirectory()) {
-                    Files.createDirectories(path);
-                } else {
-                    Files.copy(zip, path);
-                }
-                if (path.endsWith("peer.toml")) {
-                    Files.writeString(
-                            path,
-                            Pattern.compile(":\\d{5}")
-                                    .matcher(Files.readString(path))
-                                    .replaceAll(_ -> ":" + TestNetwork.freePort()));
-                }
-            }
-        }
-        site = new Site(folder.resolve("network"), folder.resolve("data"));
+        site = EarlierRelease.unpack("8910e27.zip", folder);
     }
 
     @AfterEach

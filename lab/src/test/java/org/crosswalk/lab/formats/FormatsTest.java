@@ -94,7 +94,11 @@ class FormatsTest implements Observer {
                     "%s: %d, %.16s\n".formatted(kind.getKey(), kind.getValue().size(), digest.hash()));
         }
         Path today = Files.writeString(Path.of("target", name), digests);
-        assertThat(Path.of("src/test/resources/formats", name))
+        Path recorded = Path.of("src/test/resources/formats", name);
+        if (Boolean.getBoolean("formats.pin")) {
+            Files.writeString(recorded, digests);
+        }
+        assertThat(recorded)
                 .as("the bytes have changed, so their version must (docs/testing.md); today's digests are in %s", today)
                 .hasContent(digests.toString());
     }

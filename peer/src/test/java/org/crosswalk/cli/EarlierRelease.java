@@ -1,0 +1,36 @@
+package org.crosswalk.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.crosswalk.process.TestNetwork;
+
+/** The files that an earlier release has written, from {@code formats/}. */
+final class EarlierRelease {
+    private EarlierRelease() {}
+
+    /** Gives the peers free ports. */
+    static Site unpack(String name, Path folder) throws IOException {
+        try (ZipInputStream zip = new ZipInputStream(EarlierRelease.class.getResourceAsStream("/formats/" + name))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                Path path = folder.resolve(entry.getName());
+                if (entry.isDirectory()) {
+                    Files.createDirectories(path);
+                } else {
+                    Files.copy(zip, path);
+                }
+                if (path.endsWith("peer.toml")) {
+                    Files.writeString(
+                            path,
+                            Pattern.compile(":\\d{5}")
+                                    .matcher(Files.readString(path))
+                                    .replaceAll(_ -> ":" + TestNetwork.freePort()));
+                }
+            }
+        }
+        return new Site(folder.resolve("network"), folder.resolve("data"));
+    }
+}
