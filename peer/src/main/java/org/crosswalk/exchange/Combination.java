@@ -1,6 +1,5 @@
 package org.crosswalk.exchange;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,6 @@ final class Combination {
 
     private final Work work;
     private final long since;
-    private final List<End> ends = new ArrayList<>();
     private long[] tokens = new long[32];
     private int size;
     private Premise[] premises = {};
@@ -41,7 +39,9 @@ final class Combination {
         premises = chosen;
         count = length;
         born = Time.ALWAYS;
-        ends.clear();
+        End now = null;
+        End before = null;
+        boolean isRevised = false;
         boolean isFresh = isFreed;
         boolean hasFreshEnd = false;
         for (int i = 0; i < length; i++) {
@@ -49,19 +49,16 @@ final class Combination {
             born = born.max(premise.born);
             isFresh |= premise.isFresh;
             hasFreshEnd |= premise.hasFreshEnd;
-            if (!premise.ends.isEmpty()) {
-                ends.addAll(premise.ends);
-            }
+            isRevised |= premise.isRevised;
+            now = End.earlier(now, premise.killer);
+            before = End.earlier(before, premise.oldKiller);
         }
         if ((!isFresh && !hasFreshEnd) || born.stamp().clock() > work.horizon) {
             return Due.NOTHING;
         }
-        End now = End.deciding(ends, Long.MAX_VALUE);
         if (now == null) {
             return Due.EVERYTHING;
         }
-        End before = End.deciding(ends, since);
-        boolean isRevised = hasFreshEnd && End.isAnyRevised(ends, since);
         if (!isFresh && (before == null || born.isBefore(before.time))) {
             boolean isMasked = before != null && !now.time.isBefore(before.time) && work.marks.areStable(before.needs);
             return isRevised ? Due.ALL_ENDS : isMasked ? Due.NOTHING : Due.FRESH_ENDS;
@@ -106,10 +103,12 @@ final class Combination {
     }
 
     void sendEnds(Due due, Delivery delivery, @Nullable RowId parent) {
-        for (int i = 0; i < ends.size(); i++) {
-            End end = ends.get(i);
-            if (due != Due.FRESH_ENDS || end.addedAt > since) {
-                delivery.add(end.needing(work.with(end.needs)), parent);
+        for (int i = 0; i < count; i++) {
+            List<End> ends = premises[i].ends;
+            for (int k = 0; k < ends.size(); k++) {
+                if (due != Due.FRESH_ENDS || ends.get(k).addedAt > since) {
+                    delivery.add(ends.get(k).needing(work.with(ends.get(k).needs)), parent);
+                }
             }
         }
     }

@@ -85,6 +85,12 @@ public final class Derivation {
     /** The picker has yet to look at it. */
     boolean isNew;
 
+    /** Its ends among the first so many of a row's list, which only ever grows or is replaced. */
+    private List<End> ends = List.of();
+
+    private List<End> searched = List.of();
+    private int searchedCount;
+
     Derivation(Fact fact, long token, Time born, long[] shared, long[] own, Stamp[] needs) {
         this.fact = fact;
         this.token = token;
@@ -192,6 +198,22 @@ public final class Derivation {
         return token == other
                 || Tokens.contains(own, own.length, other)
                 || Tokens.contains(shared, shared.length, other);
+    }
+
+    /** Those of these ends that it rests on. The result cannot be changed. */
+    @SuppressWarnings("ReferenceEquality")
+    List<End> endsAmong(List<End> all) {
+        if (all != searched) {
+            searched = all;
+            searchedCount = 0;
+            ends = List.of();
+        }
+        List<End> found = ends;
+        for (; searchedCount < all.size(); searchedCount++) {
+            found = restsOn(all.get(searchedCount).token) ? Row.plus(found, all.get(searchedCount)) : found;
+        }
+        ends = List.copyOf(found);
+        return ends;
     }
 
     /** Whether it can stand in for the other, for as long as it lives. */

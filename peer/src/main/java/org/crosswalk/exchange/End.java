@@ -87,11 +87,8 @@ public final class End {
         End first = null;
         for (int i = 0; i < ends.size(); i++) {
             End end = ends.get(i);
-            if (end.addedAt <= addedBy && !end.isRevisedAmong(ends, addedBy)) {
-                int order = first == null ? -1 : end.time.compareTo(first.time);
-                first = first == null || order < 0 || (order == 0 && end.needs.length < first.needs.length)
-                        ? end
-                        : first;
+            if (end.addedAt <= addedBy && end.precedes(first) && !end.isRevisedAmong(ends, addedBy)) {
+                first = end;
             }
         }
         return first;
@@ -112,6 +109,15 @@ public final class End {
     static Time death(List<End> ends) {
         End first = ends.isEmpty() ? null : deciding(ends, Long.MAX_VALUE);
         return first == null ? Time.NEVER : first.time;
+    }
+
+    static @Nullable End earlier(@Nullable End one, @Nullable End other) {
+        return other != null && other.precedes(one) ? other : one;
+    }
+
+    private boolean precedes(@Nullable End other) {
+        int order = other == null ? -1 : time.compareTo(other.time);
+        return other == null || order < 0 || (order == 0 && needs.length < other.needs.length);
     }
 
     private boolean isRevisedAmong(List<End> ends, long addedBy) {

@@ -142,7 +142,7 @@ final class Firing implements Matcher.Sink {
             for (int k = 0; k < candidates.size(); k++) {
                 isFresh |= candidates.get(k).isFresh;
                 hasFreshEnd |= candidates.get(k).hasFreshEnd;
-                hasRevision |= candidates.get(k).hasFreshEnd && End.isAnyRevised(candidates.get(k).ends, run.since());
+                hasRevision |= candidates.get(k).isRevised;
             }
         }
         if (!isFresh && !hasFreshEnd) {
@@ -303,7 +303,7 @@ final class Firing implements Matcher.Sink {
         for (int i = 0; i < count; i++) {
             Premise premise = i == inPlaceOf ? other : chosen[i];
             born = born.max(premise.born);
-            died = died.min(End.death(premise.ends));
+            died = died.min(premise.died());
         }
         return born.isBefore(died);
     }
@@ -331,6 +331,11 @@ final class Firing implements Matcher.Sink {
 
     private Shadow shadow(List<Premise> candidates, int k, Program.Read read, boolean isCarrier, Mode mode, int count) {
         Premise premise = candidates.get(k);
+        int[] covers = covers(candidates, k, read, isCarrier);
+        isOldShadow = false;
+        if (covers.length == 0) {
+            return Shadow.NONE;
+        }
         Marks marks = run.work().marks;
         Fact fact = premise.fact();
         // No derivation of a fact is older than its source, or counts without it.
@@ -342,15 +347,11 @@ final class Firing implements Matcher.Sink {
             needs = chosen[i].addNeeds(needs, marks);
         }
         Shadow deepest = Shadow.NONE;
-        isOldShadow = false;
         boolean isFree = isFree(premise, born, needs, count);
-        for (int j = 0; j < candidates.size() && (deepest != Shadow.STRONG || (hasFreshEnd && !isOldShadow)); j++) {
+        for (int c = 0; c < covers.length && (deepest != Shadow.STRONG || (hasFreshEnd && !isOldShadow)); c++) {
+            int j = covers[c];
             Premise other = candidates.get(j);
-            if (j != k
-                    && meets(other, read, isCarrier, mode)
-                    && givesSame(other, premise, read, isCarrier)
-                    && (other.derivation.token == premise.derivation.token
-                            || !other.restsOn(premise.derivation.token))) {
+            if (meets(other, read, isCarrier, mode)) {
                 Shadow shadow = shadow(other, premise, born, needs, count);
                 // A later one covers only if it is better, or each could be left out for the other.
                 shadow =
@@ -360,6 +361,27 @@ final class Firing implements Matcher.Sink {
             }
         }
         return deepest;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static int[] covers(List<Premise> candidates, int k, Program.Read read, boolean isCarrier) {
+        Premise premise = candidates.get(k);
+        if (premise.coversFor != read) {
+            int[] found = new int[candidates.size()];
+            int count = 0;
+            for (int j = 0; j < found.length; j++) {
+                Premise other = candidates.get(j);
+                if (j != k
+                        && givesSame(other, premise, read, isCarrier)
+                        && (other.derivation.token == premise.derivation.token
+                                || !other.restsOn(premise.derivation.token))) {
+                    found[count++] = j;
+                }
+            }
+            premise.covers = Arrays.copyOf(found, count);
+            premise.coversFor = read;
+        }
+        return premise.covers;
     }
 
     /** Whether it adds no later birth, need or end to those of the chosen premises. */

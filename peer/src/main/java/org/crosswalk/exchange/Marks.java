@@ -75,6 +75,18 @@ public final class Marks {
         return all;
     }
 
+    /** The same for needs that are known to be unstable. */
+    static Stamp[] joined(Stamp[] needs, Stamp[] more) {
+        Stamp[] all = needs.length == 0 ? more : needs;
+        for (int i = 0; needs.length > 0 && i < more.length; i++) {
+            if (!contains(all, more[i])) {
+                all = Arrays.copyOf(all, all.length + 1);
+                all[all.length - 1] = more[i];
+            }
+        }
+        return all;
+    }
+
     /** The first needs, but for those of the second. */
     Stamp[] without(Stamp[] needs, Stamp[] others) {
         Stamp[] all = union(others, needs);

@@ -23,6 +23,18 @@ final class Premise {
     final Time born;
     final boolean isFresh;
     final boolean hasFreshEnd;
+    final boolean isRevised;
+
+    /** The end that decides its life, and the one that did before the fresh ones came. */
+    final @Nullable End killer;
+
+    final @Nullable End oldKiller;
+
+    /** The places of the candidates that give the same as this one, and the read for which they were found. */
+    int[] covers = {};
+
+    Program.@Nullable Read coversFor;
+    private Stamp @Nullable [] unstable;
 
     private Premise(Row row, Derivation derivation, @Nullable Pass pass, List<End> ends, long since) {
         this.row = row;
@@ -36,6 +48,9 @@ final class Premise {
             isAnyFresh |= ends.get(i).addedAt > since;
         }
         hasFreshEnd = isAnyFresh;
+        isRevised = isAnyFresh && End.isAnyRevised(ends, since);
+        killer = End.deciding(ends, Long.MAX_VALUE);
+        oldKiller = isAnyFresh ? End.deciding(ends, since) : killer;
     }
 
     static Premise carrying(Row row, Derivation derivation, long since) {
@@ -78,6 +93,10 @@ final class Premise {
         }
     }
 
+    Time died() {
+        return killer == null ? Time.NEVER : killer.time;
+    }
+
     Fact fact() {
         return derivation.fact;
     }
@@ -93,8 +112,13 @@ final class Premise {
     }
 
     Stamp[] addNeeds(Stamp[] needs, Marks marks) {
-        Stamp[] all = marks.union(needs, derivation.needs);
-        return pass == null ? all : marks.union(all, pass.needs);
+        Stamp[] own = unstable;
+        if (own == null) {
+            own = marks.union(Marks.NO_NEEDS, derivation.needs);
+            own = pass == null ? own : marks.union(own, pass.needs);
+            unstable = own;
+        }
+        return Marks.joined(needs, own);
     }
 
     long hash() {

@@ -60,7 +60,7 @@ final class Prospects {
     boolean take(Premise premise, int read, int count) {
         // Whatever has a fresh end beside it may have to stand in for that.
         boolean isDue = isStirred[count] || premise.isFresh || endsFreshly[read];
-        End own = premise.ends.isEmpty() ? null : End.deciding(premise.ends, run.since());
+        End own = premise.oldKiller;
         End killer = killers[count];
         killer = own != null && (killer == null || own.time.isBefore(killer.time)) ? own : killer;
         stillborn = null;

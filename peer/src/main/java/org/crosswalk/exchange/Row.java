@@ -113,10 +113,11 @@ public final class Row {
     /** The transaction in which a derivation ends for this peer's reader, or the last stamp. */
     public Stamp visibleEnd(Derivation derivation) {
         List<End> seen = List.of();
-        for (int i = 0; i < ends.size(); i++) {
-            End end = ends.get(i);
+        List<End> all = endsOf(derivation);
+        for (int i = 0; i < all.size(); i++) {
+            End end = all.get(i);
             boolean isSeen = end.state == End.VISIBLE || (end.state == End.EARLY && !awaitsReturn(derivation, end));
-            if (isSeen && derivation.restsOn(end.token)) {
+            if (isSeen) {
                 seen = plus(seen, end);
             }
         }
@@ -133,13 +134,7 @@ public final class Row {
     }
 
     List<End> endsOf(Derivation derivation) {
-        List<End> found = List.of();
-        for (int i = 0; i < ends.size(); i++) {
-            if (derivation.restsOn(ends.get(i).token)) {
-                found = plus(found, ends.get(i));
-            }
-        }
-        return found;
+        return ends.isEmpty() ? List.of() : derivation.endsAmong(ends);
     }
 
     List<End> endsOf(long token) {

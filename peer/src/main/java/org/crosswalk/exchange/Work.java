@@ -154,12 +154,15 @@ final class Work {
 
     /** No reader will see an end without the one that has revised it. */
     private void dropRevised(Row row) {
-        for (int i = 0; i < row.ends.size(); i++) {
-            End fresh = row.ends.get(i);
+        List<End> all = row.ends;
+        for (int i = 0; i < all.size(); i++) {
+            End fresh = all.get(i);
             if (fresh.addedAt > startedAt && fresh.version != 0) {
-                row.ends.removeIf(old ->
-                        fresh.revises(old) && old.state == fresh.state && marks.areAmong(fresh.needs, old.needs));
-                i = row.ends.indexOf(fresh);
+                row.ends = row.ends.stream()
+                        .filter(old -> !fresh.revises(old)
+                                || old.state != fresh.state
+                                || !marks.areAmong(fresh.needs, old.needs))
+                        .toList();
             }
         }
     }

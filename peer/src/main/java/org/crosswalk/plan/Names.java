@@ -1,7 +1,10 @@
 package org.crosswalk.plan;
 
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.crosswalk.store.Decoder;
@@ -28,7 +31,12 @@ public final class Names {
 
     private static final long TAGGED = 4;
 
+    private static final int MOST_RECENT = 1_000;
+
     private final Mac mac;
+
+    /** The cells and heads of a firing, and the rows of a sheet, mostly ask for the same few names. */
+    private final Map<ByteBuffer, byte[]> recent = new HashMap<>();
 
     public Names(byte[] networkKey) {
         try {
@@ -78,8 +86,12 @@ public final class Names {
     }
 
     private Decoder hash(long role, List<Value> arguments) {
-        return new Decoder(
-                mac.doFinal(new Encoder().fixed64(role).tuple(arguments).toBytes()));
+        if (recent.size() > MOST_RECENT) {
+            recent.clear();
+        }
+        return new Decoder(recent.computeIfAbsent(
+                ByteBuffer.wrap(new Encoder().fixed64(role).tuple(arguments).toBytes()),
+                bytes -> mac.doFinal(bytes.array())));
     }
 
     /** The high half names the real value at the root of a chain of inventions, and so stays the same round a cycle. */
