@@ -461,9 +461,9 @@ public final class Completion {
         }
     }
 
-    /** A recovery may have done some of a transaction's work, and may yet take back what that could not find. */
+    /** A recovery may have done some of an earlier transaction's work, and may yet take back what that could not find. */
     private boolean mayFinish(Stamp carrier) {
-        if (withheld == null && swept.clock() != 0) {
+        if (withheld == null && swept.clock() != 0 && (carrier.isRepair() || carrier.clock() < resent.clock())) {
             order(carrier, carrier.isRepair() ? resent : swept);
         }
         return withheld == null;
@@ -471,9 +471,6 @@ public final class Completion {
 
     private void publish(Stamp carrier, Exchange.Result result) {
         changed();
-        if (carrier.origin() == self && !carrier.isRepair()) {
-            mayFinish(carrier);
-        }
         if (!result.reliances().isEmpty()) {
             new Reliances(board, self, exchange.sightings()).publish(carrier, result.reliances());
         }
