@@ -410,6 +410,11 @@ public final class Completion {
         link.receive(message, connection, nowMs);
         connection.gossip.follow(carrier.origin());
         if (errand != null) {
+            // The sender may have lost its record of what this peer still owes it, so its repair waits for all that.
+            for (Wave owed : parts.marks().isStable(carrier) ? List.<Wave>of() : debts.relayed()) {
+                connection.gossip.follow(owed.carrier().origin());
+                debts.tie(message.wave().next(), owed);
+            }
             connection.errands.add(() -> errand.getAsBoolean() && taken(link, connection, message, true));
             return;
         }

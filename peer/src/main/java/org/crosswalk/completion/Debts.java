@@ -32,6 +32,19 @@ final class Debts {
         return debts.containsKey(wave);
     }
 
+    /** The waves that neighbours have caused and that have not ended, but for those that {@link #tie} may prolong. */
+    List<Wave> relayed() {
+        return debts.keySet().stream()
+                .filter(wave -> wave.depth() > (wave.carrier().isRepair() ? 2 : 1))
+                .toList();
+    }
+
+    /** Makes a wave last at least as long as another. */
+    void tie(Wave wave, Wave other) {
+        add(wave);
+        whenPaid(other, () -> pay(wave));
+    }
+
     void whenPaid(Wave wave, Runnable action) {
         Debt debt = debts.get(wave);
         if (debt == null) {

@@ -128,7 +128,8 @@ final class Relevance {
             return true;
         }
         if (effect.column() == Part.END) {
-            return excuses.get().hasAny(target.id(), effect);
+            return excuses.get().hasAny(target.id(), effect)
+                    || CellFlows.cellsOf(table).noneMatch(each -> flows.get().reaches(each, target));
         }
         return (onlyBringsParents
                         || !flows.get().decides(cell, target)

@@ -3,6 +3,7 @@ package org.crosswalk.plan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -90,6 +91,10 @@ public final class CellFlows {
                     return closure(all.stream().flatMap(this::tests).toList(), this::premises);
                 })
                 .contains(from);
+    }
+
+    public boolean reaches(Cell from, Relation to) {
+        return decides(from, to) || cellsOf(to).anyMatch(cell -> carries(from, cell));
     }
 
     /** Whether it bears on a table other than by bringing a parent along, as an exam does its student, and by what that then meets. */
@@ -184,8 +189,7 @@ public final class CellFlows {
     }
 
     private static Set<Cell> closure(List<Cell> start, Function<Cell, Stream<Cell>> before) {
-        return Sets.newHashSet(com.google.common.graph.Traverser.<Cell>forGraph(
-                        cell -> before.apply(cell).toList())
-                .breadthFirst(start));
+        return Sets.newHashSet(
+                Traverser.<Cell>forGraph(cell -> before.apply(cell).toList()).breadthFirst(start));
     }
 }
