@@ -265,6 +265,7 @@ final class Picker {
         index.findHolders(row.id, Tokens.mix(end.token, 0), id -> {
             Row holder = rows.get(id);
             rows.thaw(holder, end.time.stamp());
+            boolean hasOffered = false;
             for (Derivation held : List.copyOf(holder.derivations)) {
                 if (held.is(Derivation.PICKED)
                         && row.id.equals(held.parent)
@@ -276,9 +277,10 @@ final class Picker {
                         continue;
                     }
                     offer(row, copyOf(held, work), ends, true, work);
+                    hasOffered = true;
                 }
             }
-            return !isReplaced(row, ended, end.time, work);
+            return !hasOffered || !isReplaced(row, ended, end.time, work);
         });
     }
 
