@@ -17,13 +17,8 @@ final class Cuts {
 
     /** Adds a transaction's markers for one row, and applies them to all that has come for it. */
     void add(Row row, List<Marker> markers, Work work) {
-        if (markers.stream().anyMatch(Marker::isUndo)) {
-            rows.thaw(row);
-        }
-        rows.thaw(row, work.carrier);
+        thaw(row, markers, work);
         for (Marker marker : markers) {
-            // What has ended may linger behind a hold, and then be overridden.
-            rows.thaw(row, new Stamp(marker.target().clock() + 1, 0));
             row.markers = row.markers.contains(marker) ? row.markers : Row.plus(row.markers, marker);
         }
         work.arrived(row);
@@ -35,7 +30,7 @@ final class Cuts {
         if (row.isGathered) {
             index.findHolders(row.id, 0, id -> {
                 Row holder = rows.get(id);
-                rows.thaw(holder, markers.stream().anyMatch(Marker::isUndo) ? Stamp.FIRST : work.carrier);
+                thaw(holder, markers, work);
                 for (Derivation next : List.copyOf(holder.derivations)) {
                     if (row.id.equals(next.parent) && concerns(markers, next)) {
                         apply(row, holder, next, work);
@@ -97,6 +92,14 @@ final class Cuts {
             }
             token = Tokens.of(Tokens.mix(derivation.token, lifted), derivation.fact.column());
             revive(keeper, derivation, token, lifted, work);
+        }
+    }
+
+    /** What has ended may be overridden all the same: it may linger behind a hold, or an undo may have made it anew. */
+    private void thaw(Row row, List<Marker> markers, Work work) {
+        rows.thaw(row, work.carrier);
+        for (Marker marker : markers) {
+            rows.thaw(row, marker.isUndo() ? Stamp.FIRST : new Stamp(marker.target().clock() + 1, 0));
         }
     }
 

@@ -37,7 +37,7 @@ class FlatCostsTest {
     private record Cost(long reads, long diskBytes, long linkBytes) {}
 
     @ParameterizedTest
-    @ValueSource(booleans = {false})
+    @ValueSource(booleans = {true, false})
     void oneRowIsUpdatedAgainAndAgain(boolean isReceiverOffline) {
         assertFlat(size -> {
             Run run = new Run();
