@@ -46,6 +46,7 @@ These describe the core of commit 8910e27, in its own words and with classes tha
 | [renewals](renewals.md) | ends that outran their replacements |
 | [crowds](crowds.md) | many origins in one row |
 | [admission](admission.md) | deciding what to hold |
+| [fills-and-orphans](fills-and-orphans.md) | placeholders that users fill, and edits of renamed rows |
 | [recovery](recovery.md) | lost and old disks |
 | [upgrade](upgrade.md) | opening the first core's data |
 | [changes-of-definition](changes-of-definition.md) | changing a running network |

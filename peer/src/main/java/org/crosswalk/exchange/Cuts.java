@@ -99,7 +99,9 @@ final class Cuts {
     private void thaw(Row row, List<Marker> markers, Work work) {
         rows.thaw(row, work.carrier);
         for (Marker marker : markers) {
-            rows.thaw(row, marker.isUndo() ? Stamp.FIRST : new Stamp(marker.target().clock() + 1, 0));
+            rows.thaw(
+                    row,
+                    marker.isUndo() ? Stamp.FIRST : new Stamp(marker.target().clock() + 1, 0));
         }
     }
 

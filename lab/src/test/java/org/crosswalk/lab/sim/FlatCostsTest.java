@@ -29,8 +29,8 @@ class FlatCostsTest {
     private static final int FEW = 100;
     private static final int MANY = 4 * FEW;
 
-    /** A cost that grows with the size would be four times as high. */
-    private static final double MOST_GROWTH = 1.5;
+    /** Halfway between a flat cost and one that grows with the size, which would be four times as high. */
+    private static final double MOST_GROWTH = 2;
 
     private static final Value LAW = new Value.Text("LAW");
 
