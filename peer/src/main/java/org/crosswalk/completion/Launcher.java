@@ -1,15 +1,21 @@
 package org.crosswalk.completion;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends own transactions on their way, and seals them in order. Only so much is unsealed at a time, and the rest waits on
@@ -28,6 +34,11 @@ final class Launcher {
         final Map<Integer, Long> last = new LinkedHashMap<>(4);
 
         int rows;
+
+        /** The first row that it sends, which stands for what it edits. */
+        @Nullable
+        RowId subject;
+
         long launchedAtMs;
 
         /** A repair that has yet to get all its messages. */
@@ -38,6 +49,9 @@ final class Launcher {
     private static final long CONGESTED_MS = 2_000;
 
     private static final int CONGESTED_SHRINKAGE = 5;
+    /** A row keeps all its unsealed versions at hand, so each of them makes the next dearer at every peer. */
+    private static final int MOST_OF_ONE_ROW = 64;
+
     private static final String COMMITTED = "committed";
     private static final String LAUNCHED = "launched";
     private static final String QUEUED = "queued";
@@ -50,6 +64,8 @@ final class Launcher {
     private final FanOuts fanOuts;
     private final NavigableMap<Long, Flight> flights = new TreeMap<>();
     private int rows;
+    private final Multiset<RowId> subjects = HashMultiset.create();
+    private @Nullable RowId lastSubject;
 
     Launcher(Batch batch, int self, Debts debts, int window, Post post, FanOuts fanOuts) {
         this.fanOuts = fanOuts;
@@ -126,7 +142,9 @@ final class Launcher {
         while (!flights.isEmpty()
                 && !flights.firstEntry().getValue().isHeld
                 && !debts.isOpen(new Wave(new Stamp(flights.firstKey(), self), 1))) {
-            rows -= flights.pollFirstEntry().getValue().rows;
+            Flight sealed = flights.pollFirstEntry().getValue();
+            rows -= sealed.rows;
+            subjects.remove(sealed.subject);
         }
         long clock = flights.isEmpty() ? batch.counter(queued() > 0 ? LAUNCHED : COMMITTED) : flights.firstKey() - 1;
         return new Stamp(Math.min(clock, fanOuts.firstOwn() - 1), self);
@@ -156,11 +174,18 @@ final class Launcher {
 
     private boolean hasRoom(long nowMs) {
         boolean isCongested = !flights.isEmpty() && nowMs - flights.firstEntry().getValue().launchedAtMs > CONGESTED_MS;
-        return (long) rows * (isCongested ? CONGESTED_SHRINKAGE : 1) < window;
+        return (long) rows * (isCongested ? CONGESTED_SHRINKAGE : 1) < window
+                && subjects.count(lastSubject) < MOST_OF_ONE_ROW;
     }
 
     private void launch(long clock, List<Letter> letters, long nowMs) {
         add(new Stamp(clock, self), letters, nowMs);
+        RowId subject = letters.isEmpty() ? null : letters.getFirst().message().firstRow();
+        if (subject != null) {
+            requireNonNull(flights.get(clock)).subject = subject;
+            subjects.add(subject);
+        }
+        lastSubject = subject;
         batch.setCounter(LAUNCHED, clock);
     }
 }

@@ -7,10 +7,12 @@ import java.util.function.Consumer;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Marks;
 import org.crosswalk.exchange.Reader;
+import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Writer;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one peer sends another for a transaction, its carrier.
@@ -48,6 +50,12 @@ record Message(Stamp carrier, long number, int depth, int inventory, List<Stamp>
 
     int rows() {
         return isErrand ? 1 : new Decoder(body).integer();
+    }
+
+    @Nullable
+    RowId firstRow() {
+        Decoder in = new Decoder(body);
+        return isErrand || in.integer() == 0 ? null : RowId.read(in);
     }
 
     Wave wave() {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.exchange.Derivation;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.value.Value;
@@ -44,6 +45,10 @@ public record Conflicts(
         Map<Integer, Value> values = new HashMap<>();
         for (Derivation next : row.derivations()) {
             Value value = next.fact().value();
+            // A patch's marker may be archived, and so may its row's existence.
+            if (next.isLogged() && next.fact().is(Fact.PATCH)) {
+                return false;
+            }
             if (next.parent() == null
                     && !values.computeIfAbsent(next.fact().column(), _ -> value).equals(value)) {
                 return false;

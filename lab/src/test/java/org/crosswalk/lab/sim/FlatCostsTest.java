@@ -16,6 +16,7 @@ import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,19 @@ class FlatCostsTest {
             assertThat(run.rows("archive", "exam")).singleElement().matches(row -> row.contains(number(10)));
             return cost;
         });
+    }
+
+    /** The versions that one step takes in are those that the row has to keep at hand together, which costs no read. */
+    @Test
+    void aBacklogOfUpdatesOfOneRowComesInSmallSteps() {
+        Run run = new Run();
+        run.enter(1, _ -> LAW);
+        run.cluster.host("south").setOffline(true);
+        run.times(MANY, n -> run.regrade(0, LAW, n % 10));
+        run.cluster.host("south").setOffline(false);
+        run.cluster.runUntilQuiet();
+
+        assertThat(run.mostInOneStep).isBetween(1, FEW);
     }
 
     @ParameterizedTest
@@ -183,6 +197,7 @@ class FlatCostsTest {
         private final Network network = network();
         private final Cluster cluster;
         private long sent;
+        private int mostInOneStep;
 
         Run() {
             this(Timing.USUAL);
@@ -197,6 +212,11 @@ class FlatCostsTest {
         @Override
         public void sent(String from, String to, byte[] frame) {
             sent += frame.length;
+        }
+
+        @Override
+        public void stepped(String peer, Step step, Tables tables) {
+            mostInOneStep = Math.max(mostInOneStep, step.transactions().size());
         }
 
         Cost measure(Runnable work) {
