@@ -37,17 +37,18 @@ class FlatCostsTest {
 
     private record Cost(long reads, long diskBytes, long linkBytes) {}
 
+    /** The office gets none of the updates, so without it every link on their way is up. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void oneRowIsUpdatedAgainAndAgain(boolean isReceiverOffline) {
+    @ValueSource(strings = {"south", "archive", "office"})
+    void oneRowIsUpdatedAgainAndAgain(String absent) {
         assertFlat(size -> {
             Run run = new Run();
             run.enter(1, _ -> LAW);
-            run.cluster.host("south").setOffline(isReceiverOffline);
+            run.cluster.host(absent).setOffline(true);
             Cost cost = run.measure(() -> {
                 run.times(size, n -> run.regrade(0, LAW, n % 10));
                 run.regrade(0, LAW, 10);
-                run.cluster.host("south").setOffline(false);
+                run.cluster.host(absent).setOffline(false);
             });
             assertThat(run.rows("archive", "exam")).singleElement().matches(row -> row.contains(number(10)));
             return cost;
