@@ -101,7 +101,13 @@ public final class Opening {
     private boolean awaitsOwnCut(Row row, Derivation derivation) {
         for (int i = 0; derivation.is(Derivation.RETURNED) && i < row.places.size(); i++) {
             Row place = rows.get(row.places.get(i));
-            if (!mayShow(place.cutters(derivation.fact, false).toArray(Stamp[]::new), true, row.id)) {
+            rows.thawCuts(place, derivation.fact.source());
+            rows.thaw(place, derivation.bornIn());
+            // The delete may count as complete while its end is still stuck on the way. That opens this row when it
+            // comes.
+            boolean lacksEnd = row.endsOf(derivation).isEmpty()
+                    && place.endsOf(derivation.root()).stream().anyMatch(end -> end.version == 0);
+            if (lacksEnd || !mayShow(place.cutters(derivation.fact, false).toArray(Stamp[]::new), true, row.id)) {
                 return true;
             }
         }
