@@ -11,7 +11,7 @@ import java.nio.file.Path;
  * when cores are scarce, and only then. The measure is how long the thread has queued for a core, against how long it ran.
  */
 final class Tick {
-    static final long LONGEST_NS = MILLISECONDS.toNanos(50);
+    static final long LONGEST_NS = MILLISECONDS.toNanos(100);
 
     /** The nanoseconds that the reading thread has run and queued. Only Linux has it; elsewhere there is no tick. */
     static final Path SCHEDULER = Path.of("/proc/thread-self/schedstat");
@@ -23,7 +23,7 @@ final class Tick {
     private static final double LEAST_RUN_NS = 20e6;
 
     private static final double QUEUED_WHEN_FREE = 0.1;
-    private static final double QUEUED_WHEN_CROWDED = 0.4;
+    private static final double QUEUED_WHEN_CROWDED = 0.7;
 
     private final Path scheduler;
     private boolean hasRead;

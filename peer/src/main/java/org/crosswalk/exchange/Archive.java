@@ -77,15 +77,19 @@ final class Archive {
             return;
         }
         Row segment = new Row(row.id);
+        long[] ended = sorted(byToken.keySet());
+        long[] open = sorted(unsettled);
         Set<Long> used = new HashSet<>();
         for (Derivation derivation : row.derivations) {
             long[] witness = derivation.witness();
-            if (derivation.isVisible()
-                    && Arrays.stream(witness).anyMatch(byToken::containsKey)
-                    && Arrays.stream(witness).noneMatch(unsettled::contains)) {
+            if (derivation.isVisible() && hasAny(witness, ended) && !hasAny(witness, open)) {
                 segment.derivations.add(derivation);
-            } else {
-                Arrays.stream(witness).forEach(used::add);
+                continue;
+            }
+            for (long token : witness) {
+                if (Arrays.binarySearch(ended, token) >= 0) {
+                    used.add(token);
+                }
             }
         }
         row.derivations.removeAll(new HashSet<>(segment.derivations));
@@ -128,6 +132,19 @@ final class Archive {
             new Writer(out, marks).row(segment);
             batch.put(key(row), out);
         }
+    }
+
+    private static long[] sorted(Set<Long> tokens) {
+        return tokens.stream().mapToLong(Long::longValue).sorted().toArray();
+    }
+
+    private static boolean hasAny(long[] witness, long[] sorted) {
+        for (int i = 0; sorted.length > 0 && i < witness.length; i++) {
+            if (Arrays.binarySearch(sorted, witness[i]) >= 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean hasDerivation(Row row, Fact fact) {

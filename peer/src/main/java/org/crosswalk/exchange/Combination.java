@@ -115,10 +115,8 @@ final class Combination {
 
     /** Adds a token to the witness that is being put together. */
     void add(long token) {
-        if (!Tokens.contains(tokens, size, token)) {
-            tokens = size < tokens.length ? tokens : Arrays.copyOf(tokens, 2 * size);
-            tokens[size++] = token;
-        }
+        tokens = size < tokens.length ? tokens : Arrays.copyOf(tokens, 2 * size);
+        tokens[size++] = token;
     }
 
     /** Adds all that a premise rests on, but for the tokens that are known. */
@@ -135,14 +133,14 @@ final class Combination {
 
     /** The witness, after which another can be put together. */
     long[] take() {
-        long[] witness = Arrays.copyOf(tokens, size);
+        long[] witness = Tokens.distinct(tokens, size);
         size = 0;
         return witness;
     }
 
     private void add(long[] more, long[] known) {
         for (long token : more) {
-            if (!Tokens.contains(known, known.length, token)) {
+            if (Tokens.indexOf(known, token) < 0) {
                 add(token);
             }
         }

@@ -95,8 +95,8 @@ public final class Derivation {
         this.fact = fact;
         this.token = token;
         this.born = born;
-        this.shared = shared;
-        this.own = own;
+        this.shared = Tokens.order(shared);
+        this.own = Tokens.order(own);
         this.needs = needs;
         value = fact.value();
     }
@@ -195,9 +195,7 @@ public final class Derivation {
     }
 
     boolean restsOn(long other) {
-        return token == other
-                || Tokens.contains(own, own.length, other)
-                || Tokens.contains(shared, shared.length, other);
+        return token == other || Tokens.indexOf(own, other) >= 0 || Tokens.indexOf(shared, other) >= 0;
     }
 
     /** Those of these ends that it rests on. The result cannot be changed. */

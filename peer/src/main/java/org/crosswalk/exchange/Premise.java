@@ -66,7 +66,7 @@ final class Premise {
     static void collect(Row keeper, Row row, int column, boolean tests, long since, Rows rows, List<Premise> found) {
         int first = found.size();
         RowId parent = keeper.id.equals(row.id) ? null : row.id;
-        for (int i = 0; i < keeper.derivations.size(); i++) {
+        for (int i = 0, count = keeper.derivations.size(); i < count; i++) {
             Derivation next = keeper.derivations.get(i);
             if (next.fact.column() != column || !next.is(Derivation.PICKED) || !Objects.equals(next.parent, parent)) {
                 continue;

@@ -47,7 +47,8 @@ public final class Row {
     }
 
     static <T> List<T> plus(List<T> items, T item) {
-        List<T> all = items instanceof ArrayList ? items : new ArrayList<>(items);
+        List<T> all =
+                items instanceof ArrayList ? items : items.isEmpty() ? new ArrayList<>(4) : new ArrayList<>(items);
         all.add(item);
         return all;
     }

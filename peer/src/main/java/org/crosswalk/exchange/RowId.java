@@ -70,7 +70,7 @@ public record RowId(Kind kind, int owner, List<Value> key) {
     @Override
     public int hashCode() {
         int hash = owner;
-        for (int i = 0; i < key.size(); i++) {
+        for (int i = 0, length = key.size(); i < length; i++) {
             // A plain sum of multiples of 31 would make keys of small numbers collide.
             hash = hash * 0x9e3779b1 + key.get(i).hashCode();
         }
@@ -79,7 +79,16 @@ public record RowId(Kind kind, int owner, List<Value> key) {
 
     @Override
     public boolean equals(Object other) {
-        return this == other
-                || (other instanceof RowId id && kind == id.kind && owner == id.owner && key.equals(id.key));
+        return this == other || (other instanceof RowId id && owner == id.owner && kind == id.kind && hasKey(id.key));
+    }
+
+    /** Unlike {@link List#equals}, it makes no iterator. */
+    private boolean hasKey(List<Value> other) {
+        int length = key.size();
+        boolean isSame = length == other.size();
+        for (int i = 0; isSame && i < length; i++) {
+            isSame = key.get(i).equals(other.get(i));
+        }
+        return isSame;
     }
 }

@@ -130,7 +130,13 @@ final class Timeline {
     }
 
     private static List<Life> at(List<Life> lives, Time time) {
-        return lives.stream().filter(life -> life.isAt(time)).toList();
+        List<Life> there = new ArrayList<>(lives.size());
+        for (Life life : lives) {
+            if (life.isAt(time)) {
+                there.add(life);
+            }
+        }
+        return there;
     }
 
     private Object obstacle(List<Life> before) {

@@ -19,16 +19,16 @@ final class TokenCodec {
     void write(Encoder out, long[] tokens, long[] before) {
         out.number(tokens.length);
         expect(tokens.length);
-        for (int i = 0; i < tokens.length; i++) {
-            write(out, tokens[i], i < before.length ? before[i] : 0);
+        for (int i = 0, beside = 0; i < tokens.length; beside = next(tokens, i++, before, beside)) {
+            write(out, tokens[i], beside < before.length ? before[beside] : 0);
         }
     }
 
     long[] read(Decoder in, long[] before) {
         long[] tokens = new long[in.count()];
         expect(tokens.length);
-        for (int i = 0; i < tokens.length; i++) {
-            tokens[i] = read(in, i < before.length ? before[i] : 0);
+        for (int i = 0, beside = 0; i < tokens.length; beside = next(tokens, i++, before, beside)) {
+            tokens[i] = read(in, beside < before.length ? before[beside] : 0);
         }
         return tokens;
     }
@@ -50,6 +50,18 @@ final class TokenCodec {
             return Tokens.writeOf(before) | (first - SAME_WRITE);
         }
         return first == 0 ? learn(in.fixed64()) : requireNonNull(known)[first - 1] | (in.number() & Tokens.COLUMN_MASK);
+    }
+
+    /** Which of the tokens before to compare the next one with. Long witnesses are sorted, so they fall back into step. */
+    private static int next(long[] tokens, int done, long[] before, int beside) {
+        if (done == 0 || tokens.length <= Tokens.LONGEST_UNSORTED) {
+            return beside + 1;
+        }
+        int next = beside;
+        while (next < before.length && Tokens.writeOf(before[next]) < Tokens.writeOf(tokens[done])) {
+            next++;
+        }
+        return next < before.length && Tokens.writeOf(before[next]) == Tokens.writeOf(tokens[done]) ? next + 1 : next;
     }
 
     private void expect(int tokens) {

@@ -35,7 +35,17 @@ public final class Verdicts {
     /** In place of a column: what erasures do to the row's own facts. */
     private static final int ERASURES = -2;
 
-    private record Cell(RowId row, int column) {}
+    private record Cell(RowId row, int column) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Cell cell && column == cell.column && row.equals(cell.row);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * row.hashCode() + column;
+        }
+    }
 
     /** A token is to stop at another time than was said, or is to be made. It has been wrong from {@code time} on. */
     private record Revision(Time time, long token, @Nullable Pass made, Time stop, Time stated) {}

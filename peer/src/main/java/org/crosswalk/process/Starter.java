@@ -40,6 +40,9 @@ public final class Starter {
             "-XX:Tier3MinInvocationThreshold=15",
             "-XX:Tier3CompileThreshold=400");
 
+    /** With more, the optimising compiler takes cores that the other peers need, for longer than a peak lasts. */
+    private static final int MOST_PEERS_A_CORE_TO_OPTIMISE = 4;
+
     /** How it went for one peer. */
     public sealed interface Result {
         record Started() implements Result {}
@@ -84,7 +87,7 @@ public final class Starter {
         peers.forEach(peer -> neighbours.put(peer, network.neighbours(peer).size()));
         List<String> optimising = peers.stream()
                 .sorted(Comparator.comparingInt(peer -> -neighbours.getOrDefault(peer, 0)))
-                .limit(CORES)
+                .limit(peers.size() > MOST_PEERS_A_CORE_TO_OPTIMISE * CORES ? 0 : CORES)
                 .toList();
         try (FileChannel lock = FileChannel.open(folder.resolve(".up-lock"), CREATE, WRITE)) {
             lock.lock();

@@ -84,10 +84,14 @@ public final class Batch {
         if (trunk != null) {
             return trunk.counter(name) + counters.getOrDefault(name, 0L);
         }
-        return counters.computeIfAbsent(name, _ -> {
-            byte[] value = store.get(Space.COUNTER.key().text(name).toBytes());
-            return value == null ? 0 : new Decoder(value).number();
-        });
+        Long known = counters.get(name);
+        if (known != null) {
+            return known;
+        }
+        byte[] stored = store.get(Space.COUNTER.key().text(name).toBytes());
+        long value = stored == null ? 0 : new Decoder(stored).number();
+        counters.put(name, value);
+        return value;
     }
 
     /** Whether a look for what this counts can be spared. A branch has to look, so that it learns of any that come. */

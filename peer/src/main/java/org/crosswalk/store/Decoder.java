@@ -47,7 +47,9 @@ public final class Decoder {
     }
 
     public int fixed32() {
-        return octet() << 24 | octet() << 16 | octet() << 8 | octet();
+        int at = position;
+        position = at + Integer.BYTES;
+        return bytes[at] << 24 | (bytes[at + 1] & 0xff) << 16 | (bytes[at + 2] & 0xff) << 8 | (bytes[at + 3] & 0xff);
     }
 
     public long fixed64() {
@@ -135,7 +137,9 @@ public final class Decoder {
 
     public List<Value> values() {
         Value[] values = new Value[count()];
-        Arrays.setAll(values, _ -> value());
+        for (int i = 0; i < values.length; i++) {
+            values[i] = value();
+        }
         return List.of(values);
     }
 

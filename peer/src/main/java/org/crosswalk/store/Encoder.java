@@ -43,19 +43,18 @@ public final class Encoder {
     }
 
     public Encoder fixed32(int number) {
-        reserve(4);
-        for (int shift = 24; shift >= 0; shift -= 8) {
-            bytes[size++] = (byte) (number >>> shift);
-        }
+        reserve(Integer.BYTES);
+        int at = size;
+        bytes[at] = (byte) (number >>> 24);
+        bytes[at + 1] = (byte) (number >>> 16);
+        bytes[at + 2] = (byte) (number >>> 8);
+        bytes[at + 3] = (byte) number;
+        size = at + Integer.BYTES;
         return this;
     }
 
     public Encoder fixed64(long number) {
-        reserve(Long.BYTES);
-        for (int shift = 56; shift >= 0; shift -= 8) {
-            bytes[size++] = (byte) (number >>> shift);
-        }
-        return this;
+        return fixed32((int) (number >>> 32)).fixed32((int) number);
     }
 
     /** Short for small numbers that are not negative. */
@@ -111,8 +110,8 @@ public final class Encoder {
 
     /** Without a count, so that the first values of a key encode to a prefix of it. */
     public Encoder tuple(List<Value> values) {
-        for (Value value : values) {
-            value(value);
+        for (int i = 0, count = values.size(); i < count; i++) {
+            value(values.get(i));
         }
         return this;
     }
@@ -145,7 +144,12 @@ public final class Encoder {
 
     private void reserve(int more) {
         if (size + more > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+            grow(more);
         }
+    }
+
+    /** Apart, so that the first compiler inlines the rest. */
+    private void grow(int more) {
+        bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
     }
 }

@@ -14,9 +14,30 @@ public sealed interface Value {
         return !(this instanceof Null || this instanceof Placeholder);
     }
 
-    record Null() implements Value {}
+    // Values are compared all the time, and the generated methods are slow until the optimising compiler has had them.
+    record Null() implements Value {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Null;
+        }
 
-    record Int(long value) implements Value {}
+        @Override
+        public int hashCode() {
+            return 0;
+        }
+    }
+
+    record Int(long value) implements Value {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Int number && value == number.value;
+        }
+
+        @Override
+        public int hashCode() {
+            return Long.hashCode(value);
+        }
+    }
 
     /** Finite, and never negative zero. */
     record Real(double value) implements Value {}
@@ -25,8 +46,6 @@ public sealed interface Value {
     record Decimal(BigDecimal value) implements Value {}
 
     record Text(String value) implements Value {
-        // Keys are compared all the time, and the generated methods are slow until the optimising compiler has had
-        // them.
         @Override
         public boolean equals(Object other) {
             return other instanceof Text text && value.equals(text.value);
@@ -38,13 +57,43 @@ public sealed interface Value {
         }
     }
 
-    record Bool(boolean value) implements Value {}
+    record Bool(boolean value) implements Value {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Bool flag && value == flag.value;
+        }
 
-    record Date(LocalDate value) implements Value {}
+        @Override
+        public int hashCode() {
+            return Boolean.hashCode(value);
+        }
+    }
+
+    record Date(LocalDate value) implements Value {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Date date && value.equals(date.value);
+        }
+
+        @Override
+        public int hashCode() {
+            return value.hashCode();
+        }
+    }
 
     /** In UTC, to the microsecond. */
     record Timestamp(LocalDateTime value) implements Value {}
 
     /** An unknown value with an identity, which clients see as 32 hexadecimal digits. It fits every type. */
-    record Placeholder(long high, long low) implements Value {}
+    record Placeholder(long high, long low) implements Value {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Placeholder name && high == name.high && low == name.low;
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * Long.hashCode(high) + Long.hashCode(low);
+        }
+    }
 }

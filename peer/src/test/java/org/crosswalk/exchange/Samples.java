@@ -136,7 +136,12 @@ public final class Samples {
     }
 
     private long[] tokens() {
-        return random.longs(random.nextInt(5)).toArray();
+        // Long ones overlap, as those of the ways round a cycle do.
+        return random.nextInt(4) > 0
+                ? random.longs(random.nextInt(5)).toArray()
+                : random.longs(random.nextInt(60), 0, 80)
+                        .map(n -> Tokens.mix(0, n))
+                        .toArray();
     }
 
     private <T> List<T> rarely(Supplier<T> each) {
