@@ -41,6 +41,7 @@ final class Scene {
 
     /** Brings a row on, if it is not yet. */
     Actor actor(RowId row) {
+        tables.pace();
         Actor actor = actors.get(row);
         if (actor == null) {
             actor = new Actor(tables.get(row), new View(row, histories, isHeld, false));

@@ -99,6 +99,10 @@ public final class Tables {
         return batch.counter(PLACEHOLDERS);
     }
 
+    void pace() {
+        batch.pace();
+    }
+
     /** The rows in a slot of the primary key, of a UNIQUE rule or of a foreign key; some may not be visible. */
     List<RowId> find(Slot slot) {
         List<RowId> found = new ArrayList<>(1);

@@ -321,6 +321,7 @@ public final class Exchange {
 
     private void settle(Work work) {
         for (Change change = work.unsettled.poll(); change != null; change = work.unsettled.poll()) {
+            parts.batch().pace();
             following.settle(change, work);
             picker.settle(change, work);
         }
@@ -335,6 +336,7 @@ public final class Exchange {
             change.forLocal = 0;
         }
         for (Change change : round) {
+            parts.batch().pace();
             bindings.follow(change, run);
             if (change.row.id.kind() == RowId.Kind.ALIAS) {
                 following.accept(change.row, run);

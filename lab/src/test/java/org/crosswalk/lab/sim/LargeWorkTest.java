@@ -16,6 +16,8 @@ import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -159,6 +161,62 @@ class LargeWorkTest {
         assertThat(largeSteps("relay", "far")).containsExactly(ROWS, ROWS);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"origin", "relay"})
+    void aPowerCutDuringAFanOutLosesNothing(String peer) {
+        cluster.commit("origin", null, exams("origin", 0, ROWS));
+        settle();
+        cluster.commit("origin", null, List.of(insert("origin", "release", CHAIN.indexOf(peer), 2)));
+        assertThat(cluster.runUntil(() -> hasUnfinishedFanOut(peer), ANSWER_MS)).isTrue();
+        cluster.host(peer).disk().sync();
+        cluster.host(peer).cutPower();
+        assertThat(hasUnfinishedFanOut(peer)).isTrue();
+        cluster.host(peer).start();
+        cluster.runUntilQuiet();
+
+        assertThat(largeSteps("far")).containsExactly(1 + ROWS);
+        assertThat(hasUnfinishedFanOut(peer)).isFalse();
+    }
+
+    @Test
+    void aPowerCutDuringALargeCommitLeavesNothingOfIt() {
+        cluster.submit("origin", null, exams("origin", 0, ROWS), answers::add);
+        cluster.commit("origin", null, exams("origin", ROWS, 1));
+        assertThat(answers).isEmpty();
+        cluster.host("origin").cutPower();
+        cluster.host("origin").start();
+        cluster.runUntilQuiet();
+
+        assertThat(count("origin", "exam")).isOne();
+        assertThat(count("far", "exam")).isOne();
+    }
+
+    @Test
+    void aLargeTransactionIsCommittedThoughOneOfItsRowsKeepsChanging() {
+        cluster.commit("origin", null, exams("origin", 0, ROWS));
+        cluster.submit(
+                "origin",
+                null,
+                IntStream.range(0, ROWS).mapToObj(id -> delete("origin", id)).toList(),
+                answers::add);
+        int updates = 0;
+        for (; answers.isEmpty(); updates++) {
+            assertThat(updates).isLessThan(100);
+            cluster.commit(
+                    "origin",
+                    null,
+                    List.of(new Edit.Update(
+                            requireNonNull(network.peer("origin").tables().get("exam")),
+                            List.of(new Value.Int(0)),
+                            Map.of(1, new Value.Int(updates)))));
+        }
+        cluster.runUntilQuiet();
+
+        assertThat(updates).isGreaterThan(1);
+        assertThat(answers).singleElement().isInstanceOf(Outcome.Committed.class);
+        assertThat(count("far", "exam")).isZero();
+    }
+
     @Test
     void anEditOverridesWhatALargeTransactionIsAboutToRemove() {
         cluster.commit("origin", null, exams("origin", 0, ROWS));
@@ -209,6 +267,12 @@ class LargeWorkTest {
         cluster.runUntilQuiet();
         cluster.hosts().forEach(host -> readsSoFar.put(host.name(), host.disk().reads()));
         steps.clear();
+    }
+
+    private boolean hasUnfinishedFanOut(String peer) {
+        List<byte[]> found = new ArrayList<>();
+        new Batch(cluster.host(peer).disk()).forEach(Space.FAN_OUT.key(), (key, _) -> found.add(key));
+        return !found.isEmpty();
     }
 
     private List<Integer> largeSteps(String... peers) {
