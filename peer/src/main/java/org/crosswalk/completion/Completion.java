@@ -190,7 +190,7 @@ public final class Completion {
         if (mayClaimItself
                 && withheld == null
                 && carrier.origin() != self
-                && visibility.rowsInFlight(carrier) >= limits.largeRows()) {
+                && visibility.rowsAhead(carrier) >= limits.largeRows()) {
             board.add(Claim.whileAdmitting(carrier, self), null);
         }
         for (Launcher.Letter letter : letters(carrier, depth, result.outgoing())) {

@@ -167,10 +167,10 @@ public final class Visibility implements Opening.Shown {
         return found == null ? Set.of() : found.rows(batch);
     }
 
-    /** How many rows a transaction has here before its seal. */
-    int rowsInFlight(Stamp transaction) {
+    /** How many rows a transaction has here before its turn. */
+    int rowsAhead(Stamp transaction) {
         Pending found = find(transaction);
-        return found == null || transaction.isRepair() || board.isSealed(transaction)
+        return found == null || transaction.isRepair() || hasShown(transaction)
                 ? 0
                 : found.rows(batch).size();
     }
