@@ -1,71 +1,59 @@
 # Large work
 
-> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
+**Problem.** A bulk import or an edit with a huge fan-out must not stall other origins' edits, or local reads and writes. The second core did a fan-out, an own commit and an admission
+in one turn each. Five cases of `LargeWorkTest` failed, and `bin/crosswalk-lab stalls` showed it on real processes. These are the longest times in seconds at origin, relay
+and far end, beside 100,000 rows: medians of three runs on an idle 32-core machine.
 
-**Problem.** A bulk import or an edit with a huge fan-out must not stall other origins' edits, or local reads and writes. A transaction was one turn at
-its origin and one admission step at each receiver. `bin/crosswalk-lab stalls` sends 100,000 rows down a chain of peers, and keeps the longest time that small
-work takes meanwhile. These are its figures in seconds before the change, at origin, relay and far end. Today's are in [performance](../docs/performance.md), with the method.
+| large work | a local write, before | after | another origin's edit, before | after |
+|---|---|---|---|---|
+| one transaction | 9.8, 3.8, 3.0 | 0.8, 0.5, 0.6 | 10.0, 11.4, 11.4 | 1.6, 1.9, 1.8 |
+| a fan-out at the origin | 2.1, 1.7, 1.8 | 0.1, 0.4, 0.4 | 3.4, 3.4, 3.8 | 0.7, 0.8, 0.9 |
+| a fan-out at the relay | 0.1, 2.1, 1.7 | 0.1, 0.0, 0.4 | 2.5, 2.5, 2.6 | 0.6, 0.6, 0.7 |
+| a backlog of small transactions | 0.1, 0.3, 0.2 | 0.1, 0.4, 0.2 | 1.2, 1.7, 1.6 | 1.3, 2.0, 1.9 |
+| a request of about 60 MiB | 11.4, 5.0, 5.5 | 3.3, 1.9, 2.1 | 11.7, 12.5, 12.5 | 5.8, 6.5, 6.5 |
 
-| large work | a local write | a read | another origin's edit |
-|---|---|---|---|
-| one transaction | 14.3, 8.4, 9.3 | 0.7, 0.6, 0.4 | 14.5, 35.2, 47.9 |
-| a fan-out at the origin | 2.1, 8.0, 10.3 | 0.1, 0.4, 2.0 | 5.3, 13.5, 23.9 |
-| a fan-out at the relay | 0.0, 1.8, 6.2 | 0.0, 0.2, 1.3 | 4.1, 4.2, 10.0 |
-| a backlog | 0.3, 0.5, 0.2 | 0.1, 0.1, 0.1 | 1.8, 2.0, 2.1 |
-| the largest request | 9.4, 7.2, 8.6 | 1.1, 1.4, 1.4 | 10.5, 29.4, 38.2 |
+The large transaction itself is answered in 12.9 s in place of 9.5, and shows at the far end as soon as before. The whole run takes 11% more processor time.
+The backlog showed in 12.8 s in place of 11.6, which is not explained.
 
-The guess had been that the long turns were the problem. They were the smaller half: another origin's edit waited three times as long, since it
-queued behind 500 messages on every link. Reads and backlogs were fine already.
+Only the options in bold were built. The others were dropped by reasoning.
 
-## Short turns
-
-Only the last option was built. The others were dropped by reasoning.
+## Fan-outs
 
 | option | outcome |
 |---|---|
-| A lower size limit | The interface promises 100,000 edits, and no limit on a request bounds a fan-out. |
-| Slices across turns | A join, a cascade and a trial would each need a cursor. A local transaction that others have built on cannot be refused any more. |
-| Admit in slices, and hold back the step | Whatever is shown meanwhile may rest on the hidden half. |
-| **Try each task at once. If it proves too large, take it back and run it on a snapshot in another thread** | One mechanism serves commits, messages and admission, and none of them knows of it. |
+| Run it as a job, as the first core did | It reads the whole other table, so any new row there makes it begin again. |
+| Do it again later, with all of the row's items counted as fresh | A derivation that was sent before would look dead at birth, and its end would be lost. |
+| **Cut the searches off, and store which items were fresh** | The record is a debt of the wave, so nothing is sealed early. The place in the search is in memory only, since sending twice does no harm. |
 
-Size is counted in keys read and written, so the simulator repeats it, and with tiny limits it sends ordinary edits this way. The job's batch notes
-every key and range that it reads. If none has changed at the end, running it then would have given the same, and its writes are merged. Otherwise it runs again, and tasks that would change
-what it read wait. Making them wait from the start would save that second run, but needs a lock between the two threads on every read.
+A match that was born after the cut has met the fresh items already. It is skipped, or an end would tell a neighbour the key of a row that was never meant for it.
 
-## The stamp
-
-Small writes are answered while the job runs, so it must be stamped after them, at a time that it cannot know.
+## Commits and admissions
 
 | option | outcome |
 |---|---|
-| Stamp it first | The origin would show a later transaction before an earlier one. |
-| Stamp it a minute ahead | Every clock that hears of it jumps, and for a minute "later" means nothing among concurrent edits. |
-| Squeeze the small writes in below it | They would lose to edits that their authors had seen. |
-| **Run it under a random far clock, and replace those eight bytes at the end** | 0.1 s for 100,000 rows. No key or value may hold a hash or a text of an own clock, so a dispute now watches the clock itself. |
+| Admit in slices, and hold back the step | Every read of the engine and every small transaction would have to know the hidden half, and a power cut would need a record of it. An own transaction could not be refused any more. |
+| A cursor in each loop | Drafts, exchange, trial and rehearsal would all become state machines. |
+| A snapshot and a parallel thread, as in the first core | It needs snapshots in the store, and a simulator that decides when a job ends. |
+| **The same code as a coroutine, on a branch of the store** | It pauses after so many rows. The branch notes what it reads, and is merged if none of that has changed. Until then nothing is visible or on disk. |
 
-## Links
+Java has no public continuations, so the host lends a thread for the stack. It never runs beside the engine, and seeds repeat.
+Small work never waits. A job that it has outdated begins again, and after three tries its work is done in one turn.
 
-Exchange takes messages in any order. Only claims and closings count on a link's order. So while a link's window is full, other origins' messages are also sent
-*express*. One that is acknowledged early leaves a blank in its place, or a claim on it could never be closed. The receiver likewise goes on with later messages while one is a job.
-Feeding a large transaction into the outbox bit by bit was the alternative, but wills, claims and closings would all have had to know of the rest.
+**The stamp.** Small writes are answered while a commit runs, so it must be stamped after them. The first core ran it under a stand-in clock and replaced those bytes at the end. Tokens are now hashes of the stamp, so
+it is drawn ahead instead, and the job begins again if the clock gets there first. With 0.2 ms for each edit that happened on a crowded machine, and the answer took 34 s. It is now 0.3 ms. The price is that clocks jump by what is
+left of the lead: about 20 s after 100,000 edits.
 
-## Overtaking
-
-A small transaction may show while a large one, sealed before it, is still being admitted. But a relay that knew of the seal has not sent what the large one made needless, such as
-a new grade for an exam that it deletes. The old grade then shows beside the rest of the sheet. No receiver can tell, and the sender would have to keep every world for good.
-
-| option | outcome |
-|---|---|
-| Nothing overtakes for a second | An edit of an unrelated table took over the two seconds that `LargeWorkTest` allows. |
-| **Nothing overtakes for a second in the same table** | A case written for it failed under 4 of 2,000 seeds before, and none after. Longer jobs keep the gap. |
+**Overtaking.** A small transaction may show while a large one is being admitted. That is right only while the large one is unstable, since then the small one says if it relies on it. The first core left this gap open.
+Now a receiver of a large transaction puts a claim on itself, which concerns nobody and keeps the transaction unstable until it shows there. Without that claim, it admits in one turn.
 
 ## Wrong guesses
 
-- A job first failed if a counter that it had seen as zero had risen. The tasks that waited for it raised one themselves, so a fan-out ran three times. A job now takes no such short cut.
-- The longest turns left were not the merges but the vain first tries, at up to 2.2 s with the heap's growth. Work with too many rows now skips them.
-- Treating a transaction that waits for admission like an outage made another show a step late, without any fault. One seed in 5,000 found it.
+- A transaction's list of rows was emptied once they were admitted. Its excuses are found in those rows, so it showed and was listed as waiting too: 17 of 300 seeds failed, where 1 had.
+- Taking it off the list of waiting transactions after its admission also took off the hold that a constraint had just put on it.
+- Setting a large transaction aside split the step in which all that has waited for a peer shows.
+- Only what came before the seal was first thought worth a claim. On an overloaded machine a relay admitted in one turn of 6.6 s, most likely because its messages had been claimed and sealed early.
 
 ## What is left
 
-The merge is one write to the store, and the origin encodes the messages in that turn, so it grows with the size. The garbage collector stops all threads too: once for 3.4 s in the largest request.
-In that case a link was also slow to carry another origin's edit, probably because it was silent for long enough to be claimed.
+The merge is one write to the store: 0.3 to 0.5 s for 100,000 rows on a crowded machine, and 0.2 s more at the origin, which encodes its messages then. Most other long turns are the garbage collector's, at up to 1.8 s there,
+since a job keeps all its rows in the heap. [Performance](../docs/performance.md#large-work) lists the work that is not sliced.
