@@ -33,7 +33,7 @@ record Waiting(Exchange.Parts parts, Holds holds) {
 
     String stuck(Relevance.Obstacle obstacle) {
         Catalogue catalogue = parts.catalogue();
-        return "a part of it is stuck between %s and %s"
+        return "a part of it is waiting to get from %s to %s"
                 .formatted(catalogue.peer(obstacle.claim().sender), catalogue.peer(obstacle.claim().addressee));
     }
 
