@@ -1,5 +1,6 @@
 package org.crosswalk.lab.recovery;
 
+import org.crosswalk.protocol.Hold;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -201,6 +202,26 @@ class ChangeOfDefinitionTest {
         }
         redefine(four, network(peers, "", FROM_EAST + onward), peers);
         assertThat(four.hosts()).allMatch(host -> host.tables().rows("exam").size() == 1);
+    }
+
+    @Test
+    void aNewConstraintHoldsWhatBreaksItBeforeTheFirstReadAndInOneStep() {
+        begin();
+        insert("east", 3, 6);
+        cluster.runUntilQuiet();
+        Host north = cluster.host("north");
+        long series = north.engine().stepSeries();
+        long step = north.engine().lastStep();
+        north.redefine(network(ALL, ", UNIQUE (grade)", FROM_EAST + TO_SOUTH));
+        north.start();
+        assertThat(north.read().rows("exam")).hasSize(2);
+        assertThat(north.engine().held(null, 10)).extracting(Hold::reason).containsExactly("unique");
+        assertThat(north.engine().stepSeries()).isEqualTo(series);
+        assertThat(north.engine().steps(step, 10).orElseThrow()).hasSize(1);
+
+        redefine(network(ALL, "", FROM_EAST + TO_SOUTH), "north");
+        assertThat(rows("north")).containsExactlyInAnyOrder("1 5", "2 6", "3 6");
+        assertThat(north.engine().held(null, 10)).isEmpty();
     }
 
     @Test
