@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -402,6 +403,9 @@ public final class Exchange {
         } else {
             if (!work.carrier.isRepair()) {
                 work.rely(work.marks.without(known.needs, next.needs), row.id);
+            } else if (!isMuted && row.ends.stream().anyMatch(end -> end.addedAt > work.startedAt)) {
+                // It takes the place of what this repair ends, and another has brought it first.
+                work.rely(Arrays.stream(known.needs).filter(Stamp::isRepair).toArray(Stamp[]::new), row.id);
             }
             Inventory.tick(row, known, next.inventory, parts, work);
         }
