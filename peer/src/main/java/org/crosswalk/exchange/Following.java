@@ -115,6 +115,7 @@ final class Following {
     /** Looks at what a row has got from neighbours, before the picker does. */
     void settle(Change change, Work work) {
         Row row = change.row;
+        List<End> fresh = row.endsSince(change.settledAt);
         for (int i = 0; i < row.derivations.size(); i++) {
             Derivation next = row.derivations.get(i);
             if (next.isNew
@@ -126,7 +127,7 @@ final class Following {
             if (next.introduces == 0) {
                 continue;
             }
-            if (next.isNew || row.endsOf(next).stream().anyMatch(end -> end.addedAt > change.settledAt)) {
+            if (next.isNew || fresh.stream().anyMatch(end -> next.restsOn(end.token))) {
                 for (Value name : names(next, next.parent == null ? row.id : next.parent)) {
                     if (next.isNew && next.parent != null) {
                         parts.index().addName(row.id, name);

@@ -46,10 +46,7 @@ final class Picker {
     /** Looks at what has come to a row since the last time. */
     void settle(Change change, Work work) {
         Row row = change.row;
-        List<End> ends = List.of();
-        for (int i = 0; i < row.ends.size(); i++) {
-            ends = row.ends.get(i).addedAt > change.settledAt ? Row.plus(ends, row.ends.get(i)) : ends;
-        }
+        List<End> ends = row.endsSince(change.settledAt);
         change.settledAt = work.count();
         change.isUnsettled = false;
         List<Derivation> shortened = ends.isEmpty() ? List.of() : follow(row, ends, work);

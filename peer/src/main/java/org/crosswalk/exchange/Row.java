@@ -138,6 +138,15 @@ public final class Row {
         return ends.isEmpty() ? List.of() : derivation.endsAmong(ends);
     }
 
+    /** Those that were added after this count. */
+    List<End> endsSince(long count) {
+        List<End> found = List.of();
+        for (int i = 0; i < ends.size(); i++) {
+            found = ends.get(i).addedAt > count ? plus(found, ends.get(i)) : found;
+        }
+        return found;
+    }
+
     List<End> endsOf(long token) {
         List<End> found = List.of();
         for (int i = 0; i < ends.size(); i++) {
