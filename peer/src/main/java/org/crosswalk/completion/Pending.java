@@ -37,7 +37,7 @@ final class Pending {
     final Stamp stamp;
     State state;
 
-    /** The earlier transactions of its origin that its items here need. */
+    /** The repairs, and the earlier transactions of its origin, that its items here need. */
     final Set<Stamp> earlier = new LinkedHashSet<>(1);
 
     /** The waiting transactions that are after it. */

@@ -350,6 +350,11 @@ public final class Visibility implements Opening.Shown {
     /** Finds its obstacle, and returns what it is after. */
     private List<Stamp> judge(Pending next, List<Notice> notices) {
         Set<Stamp> after = new LinkedHashSet<>(next.earlier);
+        // A repair is no part of the meaning, so what needs one must not come later than the rest of its transaction.
+        after.removeIf(other -> other.isRepair()
+                && !next.stamp.isRepair()
+                && next.rows(batch).stream()
+                        .noneMatch(row -> parts.rows().get(row).needsBoth(next.stamp, other)));
         Supplier<Excuses> excuses = Suppliers.memoize(() -> new Excuses(
                 next.stamp,
                 Stream.concat(

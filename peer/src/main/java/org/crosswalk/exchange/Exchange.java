@@ -165,9 +165,9 @@ public final class Exchange {
                 next.sender = sender;
                 next.inventory = inventory;
                 next.state = 0;
-                next.needs = work.with(next.needs);
+                next.needs = work.with(supplied(next.needs));
             }
-            delivery.ends.forEach(end -> end.needs = work.with(end.needs));
+            delivery.ends.forEach(end -> end.needs = work.with(supplied(end.needs)));
             parents.note(delivery);
             deliver(delivery, work);
             if (!delivery.derivations.isEmpty()) {
@@ -318,6 +318,11 @@ public final class Exchange {
             cuts.add(row, markers, work);
             row.members.forEach(member -> cuts.extend(row, rows.get(member), work));
         }
+    }
+
+    /** What a repair has replaced is not supplied again, so a peer that gathers its rows must not wait for the repair. */
+    private Stamp[] supplied(Stamp[] needs) {
+        return isMuted ? Arrays.stream(needs).filter(need -> !need.isRepair()).toArray(Stamp[]::new) : needs;
     }
 
     private void settle(Work work) {

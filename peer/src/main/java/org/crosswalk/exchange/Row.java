@@ -107,6 +107,20 @@ public final class Row {
         return transaction.isBefore(death) && derivation.bornIn().isBefore(death);
     }
 
+    /** Whether it has something of a transaction that no reader gets without a repair. */
+    public boolean needsBoth(Stamp transaction, Stamp repair) {
+        return derivations.stream()
+                        .filter(next -> Marks.contains(next.needs, transaction) && Marks.contains(next.needs, repair))
+                        .anyMatch(next -> derivations.stream()
+                                .noneMatch(other -> other.dominates(next)
+                                        && !Marks.contains(other.needs, repair)
+                                        && !death(other).isBefore(death(next))))
+                || ends.stream()
+                        .filter(end -> Marks.contains(end.needs, transaction) && Marks.contains(end.needs, repair))
+                        .anyMatch(end -> ends.stream()
+                                .noneMatch(other -> other.saysSame(end) && !Marks.contains(other.needs, repair)));
+    }
+
     public boolean isEndedBy(Derivation derivation, End end) {
         return derivation.restsOn(end.token);
     }

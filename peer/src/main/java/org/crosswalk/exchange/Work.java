@@ -99,7 +99,8 @@ final class Work {
     /** Takes note of what an item for the reader needs. */
     void note(Stamp[] others) {
         for (Stamp other : others) {
-            if (other.origin() == carrier.origin() && other.clock() < carrier.clock() && !marks.isStable(other)) {
+            boolean isEarlier = other.origin() == carrier.origin() && other.clock() < carrier.clock();
+            if ((isEarlier || (other.isRepair() && !other.equals(carrier))) && !marks.isStable(other)) {
                 earlier.add(other);
             }
         }
