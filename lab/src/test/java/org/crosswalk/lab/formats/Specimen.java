@@ -25,12 +25,23 @@ final class Specimen {
             CREATE TABLE course (id SERIAL PRIMARY KEY, code TEXT NOT NULL UNIQUE);
             CREATE TABLE exam (student INTEGER PRIMARY KEY, course INTEGER REFERENCES course, grade INTEGER %s,
                 weight REAL, fee DECIMAL(6,2), passed BOOLEAN, day DATE, entered TIMESTAMP);
+            CREATE TABLE thesis (student INTEGER PRIMARY KEY, topic TEXT);
+            CREATE TABLE topic (name TEXT PRIMARY KEY);
+            CREATE TABLE enrolment (student INTEGER, campus TEXT, PRIMARY KEY (student, campus));
+            CREATE TABLE tally (n INTEGER PRIMARY KEY);
             """;
     private static final String MAPPING = """
             mapping %1$s_%2$s: %1$s.course(id: c, code: code),
                  %1$s.exam(student: s, course: c, grade: g, weight: w, fee: f, passed: p, day: d, entered: e)%3$s
               -> %2$s.course(id: k, code: code),
                  %2$s.exam(student: s, course: k, grade: g, weight: w, fee: f, passed: p, day: d, entered: e).
+            """;
+
+    /** A guarded mapping that gathers rows, and a chase that has to be stopped. */
+    private static final String RARER_MAPPINGS = """
+            mapping theses: north.thesis(student: s, topic: t), north.enrolment(student: s, campus: 'east')
+              -> east.thesis(student: s, topic: t), east.topic(name: t).
+            mapping counting: west.tally(n: n) -> west.tally(n: n + 1).
             """;
 
     private final Network network = network(", s > 0");
@@ -59,7 +70,8 @@ final class Specimen {
                         + MAPPING.formatted("north", "south", filter)
                         + MAPPING.formatted("east", "west", "")
                         + MAPPING.formatted("south", "west", "")
-                        + MAPPING.formatted("south", "north", ""));
+                        + MAPPING.formatted("south", "north", "")
+                        + RARER_MAPPINGS);
         return NetworkReader.read(files);
     }
 
@@ -80,6 +92,14 @@ final class Specimen {
         commit("east", new Edit.Undo(override, null, List.of()));
         commit("south", grade("south", 2, new Value.Null()));
         commit("west", new Edit.Delete(table("west", "exam"), List.of(number(2))));
+
+        // Two origins insert different rows under one key.
+        commit("east", insert("east", "thesis", number(1), new Value.Text("Trusts")));
+        commit(
+                "north",
+                insert("north", "enrolment", number(1), new Value.Text("east")),
+                insert("north", "thesis", number(1), new Value.Text("Torts")));
+        commit("west", insert("west", "tally", number(1)));
 
         // West waits for a part that is stuck behind south.
         cluster.host("south").kill();
@@ -107,7 +127,9 @@ final class Specimen {
     }
 
     private Edit exam(int student, int grade) {
-        List<Value> row = List.of(
+        return insert(
+                "north",
+                "exam",
                 number(student),
                 number(1),
                 number(grade),
@@ -116,9 +138,12 @@ final class Specimen {
                 new Value.Bool(student % 2 == 0),
                 new Value.Date(LocalDate.of(2024, 2, 29)),
                 new Value.Timestamp(LocalDateTime.of(2026, 6, 30, 14, 5, 0, 123_456_000)));
+    }
+
+    private Edit insert(String peer, String table, Value... row) {
         Map<Integer, Value> cells = new TreeMap<>();
-        row.forEach(value -> cells.put(cells.size(), value));
-        return new Edit.Insert(table("north", "exam"), cells);
+        List.of(row).forEach(value -> cells.put(cells.size(), value));
+        return new Edit.Insert(table(peer, table), cells);
     }
 
     private Edit grade(String peer, int student, Value grade) {
