@@ -108,6 +108,17 @@ class LargeWorkTest {
         assertThat(count("far", "result")).isEqualTo(ROWS + added);
     }
 
+    /** A slice takes no virtual time, so only the order of the answers tells whether the small one had to wait. */
+    @Test
+    void aSmallEditIsAnsweredWhileALargeOneIsBeingCommitted() {
+        cluster.submit("origin", null, exams("origin", 0, ROWS), answers::add);
+
+        assertThat(cluster.commit("origin", null, exams("origin", ROWS, 1))).isInstanceOf(Outcome.Committed.class);
+
+        assertThat(answers).as("the answer to the large one").isEmpty();
+        assertThat(count("origin", "exam")).isOne();
+    }
+
     @Test
     void aLargeTransactionComesAfterThoseThatWereAnsweredBeforeIt() {
         cluster.submit("origin", null, exams("origin", 0, ROWS), answers::add);
