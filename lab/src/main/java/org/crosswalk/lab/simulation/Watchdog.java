@@ -3,6 +3,8 @@ package org.crosswalk.lab.simulation;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -12,7 +14,7 @@ import org.crosswalk.engine.Engine;
 
 /** An engine may spend hours on one turn, so a case is played on a thread that can be given up. */
 final class Watchdog {
-    private static final String ENGINE = Engine.class.getName();
+    private static final String ENGINE = Engine.class.getPackageName();
     private static final long LOOK_EVERY_MS = 50;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -25,21 +27,28 @@ final class Watchdog {
      */
     static <T> T run(Callable<T> work, long mostEngineMs) throws TimeoutException {
         FutureTask<T> task = new FutureTask<>(work);
-        Thread thread = Thread.ofPlatform().daemon().start(task);
-        for (long engineMs = 0, seenMs = 0; ; ) {
+        // The threads of the engines' large jobs join the group.
+        ThreadGroup group = new ThreadGroup("case");
+        Thread player = Thread.ofPlatform().group(group).daemon().start(task);
+        Map<Long, Long> seenMs = new HashMap<>();
+        for (long engineMs = 0; ; ) {
             try {
                 return task.get(LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
             } catch (TimeoutException e) {
-                StackTraceElement[] stack = thread.getStackTrace();
-                long usedMs = TimeUnit.NANOSECONDS.toMillis(THREADS.getThreadCpuTime(thread.threadId()));
-                if (Arrays.stream(stack).anyMatch(frame -> frame.getClassName().equals(ENGINE))) {
-                    engineMs += usedMs - seenMs;
-                }
-                seenMs = usedMs;
-                if (engineMs > mostEngineMs) {
-                    thread.interrupt();
-                    e.setStackTrace(stack);
-                    throw e;
+                Thread[] threads = new Thread[group.activeCount() + 1];
+                for (Thread thread : Arrays.copyOf(threads, group.enumerate(threads))) {
+                    StackTraceElement[] stack = thread.getStackTrace();
+                    long usedMs = TimeUnit.NANOSECONDS.toMillis(THREADS.getThreadCpuTime(thread.threadId()));
+                    if (Arrays.stream(stack)
+                            .anyMatch(frame -> frame.getClassName().startsWith(ENGINE))) {
+                        engineMs += Math.max(0, usedMs - seenMs.getOrDefault(thread.threadId(), 0L));
+                    }
+                    seenMs.put(thread.threadId(), usedMs);
+                    if (engineMs > mostEngineMs) {
+                        player.interrupt();
+                        e.setStackTrace(stack);
+                        throw e;
+                    }
                 }
             } catch (InterruptedException | ExecutionException e) {
                 throw new IllegalStateException("a case could not be played", e);
