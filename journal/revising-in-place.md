@@ -58,10 +58,12 @@ The simulator, with definitions that differ and mean the same, first failed 7 of
 |---|---|---|
 | A translated message can simply take the rows as they are | A repair had replaced them, so the transaction showed without them | It is after the repairs that its items need |
 | A withdrawal need only wait for the derivations beside it | A mapping was changed back, and the replacement was an old derivation with a revised end | It waits for the row's ends too |
+| A repair that brings a known derivation relies on nothing | Its end showed before the other repair that had brought the replacement | With an end, it waits for that repair |
+| A withdrawal needs only its repair | Late parts of the row's transaction hid the replacement, and not the end: 38 of 200 timings of one case | It needs what the old derivation needed: 0 of 200 |
 | A token that comes back is simply revived | Its issuer had lost its disk, and with it the end, so the row stayed dead further on. Random seeds never showed it; a test written for it failed at once | A stable end that a sender does not know is *doubted*, back along the way to its issuer |
 | A supposed default is one conversion worse than its row | A stopgap then does not stand, and the row was held for `NOT NULL` | As many as the existence |
 | An edit always ends some derivation | One that cut only a supposed default never reached the table | A new marker opens its row |
 | A cell is tested from the start, or never | A newly tested one had no verdict from before its row was archived, and never passed | Its whole history is judged |
 | A child shows only if its parent does | Not under a new foreign key, so an appeal overlooked the child | Admission knows when rows are stale |
 
-A doubt is raised only against a stable end. If a disk is lost and the mapping comes back while an outage still keeps the withdrawal unstable, the row stays dead downstream.
+One seed in 1,000 still has a wrong read while a change is followed, and its cause is not known. A doubt is raised only against a stable end. If a disk is lost and the mapping comes back while an outage still keeps the withdrawal unstable, the row stays dead downstream.

@@ -132,7 +132,8 @@ public final class Inventory {
                         row.ends.stream().flatMap(end -> end.needs().stream()));
                 work.rely(needs.filter(Stamp::isRepair).toArray(Stamp[]::new), row.id);
             }
-            chosen.forEach(next -> revise(row, next.token, next.bornIn(), next.born, parts, work));
+            // While late parts of their transactions come in, the replacements are hidden, and so must these ends be.
+            chosen.forEach(next -> revise(row, next.token, next.bornIn(), next.born, next.needs, parts, work));
         }
         return exchange.finish(work);
     }
@@ -187,7 +188,12 @@ public final class Inventory {
 
     /** Says anew when a token of this peer's stops, which may change the outcome of a transaction and all later ones. */
     static void revise(Row row, long token, Stamp from, Time time, Exchange.Parts parts, Work work) {
+        revise(row, token, from, time, Marks.NO_NEEDS, parts, work);
+    }
+
+    private static void revise(
+            Row row, long token, Stamp from, Time time, Stamp[] needs, Exchange.Parts parts, Work work) {
         long version = parts.batch().count(Verdicts.VERSION, 1);
-        work.add(row, new End(token, time, version, from, token, work.needs));
+        work.add(row, new End(token, time, version, from, token, work.with(needs)));
     }
 }
