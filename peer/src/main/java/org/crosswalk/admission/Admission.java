@@ -224,7 +224,17 @@ public final class Admission {
         for (RowId row : changes.keySet()) {
             View view = requireNonNull(views.get(row));
             List<Value> before = trial.scene.actor(row).states.getFirst();
-            view.addAuthors(before, found::add);
+            // A row that needs two transactions appears with the one that comes later, whatever their stamps.
+            List<Stamp> bringers = before != null || !lifted.isEmpty() || !view.isResolved()
+                    ? List.of()
+                    : view.sources.stream()
+                            .map(source -> opened.get(source.row.id()))
+                            .filter(Objects::nonNull)
+                            .flatMap(each -> each.carriers.stream())
+                            .filter(carrier -> !carrier.isRepair())
+                            .toList();
+            found.addAll(bringers);
+            view.addAuthors(before, bringers.isEmpty() ? found::add : _ -> {}, found::add);
         }
         SortedSet<Stamp> shown = new TreeSet<>();
         for (Stamp stamp : found) {

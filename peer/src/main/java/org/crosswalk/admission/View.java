@@ -137,8 +137,8 @@ final class View {
         return writers;
     }
 
-    /** Adds the transactions by which it differs from these earlier values. */
-    void addAuthors(@Nullable List<Value> before, Consumer<Stamp> authors) {
+    /** Adds the transactions by which it differs from these earlier values: the writers, and those whose values now show. */
+    void addAuthors(@Nullable List<Value> before, Consumer<Stamp> writers, Consumer<Stamp> authors) {
         Stamp last = Stamp.FIRST;
         for (int column = EXISTS; column < shown.length - 1; column++) {
             boolean differs = column == EXISTS
@@ -147,7 +147,7 @@ final class View {
             Unit writer = differs ? writer(column) : null;
             if (writer != null && !writer.stamp().equals(last)) {
                 last = writer.stamp();
-                authors.accept(last);
+                writers.accept(last);
             }
             Spell spell = shown(column);
             Unit source = differs && before != null && spell != null ? spell.source() : null;

@@ -241,6 +241,10 @@ public final class Recovery {
             connected(neighbour.name, session.connection);
             return hear(neighbour, hello);
         }
+        if (session.heard == null && hello.session() != 0) {
+            // It may have started over after this peer's greeting, and before its own.
+            session.told = null;
+        }
         log.observe(hello.clock());
         if (rebuild.stage() == Stage.GATHERING && !neighbour.is(Fact.HAS_GREETED)) {
             neighbour.set(Fact.HAS_GREETED, 1);
