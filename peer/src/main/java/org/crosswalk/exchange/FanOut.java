@@ -23,6 +23,9 @@ public final class FanOut {
 
     private final Set<Long> fresh;
 
+    /** The count when it was cut off, or 0 after a restart. */
+    private long cutAt;
+
     private FanOut(RowId row, Stamp since, List<Long> fresh) {
         this.row = row;
         this.since = since;
@@ -37,6 +40,7 @@ public final class FanOut {
         row.ends.stream().filter(end -> end.addedAt > startedAt).forEach(end -> fresh.add(name(end)));
         FanOut fanOut = new FanOut(row.id, change.since, fresh);
         fanOut.rests = new ArrayDeque<>(rests);
+        fanOut.cutAt = startedAt;
         return fanOut;
     }
 
@@ -72,9 +76,20 @@ public final class FanOut {
     /** Makes the items that were fresh when it was cut off fresh for this work. */
     void refresh(Row changed, Work work) {
         long now = work.next();
+        work.fanOut = changed.ends.stream().anyMatch(end -> fresh.contains(name(end))) ? this : null;
         changed.derivations.stream().filter(next -> fresh.contains(name(next))).forEach(next -> next.pickedAt = now);
         changed.passes.stream().filter(pass -> fresh.contains(pass.token)).forEach(pass -> pass.addedAt = now);
         changed.ends.stream().filter(end -> fresh.contains(name(end))).forEach(end -> end.addedAt = now);
+    }
+
+    /** An end that may have come to a matched row meanwhile has taken this row's for sent, so it cannot stand in for that. */
+    void refreshLater(Row matched, Work work) {
+        for (End end : matched.ends) {
+            boolean isLater = end.addedAt == 0
+                    ? !end.time.stamp().isBefore(since) || !work.marks.areStable(end.needs)
+                    : end.addedAt > cutAt;
+            end.addedAt = isLater ? Math.max(end.addedAt, work.startedAt + 1) : end.addedAt;
+        }
     }
 
     private static long name(Derivation derivation) {

@@ -114,6 +114,10 @@ final class Firing implements Matcher.Sink {
                 return;
             }
         }
+        FanOut fanOut = run.work().fanOut;
+        for (int atom = 0; fanOut != null && atom < matched.length; atom++) {
+            fanOut.refreshLater(matched[atom], run.work());
+        }
         rows = matched;
         slots = bound;
         Arrays.fill(isListed, false);

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One piece of work for one transaction, its <em>carrier</em>: what it has changed, what it sends, and what it has relied on.
@@ -36,6 +37,10 @@ final class Work {
     long horizon = Long.MAX_VALUE;
 
     final Quota quota;
+    /** The fan-out of ends that it goes on with. */
+    @Nullable
+    FanOut fanOut;
+
     final Mail mail = new Mail();
     final List<Change> changes = new ArrayList<>();
     final Queue<Change> unsettled = new ArrayDeque<>();
