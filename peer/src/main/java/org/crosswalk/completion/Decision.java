@@ -88,7 +88,7 @@ final class Decision {
             hasChanged = false;
             Set<Integer> stopped = new HashSet<>();
             for (Pending next : members.values()) {
-                boolean isInLine = context.isInLine(next);
+                boolean isInLine = !next.isAdmitted && context.isInLine(next);
                 if (of(next.stamp) != Outcome.WAITS && !blockers.containsKey(next.stamp)) {
                     hasChanged |= follows(next, Outcome.KEPT_BACK);
                 }
@@ -109,6 +109,10 @@ final class Decision {
     }
 
     private boolean follows(Pending next, Outcome outcome) {
+        if (next.isAdmitted) {
+            // An earlier decision has let it show, and its step is made.
+            return false;
+        }
         for (Stamp other : next.after) {
             if (of(other) == outcome) {
                 outcomes.put(next.stamp, outcome);
