@@ -30,6 +30,8 @@ final class Committed {
     /** Those that their origin's log lacks at present. */
     private final Set<Stamp> missing = new HashSet<>();
 
+    private final Map<String, MemoryStore> firstDisks = new HashMap<>();
+
     private boolean hasBackdated;
 
     Committed(Scene scene) {
@@ -74,9 +76,12 @@ final class Committed {
                 missing.add(stamp);
             }
         });
+        // A peer that the origin cannot reach shows all its stamps from the start, so that alone proves nothing.
+        boolean mayBeOld = !host.disk().equals(firstDisks.computeIfAbsent(host.name(), _ -> host.disk()));
         for (Transaction transaction : log) {
             missing.remove(transaction.stamp());
-            hasBackdated |= !known.containsKey(transaction.stamp())
+            hasBackdated |= mayBeOld
+                    && !known.containsKey(transaction.stamp())
                     && scene.cluster().hosts().stream()
                             .anyMatch(other -> !other.equals(host)
                                     && other.isUp()
