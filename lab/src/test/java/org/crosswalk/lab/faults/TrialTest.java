@@ -1,15 +1,17 @@
 package org.crosswalk.lab.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.lab.faults.Lies.assertNoticed;
+import static org.crosswalk.lab.faults.Lies.first;
+import static org.crosswalk.lab.faults.Lies.remove;
+import static org.crosswalk.lab.faults.Lies.table;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.crosswalk.lab.process.Patience;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.BeforeAll;
@@ -17,8 +19,6 @@ import org.junit.jupiter.api.Test;
 
 /** One small run, which must keep every promise. Its record is then falsified, to show that each checker can fail. */
 class TrialTest {
-    private static final String PEER = "c0";
-
     /** Speed is for benchmarks to judge, and not for a test that may run on a busy machine. */
     private static final long WITHIN_MS = Patience.LIMIT.toMillis();
 
@@ -40,20 +40,21 @@ class TrialTest {
 
     @Test
     void aLostEntryIsNoticed() {
-        assertNoticed(new NothingAcknowledgedIsLost(), tables -> remove(tables, "tally", Sheet.key(0)));
+        assertNoticed(logbook, new NothingAcknowledgedIsLost(), tables -> remove(tables, "tally", Sheet.key(0)));
     }
 
     @Test
     void aMissingGradeIsNoticed() {
         Consumer<Tables> lie =
                 tables -> remove(tables, "grade", first(tables, "grade").subList(0, 1));
-        assertNoticed(new TransactionsAreWhole(), lie);
-        assertNoticed(new PeersConverge(WITHIN_MS), lie);
+        assertNoticed(logbook, new TransactionsAreWhole(), lie);
+        assertNoticed(logbook, new PeersConverge(WITHIN_MS), lie);
     }
 
     @Test
     void anOrphanIsNoticed() {
         assertNoticed(
+                logbook,
                 new ReadsKeepTheSchema(),
                 tables -> remove(tables, "sheet", first(tables, "sheet").subList(0, 1)));
     }
@@ -61,6 +62,7 @@ class TrialTest {
     @Test
     void aSkippedEntryIsNoticed() {
         assertNoticed(
+                logbook,
                 new OriginsKeepTheirOrder(),
                 tables -> List.copyOf(tables.rows("sheet").keySet()).stream()
                         .filter(key -> Sheet.number(key, Sheet.ID) / Ring.MOST_CAMPUSES % 2 == 0)
@@ -69,7 +71,7 @@ class TrialTest {
 
     @Test
     void aChangedMarkIsNoticed() {
-        assertNoticed(new RowsHaveSupport(), tables -> {
+        assertNoticed(logbook, new RowsHaveSupport(), tables -> {
             List<Value> row = new ArrayList<>(first(tables, "grade"));
             row.set(Sheet.MARK, new Value.Int(Sheet.number(row, Sheet.MARK) + 1));
             tables.apply(List.of(new Step.Change(table(tables, "grade"), row.subList(0, 1), row)));
@@ -79,31 +81,5 @@ class TrialTest {
     @Test
     void aLateSheetIsNoticed() {
         assertThat(new ConnectedPeersGoOn(-1_000).complaints(logbook)).isNotEmpty();
-    }
-
-    /** Adds a falsified last look for as long as the checker reads. */
-    private static void assertNoticed(Checker checker, Consumer<Tables> lie) {
-        List<Logbook.Look> looks = logbook.looks(PEER);
-        Logbook.Look last = looks.getLast();
-        Tables tables = last.after().copy();
-        lie.accept(tables);
-        looks.add(new Logbook.Look(last.beganMs(), tables, last.held(), tables, last.endedMs()));
-        try {
-            assertThat(checker.complaints(logbook)).isNotEmpty();
-        } finally {
-            looks.removeLast();
-        }
-    }
-
-    private static List<Value> first(Tables tables, String table) {
-        return tables.rows(table).values().iterator().next();
-    }
-
-    private static void remove(Tables tables, String table, List<Value> key) {
-        tables.apply(List.of(new Step.Change(table(tables, table), key, null)));
-    }
-
-    private static Table table(Tables tables, String name) {
-        return Objects.requireNonNull(tables.peer().tables().get(name));
     }
 }

@@ -1,0 +1,75 @@
+package org.crosswalk.lab.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.lab.faults.Lies.assertNoticed;
+import static org.crosswalk.lab.faults.Lies.first;
+import static org.crosswalk.lab.faults.Lies.remove;
+import static org.crosswalk.lab.faults.Lies.table;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.Test;
+
+class TangledRingTest {
+    private static final Trial FIRST = new Trial(new Ring(5, true), 20, 3, List.of(Harm.values()), 2, 12_000, 1);
+    private static final Logbook LOGBOOK = new VirtualTrial(FIRST).run();
+
+    /** A sheet's home is not in its key, so here a stuck sheet "may come" to every roster, and neighbours do wait for it. */
+    @Test
+    void everyPromiseHoldsButThatNeighboursGoOn() {
+        List<Checker> checkers = Checker.all(10_000).stream()
+                .filter(checker -> !(checker instanceof ConnectedPeersGoOn))
+                .toList();
+
+        assertThat(VirtualFaults.complaints(FIRST, 4, checkers)).isEmpty();
+    }
+
+    @Test
+    void aMissingRoomOrSeatIsNoticed() {
+        for (String table : List.of("room", "seat", "roster")) {
+            assertNoticed(
+                    LOGBOOK,
+                    new TimetablesMatchTheirSheets(),
+                    tables -> remove(tables, table, first(tables, table).subList(0, 1)));
+        }
+    }
+
+    @Test
+    void aWrongIdIsNoticed() {
+        assertNoticed(
+                LOGBOOK,
+                new TimetablesConverge(),
+                tables -> set(tables, "roster", Timetable.SECTION_ID, new Value.Int(7)));
+    }
+
+    @Test
+    void aLostRemarkIsNoticed() {
+        assertNoticed(LOGBOOK, new RemarksStand(), tables -> set(tables, "grade", Sheet.REMARK, Value.NULL));
+    }
+
+    @Test
+    void waitingLongAfterTheLastFaultIsNoticed() {
+        Logbook calm = new Logbook(LOGBOOK.ring);
+        Tables tables = LOGBOOK.looks(Lies.PEER).getLast().after();
+        Hold hold = new Hold("c1:1", "waiting_for_peer", "it waits", table(tables, "sheet"), List.of(), "");
+        calm.faults.add(new Logbook.Fault(Harm.KILL, Set.of("c1"), 0, 1_000));
+        calm.looks(Lies.PEER).add(new Logbook.Look(12_000, tables, List.of(hold), tables, 12_000));
+
+        assertThat(new WaitingEnds(10_000).complaints(calm)).hasSize(1);
+        assertThat(new WaitingEnds(11_000).complaints(calm)).isEmpty();
+    }
+
+    /** In every row. */
+    private static void set(Tables tables, String table, int column, Value value) {
+        for (List<Value> old : List.copyOf(tables.rows(table).values())) {
+            List<Value> row = new ArrayList<>(old);
+            row.set(column, value);
+            tables.apply(List.of(new Step.Change(table(tables, table), row.subList(0, 1), row)));
+        }
+    }
+}
