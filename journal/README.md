@@ -8,6 +8,7 @@ One page for each key decision: the problem, what was tried, what failed, and wh
 |---|---|
 | [second-core](second-core.md) | why the first core was replaced, and by what |
 | [one-ticked-thread](one-ticked-thread.md) | the engine's thread, its tick and its log |
+| [large-work](large-work.md) | large transactions and fan-outs, in slices |
 | [revising-in-place](revising-in-place.md) | following a change of definition |
 | [baseline](baseline.md) | the commits that later ones are measured against |
 
@@ -50,7 +51,6 @@ These describe the core of commit 8910e27, in its own words and with classes tha
 | [recovery](recovery.md) | lost and old disks |
 | [upgrade](upgrade.md) | opening the first core's data |
 | [changes-of-definition](changes-of-definition.md) | changing a running network |
-| [large-work](large-work.md) | large transactions in a second thread |
 | [finding-rare-wrong-answers](finding-rare-wrong-answers.md) | tracing a seed's wrong answer |
 | [slow-seeds](slow-seeds.md) | tiny networks that took minutes |
 | [cost-of-a-derived-row](cost-of-a-derived-row.md) | its profile |

@@ -49,7 +49,7 @@ timing changes. So a shrunk case is now kept as text and replayed under many see
 |---|---|---|
 | An unsealed insert held a later edit of its row, even one that already showed. | Only while arrivals are screened. | 56 and 0 of 200 |
 | News of a transaction on the docket counted as a held end. Before an entry's birth, that leaves no spell to linger. | Likewise: screening notices it. | 10 and 0 of 1,000 |
-| A transaction overtook one on the docket that it took for granted. | [A second's wait](large-work.md#overtaking) | 4 and 0 of 2,000 |
+| A transaction overtook one on the docket that it took for granted. | A second's wait (`journal/large-work.md` at 8910e27) | 4 and 0 of 2,000 |
 | Nothing told a peer of a crowd. | [Gossip](crowds.md#how-exact-it-is) | 3 and 0 of 100 |
 | An export took a derivation for a repeat, although its copy was behind the gate of another transaction that had brought the same news first. | A repeat is dropped only if the copy opens no later. | `ExportsTest` |
 
