@@ -4,7 +4,7 @@
 
 The first core (commit 8910e27) kept one support for each fact and repaired the rest when that went. Whether a repair was right depended on the order in which
 things arrived, so each rare seed asked for one more rule: renewals, dockets, parking. Their pages are in this folder. We knew that this did not converge because
-the list of known failures stayed as long while the rules grew, and because the failures were of the plainest kind: half a transaction, a held update that lost its
+new seeds went on failing, and because the failures were of the plainest kind: half a transaction, a held update that lost its
 old value, a correction on the wrong row. It was also too slow for grading week; [the manual](../docs/performance.md) compares the two.
 
 ## The idea
@@ -15,7 +15,7 @@ stamps ([semantics](../docs/semantics.md)), and each peer runs ahead on whatever
 it needs, and work that leaves something out because of another transaction says so.
 
 It replaced the first core in place. The simulator's reference was written again from the page on the meaning alone, without a look at the engine. On its first run the new
-engine passed 142 of the 155 scenarios.
+engine passed about 140 of the 155 scenarios.
 
 ## Choices
 
@@ -39,13 +39,13 @@ binding to a placeholder now waits a phase and must be the lowest to start, so a
 
 **Equalities should not compete.** At first only the winning binding passed. But the lower binding often rested on the one that it then stopped, and so took away its own
 support, three times over. One insert in a network of two peers made 908 derivations of 112 facts and did not end in 5 s. Now a binding to a placeholder is never stopped.
-Two other cures were built first. Marking the bindings that were made from placed values doubled the facts. Letting every such binding pass, with no verdict at all, made 39 of
+Two other cures were built first. Marking the bindings that were made from placed values made more facts, 143 against 112. Letting every such binding pass, with no verdict at all, made 39 of
 400 seeds too slow against 21, since every member of a class is then placed in every other.
 
 **A wrong guess could outrun its correction.** On a cycle that converts and tests one column, a pass's end was revised to phase 4, 6, 8 and so on, a lap each, towards the limit of 1,000.
 No fact is stopped after phase 32 now, and what is monotone cannot be chased.
 
-**A worse copy is not always unobservable.** Evidence binds the linked placeholder in it, and a failed better copy meets fewer reads. Five of the seven shrunk wrong seeds of one batch had this one cause.
+**A worse copy is not always unobservable.** Evidence binds the linked placeholder in it, and a failed better copy meets fewer reads. Keeping those mended five of the ten shrunk wrong seeds of one batch.
 
 **An erasure must not come home.** It went round a cycle, met other mappings there, and deleted a student where a registrar had deleted an enrolment.
 
