@@ -63,7 +63,7 @@ final class Combination {
             boolean isMasked = before != null && !now.time.isBefore(before.time) && work.marks.areStable(before.needs);
             return isRevised ? Due.ALL_ENDS : isMasked ? Due.NOTHING : Due.FRESH_ENDS;
         }
-        if (born.isBefore(now.time)) {
+        if (born.isBefore(now.time) || (work.isExhaustive && isAliveForSome())) {
             return Due.EVERYTHING;
         }
         // It is dead at birth, so not even its key may leave. It may have been sent before an earlier end came, though.
@@ -144,6 +144,10 @@ final class Combination {
                 add(token);
             }
         }
+    }
+
+    private boolean isAliveForSome() {
+        return Arrays.stream(premises, 0, count).noneMatch(premise -> End.isStillborn(born, premise.ends, work.marks));
     }
 
     boolean hasFreshPremise() {

@@ -106,6 +106,12 @@ public final class End {
         return false;
     }
 
+    /** Whether every reader sees an end that is no later than this birth. */
+    static boolean isStillborn(Time born, List<End> ends, Marks marks) {
+        return ends.stream()
+                .anyMatch(end -> !born.isBefore(end.time) && marks.areStable(end.needs) && !end.isRevisedAmong(ends, Long.MAX_VALUE));
+    }
+
     static Time death(List<End> ends) {
         End first = ends.isEmpty() ? null : deciding(ends, Long.MAX_VALUE);
         return first == null ? Time.NEVER : first.time;

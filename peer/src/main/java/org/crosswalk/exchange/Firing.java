@@ -248,7 +248,7 @@ final class Firing implements Matcher.Sink {
                 choose(cell, mode, next + 1, count + 1, shadow.compareTo(worst) > 0 ? shadow : worst, spare);
             } else if (!premise.derivation.is(Derivation.IDLE)) {
                 // What is shadowed now may have been sent before, so its ends still go.
-                boolean isGiven = run.work().isExhaustive && !premise.derivation.is(Derivation.COPY);
+                boolean isGiven = run.work().isExhaustive && !premise.derivation.is(Derivation.COPY | Derivation.LOCAL);
                 Shadow deepest = isGiven ? worst : shadow;
                 if ((read.namesHolder() && (hasFreshEnd || isGiven))
                         || (hasFreshEnd && !isOldShadow && !premise.isFresh && !isGiven)) {
