@@ -44,8 +44,8 @@ final class Claims {
     }
 
     /** Returns whether it claimed anything. */
-    boolean claim(Link link, long nowMs) {
-        boolean isStuck = nowMs >= link.stuckAtMs();
+    boolean claim(Link link, long nowMs, long strainMs) {
+        boolean isStuck = nowMs >= link.stuckAtMs(strainMs);
         boolean[] hasClaimed = {false};
         link.outbox.claim(isStuck, message -> {
             hasClaimed[0] = true;

@@ -54,6 +54,7 @@ public final class Completion {
     private final Exchange exchange;
     private final Limits limits;
     private final Debts debts = new Debts();
+    private final Strain strain = new Strain();
     private final Map<Integer, Link> links = new LinkedHashMap<>();
     private final Board board;
     private final Claims claims;
@@ -157,6 +158,10 @@ public final class Completion {
     /** The first turn is at 1 ms. */
     public void setTime(long now) {
         nowMs = now;
+    }
+
+    public void noteTurn(long ms) {
+        strain.note(ms, nowMs);
     }
 
     public void connected(String neighbour, boolean wantsAll) {
@@ -293,7 +298,7 @@ public final class Completion {
                 }
             }
             if ((link.outbox.hasUnclaimed() || !link.wills.isEmpty() || !link.taken.isEmpty())
-                    && claims.claim(link, nowMs)) {
+                    && claims.claim(link, nowMs, strain.extraMs(nowMs))) {
                 changed();
             }
         }
@@ -336,7 +341,10 @@ public final class Completion {
         for (Link link : links.values()) {
             Link.Connection connection = link.connection;
             wakeMs = Math.min(
-                    wakeMs, Math.min(link.stuckAtMs(), link.wills.isEmpty() ? Long.MAX_VALUE : link.absentAtMs()));
+                    wakeMs,
+                    Math.min(
+                            link.stuckAtMs(strain.extraMs(nowMs)),
+                            link.wills.isEmpty() ? Long.MAX_VALUE : link.absentAtMs()));
             wakeMs = connection == null
                     ? wakeMs
                     : !connection.errands.isEmpty() ? 0 : Math.min(wakeMs, link.dueAtMs(connection));

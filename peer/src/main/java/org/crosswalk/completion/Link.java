@@ -199,7 +199,7 @@ public final class Link {
     }
 
     /** When to stop waiting for its acknowledgements. One that takes messages and answers is waited for however long they queue. */
-    long stuckAtMs() {
+    long stuckAtMs(long strainMs) {
         if (!outbox.hasUnclaimed() && taken.isEmpty()) {
             return Long.MAX_VALUE;
         }
@@ -213,7 +213,7 @@ public final class Link {
         long silentSinceMs = Math.max(current.heardAtMs, oldestMs == Long.MAX_VALUE ? 0 : oldestMs);
         return isGathering || isGivenUp
                 ? 0
-                : Math.min(flappingMs, Math.min(outbox.oldestUntakenMs(), silentSinceMs) + PATIENCE_MS);
+                : Math.min(flappingMs, Math.min(outbox.oldestUntakenMs(), silentSinceMs) + PATIENCE_MS + strainMs);
     }
 
     void giveUp() {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,6 +49,9 @@ final class Pending {
     boolean isJudged;
 
     Relevance.@Nullable Obstacle obstacle;
+
+    /** The notices that have been found not to concern this peer, or to be excused, as its rows and its state are now. */
+    final Set<Notice> harmless = Collections.newSetFromMap(new IdentityHashMap<>(2));
 
     /** Whether a wave is bringing more of it now. */
     boolean isArriving;
@@ -105,6 +110,7 @@ final class Pending {
             unsaved.add(more.iterator().next());
         }
         isJudged = false;
+        harmless.clear();
         boolean wasClean = !isDirty;
         isDirty = true;
         return wasClean;

@@ -102,18 +102,21 @@ final class Relevance {
         return null;
     }
 
-    /** A stuck routing row that is meant for this peer will open the way for its subject, so it serves as a scout. */
-    void noteRouting(Claim claim) {
+    /** A stuck routing row that is meant for this peer will open the way for its subject, so it serves as a scout. Returns whether there was one. */
+    boolean noteRouting(Claim claim) {
+        boolean hasAny = false;
         for (Part part : claim.parts) {
             for (Way way : catalogue.hasRelation(part.table()) ? waysOf(claim.sender, part.table()) : List.<Way>of()) {
                 Relation table = catalogue.relation(part.table());
                 if (!way.constants().isEmpty() && namesRow(table, part) && mayHave(table, part, way.constants())) {
+                    hasAny = true;
                     table.table().key().stream()
                             .filter(column -> !way.constants().containsKey(column))
                             .forEach(column -> sightings.noteScout(part.key().get(table.keyPosition(column))));
                 }
             }
         }
+        return hasAny;
     }
 
     /** An edit that has reached a column by a live route counts as arrived in that column. */

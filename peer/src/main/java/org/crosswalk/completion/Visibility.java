@@ -369,12 +369,17 @@ public final class Visibility implements Opening.Shown {
                         .outrunAmong(next.stamp, notices)
                         .and(_ -> !next.rows(batch).isEmpty());
         for (Notice notice : notices) {
+            if (next.harmless.contains(notice)) {
+                continue;
+            }
             switch (notice) {
                 case Notice.After reliance -> {
-                    if (!after.contains(reliance.on())
-                            && !board.marks.isStable(reliance.on())
-                            && relevance.matters(reliance)) {
-                        after.add(reliance.on());
+                    if (!after.contains(reliance.on()) && !board.marks.isStable(reliance.on())) {
+                        if (next.after.contains(reliance.on()) || relevance.matters(reliance)) {
+                            after.add(reliance.on());
+                        } else {
+                            next.harmless.add(notice);
+                        }
                     }
                 }
                 case Claim claim when next.state == Pending.State.LATE -> next.isArriving |= claim.isTaken();
@@ -386,6 +391,9 @@ public final class Visibility implements Opening.Shown {
                                 claim,
                                 isOutrun,
                                 claim.isTaken() ? () -> new Excuses(next.stamp, Stream.of()) : excuses);
+                        if (next.obstacle == null) {
+                            next.harmless.add(claim);
+                        }
                     }
                 }
             }
@@ -398,6 +406,9 @@ public final class Visibility implements Opening.Shown {
         Pending before = blocker == null ? null : find(blocker);
         if (next.state != Pending.State.LATE && (next.obstacle != null || blocker != null)) {
             waiting.list(next, blocker, before, cause(next, decision));
+            if (next.state != Pending.State.WAITING) {
+                next.harmless.clear();
+            }
             next.state = Pending.State.WAITING;
             unsaved.add(next);
         }
@@ -504,10 +515,18 @@ public final class Visibility implements Opening.Shown {
     private final class News implements Board.Listener {
         @Override
         public void noticed(Notice notice, @Nullable Link from) {
-            if (notice instanceof Claim claim) {
-                relevance.noteRouting(claim);
-            }
+            boolean opensWay = notice instanceof Claim claim && relevance.noteRouting(claim);
             Pending found = find(notice.carrier());
+            // A claim that has closed no longer names a routing row, which may then have got further than the others.
+            if (found != null
+                    && (opensWay
+                            || (found.state == Pending.State.IN_FLIGHT
+                                    && notice instanceof Claim claim
+                                    && !claim.isOpen()))) {
+                found.harmless.clear();
+            } else if (found != null) {
+                found.harmless.remove(notice);
+            }
             // One that is stuck stays so until that claim changes, whatever else is said of it.
             if (found != null
                     && (found.obstacle == null || found.obstacle.claim().equals(notice))) {

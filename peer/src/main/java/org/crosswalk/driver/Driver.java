@@ -1,6 +1,7 @@
 package org.crosswalk.driver;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -210,6 +211,7 @@ final class Driver implements Receiver {
         List<Runnable> answers = new ArrayList<>();
         reads.forEach(read -> answers.add(read.apply(engine)));
         reads.clear();
+        engine.took(NANOSECONDS.toMillis(System.nanoTime() - startNs));
         meters.turns.addSince(startNs);
         if (ready.mustSync() || !answers.isEmpty()) {
             long syncStartNs = System.nanoTime();

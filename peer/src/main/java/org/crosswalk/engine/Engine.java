@@ -198,6 +198,11 @@ public final class Engine {
                 && core.visibility.isExact();
     }
 
+    /** Says how long the last turn took. A peer that is slow itself is more patient with its neighbours. */
+    public void took(long ms) {
+        core.completion.noteTurn(ms);
+    }
+
     public Status status() {
         return new Status(
                 self,

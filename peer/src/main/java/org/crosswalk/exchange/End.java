@@ -109,7 +109,9 @@ public final class End {
     /** Whether every reader sees an end that is no later than this birth. */
     static boolean isStillborn(Time born, List<End> ends, Marks marks) {
         return ends.stream()
-                .anyMatch(end -> !born.isBefore(end.time) && marks.areStable(end.needs) && !end.isRevisedAmong(ends, Long.MAX_VALUE));
+                .anyMatch(end -> !born.isBefore(end.time)
+                        && marks.areStable(end.needs)
+                        && !end.isRevisedAmong(ends, Long.MAX_VALUE));
     }
 
     static Time death(List<End> ends) {

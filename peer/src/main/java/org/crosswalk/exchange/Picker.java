@@ -191,7 +191,9 @@ final class Picker {
         RowId subject = next.parent == null ? row.id : next.parent;
         End killer = End.deciding(itsEnds, Long.MAX_VALUE);
         Time death = killer == null ? Time.NEVER : killer.time;
-        if (killer != null && !next.born.isBefore(death) && (!work.isExhaustive || End.isStillborn(next.born, itsEnds, work.marks))) {
+        if (killer != null
+                && !next.born.isBefore(death)
+                && (!work.isExhaustive || End.isStillborn(next.born, itsEnds, work.marks))) {
             work.rely(killer.needs, subject);
             return false;
         }

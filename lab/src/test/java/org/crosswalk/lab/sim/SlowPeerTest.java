@@ -65,6 +65,24 @@ class SlowPeerTest implements Observer {
     }
 
     @Test
+    void aPeerThatIsSlowItselfWaitsLongerButNotForEver() {
+        cluster.startAll();
+        cluster.runUntilQuiet();
+        cluster.host("relay").lag(7_000);
+        cluster.host("home").engine().took(1_000);
+        cluster.commit("home", null, List.of(grade(0)));
+        cluster.runFor(6_000);
+        assertThat(shownAtFar).isEmpty();
+        cluster.runUntilQuiet();
+
+        cluster.runFor(40_000);
+        int steps = shownAtFar.size();
+        cluster.commit("home", null, List.of(grade(1)));
+        cluster.runFor(6_000);
+        assertThat(shownAtFar).hasSize(steps + 1);
+    }
+
+    @Test
     void aRelayThatKeepsCallingAndNeverAnswersIsNotWaitedFor() {
         cluster.startAll();
         cluster.runUntilQuiet();
