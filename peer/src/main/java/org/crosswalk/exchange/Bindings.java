@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
@@ -73,7 +74,7 @@ final class Bindings {
         }
         if (hasNames) {
             lead(row, run.work());
-            place(row, null, change.since, run);
+            place(row, change.since, run);
         }
     }
 
@@ -100,32 +101,35 @@ final class Bindings {
     }
 
     private void findEvidence(Row row, Firing.Run run) {
-        for (Derivation loser : List.copyOf(row.derivations)) {
+        Map<Integer, List<Premise>> losers = new TreeMap<>();
+        for (Derivation loser : row.derivations) {
             Value name = loser.value;
             int column = loser.fact.column();
-            boolean mayBeBound = row.id.isOfTable()
-                    ? Policy.isLinked(name) && !row.id.key().contains(name)
-                    : column == Fact.BINDING && Names.isBindable(name);
-            if (!mayBeBound || !loser.isPickedFor(column) || !isAsSpelt(loser)) {
-                continue;
+            if (loser.isPickedFor(column)
+                    && isAsSpelt(loser)
+                    && (row.id.isOfTable()
+                            ? Policy.isLinked(name) && !row.id.key().contains(name)
+                            : column == Fact.BINDING && Names.isBindable(name))) {
+                losers.computeIfAbsent(column, _ -> new ArrayList<>()).add(Premise.carrying(row, loser, run.since()));
             }
-            List<Premise> rivals = new ArrayList<>();
-            Premise.collect(row, row, column, true, run.since(), rows, rivals);
-            for (Premise rival : rivals) {
+        }
+        losers.forEach((column, ofCell) -> findEvidence(row, column, ofCell, run));
+    }
+
+    private void findEvidence(Row row, int column, List<Premise> losers, Firing.Run run) {
+        List<Premise> rivals = new ArrayList<>();
+        Premise.collect(row, row, column, true, run.since(), rows, rivals);
+        rivals.removeIf(rival -> !isAsSpelt(rival.derivation)
+                || rival.fact().is(Fact.DEFAULT | Fact.STOPGAP)
+                || !isUsable(rival.derivation.value));
+        List<Premise> stirred = rivals.stream().filter(Premise::isStirred).toList();
+        for (Premise loser : losers) {
+            Value name = loser.derivation.value;
+            RowId alias = RowId.alias(name);
+            for (Premise rival : loser.isStirred() ? rivals : stirred) {
                 Value value = rival.derivation.value;
-                if (isAsSpelt(rival.derivation)
-                        && !rival.fact().is(Fact.DEFAULT | Fact.STOPGAP)
-                        && isUsable(value)
-                        && Policy.lower(value, name) < 0) {
-                    Fact binding = Fact.binding(value, rival.fact().source());
-                    step(
-                            row.id,
-                            RowId.alias(name),
-                            binding,
-                            EVIDENCE,
-                            run,
-                            rival,
-                            Premise.carrying(row, loser, run.since()));
+                if (Policy.lower(value, name) < 0) {
+                    step(row.id, alias, Fact.binding(value, rival.fact().source()), EVIDENCE, run, rival, loser);
                 }
             }
         }
@@ -149,11 +153,14 @@ final class Bindings {
         }
         List<Premise> bindings = new ArrayList<>();
         Premise.collect(alias, alias, Fact.BINDING, true, run.since(), rows, bindings);
-        if (bindings.stream().anyMatch(binding -> binding.isFresh || binding.hasFreshEnd)) {
+        bindings.removeIf(binding -> !binding.isStirred());
+        if (!bindings.isEmpty()) {
             Value name = alias.id.key().getFirst();
             for (RowId id : parts.index().naming(name)) {
                 if (id.isOfTable()) {
-                    place(rows.get(id), name, since, run);
+                    Row row = rows.get(id);
+                    rows.thaw(row, since);
+                    place(row, name, bindings, picks(row, name, run), run);
                 }
             }
         }
@@ -212,12 +219,12 @@ final class Bindings {
         }
     }
 
-    /** Places the facts of a row by the bindings of one name, or of all that it has. */
-    private void place(Row row, @Nullable Value only, Stamp since, Firing.Run run) {
+    /** Places what is new in a row by the bindings of all its names. */
+    private void place(Row row, Stamp since, Firing.Run run) {
         rows.thaw(row, since);
-        Set<Value> names = new LinkedHashSet<>(only == null ? row.id.key() : List.of(only));
-        for (Derivation next : only == null ? row.derivations : List.<Derivation>of()) {
-            if (next.parent == null && Names.isBindable(next.value)) {
+        Set<Value> names = new LinkedHashSet<>(row.id.key());
+        for (Derivation next : row.derivations) {
+            if (next.isPickedFor(next.fact.column()) && Names.isBindable(next.value)) {
                 names.add(next.value);
             }
         }
@@ -225,39 +232,49 @@ final class Bindings {
             Row alias = Names.isBindable(name) ? rows.get(RowId.alias(name)) : null;
             if (alias != null && !alias.places.isEmpty()) {
                 rows.thaw(alias, since);
-                List<Premise> bindings = new ArrayList<>();
-                Premise.collect(alias, alias, Fact.BINDING, true, run.since(), rows, bindings);
-                bindings.forEach(binding -> place(row, name, binding, run));
+                List<Premise> facts = picks(row, name, run);
+                facts.removeIf(fact -> !fact.isStirred());
+                if (!facts.isEmpty()) {
+                    List<Premise> bindings = new ArrayList<>();
+                    Premise.collect(alias, alias, Fact.BINDING, true, run.since(), rows, bindings);
+                    place(row, name, bindings, facts, run);
+                }
             }
         }
     }
 
-    private void place(Row row, Value name, Premise binding, Firing.Run run) {
-        Relation table = parts.catalogue().relation(row.id.owner());
-        Value bound = binding.derivation.value;
-        List<Value> key = new ArrayList<>(row.id.key());
-        for (int i = 0; i < key.size(); i++) {
-            key.set(
-                    i,
-                    key.get(i).equals(name)
-                            ? table.type(table.table().key().get(i)).fitOrKeep(bound)
-                            : key.get(i));
-        }
-        RowId place = RowId.of(table, List.copyOf(key));
+    /** The picked derivations of a row that have a name in their key or as their value. */
+    private static List<Premise> picks(Row row, Value name, Firing.Run run) {
+        boolean isInKey = row.id.key().contains(name);
+        List<Premise> found = new ArrayList<>();
         for (Derivation next : row.derivations) {
-            boolean namesIt = next.value.equals(name);
-            if (next.isPickedFor(next.fact.column()) && (namesIt || !place.equals(row.id))) {
-                Derivation placed = step(
-                        row.id,
-                        place,
-                        next.fact,
-                        Tokens.mix(PLACEMENT, name.hashCode()),
-                        run,
-                        Premise.carrying(row, next, run.since()),
-                        binding);
+            if (next.isPickedFor(next.fact.column()) && (isInKey || next.value.equals(name))) {
+                found.add(Premise.carrying(row, next, run.since()));
+            }
+        }
+        return found;
+    }
+
+    private void place(Row row, Value name, List<Premise> bindings, List<Premise> facts, Firing.Run run) {
+        Relation table = parts.catalogue().relation(row.id.owner());
+        long kind = Tokens.mix(PLACEMENT, name.hashCode());
+        for (Premise binding : bindings) {
+            Value bound = binding.derivation.value;
+            List<Value> key = new ArrayList<>(row.id.key());
+            for (int i = 0; i < key.size(); i++) {
+                if (key.get(i).equals(name)) {
+                    key.set(i, table.type(table.table().key().get(i)).fitOrKeep(bound));
+                }
+            }
+            RowId place = RowId.of(table, List.copyOf(key));
+            for (Premise fact : facts) {
+                Derivation next = fact.derivation;
+                Derivation placed = step(row.id, place, next.fact, kind, run, fact, binding);
                 if (placed != null) {
-                    placed.spelt = next.spelt == null ? row.id : next.spelt;
-                    placed.value = namesIt ? table.type(next.fact.column()).fitOrKeep(bound) : next.value;
+                    placed.spelt = fact.spelt();
+                    placed.value = next.value.equals(name)
+                            ? table.type(next.fact.column()).fitOrKeep(bound)
+                            : next.value;
                 }
             }
         }

@@ -1,5 +1,7 @@
 package org.crosswalk.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class Combination {
     enum Due {
         NOTHING,
+        /** It stays dead at birth, but an end that was sent may no longer say so. */
+        KILLER,
         FRESH_ENDS,
         ALL_ENDS,
         EVERYTHING
@@ -23,6 +27,7 @@ final class Combination {
     private Premise[] premises = {};
     private int count;
     private Time born = Time.ALWAYS;
+    private @Nullable End killer;
 
     Combination(Work work, long since) {
         this.work = work;
@@ -42,6 +47,7 @@ final class Combination {
         End now = null;
         End before = null;
         boolean isRevised = false;
+        Time reprieve = Time.ALWAYS;
         boolean isFresh = isFreed;
         boolean hasFreshEnd = false;
         for (int i = 0; i < length; i++) {
@@ -50,6 +56,7 @@ final class Combination {
             isFresh |= premise.isFresh;
             hasFreshEnd |= premise.hasFreshEnd;
             isRevised |= premise.isRevised;
+            reprieve = reprieve.max(premise.reprieve);
             now = End.earlier(now, premise.killer);
             before = End.earlier(before, premise.oldKiller);
         }
@@ -72,7 +79,10 @@ final class Combination {
             work.rely(before.needs, about);
         }
         boolean mayHaveBeenSent = isFreed && hasFreshEnd && (before == null || born.isBefore(before.time));
-        return (isRevised || mayHaveBeenSent) && !hasFreshPremise() ? Due.ALL_ENDS : Due.NOTHING;
+        killer = now;
+        return hasFreshPremise()
+                ? Due.NOTHING
+                : mayHaveBeenSent ? Due.ALL_ENDS : born.isBefore(reprieve) ? Due.KILLER : Due.NOTHING;
     }
 
     Time born() {
@@ -103,14 +113,21 @@ final class Combination {
     }
 
     void sendEnds(Due due, Delivery delivery, @Nullable RowId parent) {
+        if (due == Due.KILLER) {
+            send(requireNonNull(killer), delivery, parent);
+        }
         for (int i = 0; i < count; i++) {
-            List<End> ends = premises[i].ends;
+            List<End> ends = due == Due.KILLER ? premises[i].reprieves : premises[i].ends;
             for (int k = 0; k < ends.size(); k++) {
                 if (due != Due.FRESH_ENDS || ends.get(k).addedAt > since) {
-                    delivery.add(ends.get(k).needing(work.with(ends.get(k).needs)), parent);
+                    send(ends.get(k), delivery, parent);
                 }
             }
         }
+    }
+
+    private void send(End end, Delivery delivery, @Nullable RowId parent) {
+        delivery.add(end.needing(work.with(end.needs)), parent);
     }
 
     /** Adds a token to the witness that is being put together. */

@@ -114,6 +114,14 @@ public final class End {
                         && !end.isRevisedAmong(ends, Long.MAX_VALUE));
     }
 
+    /** Those that have come since then and put another off. Only what is born before one of them can come back to life. */
+    static List<End> reprieves(List<End> ends, long since) {
+        return ends.stream()
+                .filter(end -> end.addedAt > since
+                        && ends.stream().anyMatch(old -> end.revises(old) && old.time.isBefore(end.time)))
+                .toList();
+    }
+
     static Time death(List<End> ends) {
         End first = ends.isEmpty() ? null : deciding(ends, Long.MAX_VALUE);
         return first == null ? Time.NEVER : first.time;

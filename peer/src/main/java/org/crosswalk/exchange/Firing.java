@@ -42,6 +42,7 @@ final class Firing implements Matcher.Sink {
     private final Premise[] chosen;
     private final Program.Read[] chosenFor;
     private final Prospects prospects;
+    private final Remains remains = new Remains();
 
     private Row[] rows = {};
     private Value[] slots = {};
@@ -154,16 +155,21 @@ final class Firing implements Matcher.Sink {
         }
         prospects.begin(cell.reads, lists, run, hasRevision);
         if (isPlain) {
-            choose(cell, Mode.PLAIN, 0, 0, Shadow.NONE, hasRevision ? 2 : 1);
+            choose(cell, Mode.PLAIN);
         }
         if ((kinds & Fact.PATCH) != 0) {
-            choose(cell, Mode.PATCH, 0, 0, Shadow.NONE, hasRevision ? 2 : 1);
+            choose(cell, Mode.PATCH);
         }
         boolean isOfExistence = cell.reads[cell.carrier].column() == Relation.EXISTS;
         if ((kinds & Fact.ERASURE) != 0
                 && (!isOfExistence || (cell.rule.column() == Relation.EXISTS && head.rule.erases()))) {
-            choose(cell, Mode.ERASURE, 0, 0, Shadow.NONE, hasRevision ? 2 : 1);
+            choose(cell, Mode.ERASURE);
         }
+    }
+
+    private void choose(Program.Cell cell, Mode mode) {
+        choose(cell, mode, 0, 0, Shadow.NONE, hasRevision ? 2 : 1);
+        remains.clear();
     }
 
     private List<Premise> candidates(Program.Read read) {
@@ -230,11 +236,18 @@ final class Firing implements Matcher.Sink {
             chosen[count] = premise;
             chosenFor[count] = read;
             if (!prospects.take(premise, next, count)) {
-                End killer = prospects.stillborn();
-                if (killer != null
-                        && !run.work().hasRelied(killer.needs, rows[trigger].id)
-                        && !isGivenWithout(killer, cell, mode, count + 1)) {
-                    run.work().rely(killer.needs, rows[trigger].id);
+                for (End killer : prospects.stillborn()) {
+                    if (!run.work().hasRelied(killer.needs, rows[trigger].id)
+                            && !isGivenWithout(killer, cell, mode, count + 1)) {
+                        run.work().rely(killer.needs, rows[trigger].id);
+                    }
+                }
+                unbind(read, before);
+                continue;
+            }
+            if (prospects.staysDead(count + 1)) {
+                if (!premise.derivation.is(Derivation.IDLE) && remains.add(cell, chosen, chosenFor, count + 1)) {
+                    choose(cell, mode, next + 1, count + 1, worst, spare);
                 }
                 unbind(read, before);
                 continue;

@@ -25,6 +25,11 @@ final class Premise {
     final boolean hasFreshEnd;
     final boolean isRevised;
 
+    /** Its {@link End#reprieves}, and the latest of their times. */
+    final List<End> reprieves;
+
+    final Time reprieve;
+
     /** The end that decides its life, and the one that did before the fresh ones came. */
     final @Nullable End killer;
 
@@ -49,6 +54,8 @@ final class Premise {
         }
         hasFreshEnd = isAnyFresh;
         isRevised = isAnyFresh && End.isAnyRevised(ends, since);
+        reprieves = isRevised ? End.reprieves(ends, since) : List.of();
+        reprieve = isRevised ? reprieves.stream().map(end -> end.time).reduce(Time.ALWAYS, Time::max) : Time.ALWAYS;
         killer = End.deciding(ends, Long.MAX_VALUE);
         oldKiller = isAnyFresh ? End.deciding(ends, since) : killer;
     }
@@ -91,6 +98,11 @@ final class Premise {
         if (found.size() - first > 1) {
             found.subList(first, found.size()).sort(OLDEST_FIRST);
         }
+    }
+
+    /** Whether anything can be due for its sake. */
+    boolean isStirred() {
+        return isFresh || hasFreshEnd;
     }
 
     Time died() {

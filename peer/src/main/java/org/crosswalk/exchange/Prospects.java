@@ -1,5 +1,7 @@
 package org.crosswalk.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,32 +10,45 @@ final class Prospects {
     /** For each read, the earliest time that anything fresh in it or a later one is about. */
     private final Time[] ahead;
 
+    /** For each read, the latest {@link Premise#reprieve} in it or a later one. */
+    private final Time[] reprieveAhead;
+
     private final boolean[] endsFreshly;
 
     // By how many premises are chosen.
     private final Time[] born;
+    private final Time[] reprieves;
+    private final @Nullable End[] oldKillers;
     private final @Nullable End[] killers;
     private final boolean[] isStirred;
+    private final boolean[] isFresh;
 
     private Firing.Run run;
     private boolean hasRevision;
-    private @Nullable End stillborn;
+    private List<End> stillborn = List.of();
 
     @SuppressWarnings("NullAway") // Each cell begins by setting the run.
     Prospects(int mostReads) {
         ahead = new Time[mostReads + 1];
+        reprieveAhead = new Time[mostReads + 1];
         endsFreshly = new boolean[mostReads];
         born = new Time[mostReads + 1];
+        reprieves = new Time[mostReads + 1];
+        oldKillers = new End[mostReads + 1];
         killers = new End[mostReads + 1];
         isStirred = new boolean[mostReads + 1];
+        isFresh = new boolean[mostReads + 1];
         born[0] = Time.ALWAYS;
+        reprieves[0] = Time.ALWAYS;
     }
 
     void begin(Program.Read[] reads, List<List<Premise>> lists, Firing.Run current, boolean isRevised) {
         run = current;
         hasRevision = isRevised;
         Time earliest = Time.NEVER;
+        Time latest = Time.ALWAYS;
         ahead[reads.length] = earliest;
+        reprieveAhead[reads.length] = latest;
         for (int read = reads.length - 1; read >= 0; read--) {
             List<Premise> candidates = lists.get(reads[read].list());
             endsFreshly[read] = false;
@@ -41,44 +56,59 @@ final class Prospects {
                 Premise premise = candidates.get(k);
                 endsFreshly[read] |= premise.hasFreshEnd;
                 earliest = premise.isFresh ? earliest.min(premise.born) : earliest;
+                latest = premise.isRevised ? latest.max(premise.reprieve) : latest;
                 for (int i = 0; premise.hasFreshEnd && i < premise.ends.size(); i++) {
                     End end = premise.ends.get(i);
                     earliest = end.addedAt > run.since() ? earliest.min(Time.of(end.from)) : earliest;
                 }
             }
             ahead[read] = earliest;
+            reprieveAhead[read] = latest;
         }
     }
 
-    /** The end for which the premise that was last refused would have been dead at birth, if that was the reason. */
-    @Nullable
-    End stillborn() {
+    /** The ends for which the premise that was last refused would have been dead at birth, if that was the reason. */
+    List<End> stillborn() {
         return stillborn;
+    }
+
+    /** Whether the first so many premises are dead at birth, as they were before the fresh ends came. */
+    boolean staysDead(int count) {
+        return kills(killers[count], count) && kills(oldKillers[count], count);
     }
 
     /** Adds a premise for a read to the first so many. Returns false if nothing can come of them. */
     boolean take(Premise premise, int read, int count) {
+        int taken = count + 1;
         // Whatever has a fresh end beside it may have to stand in for that.
-        boolean isDue = isStirred[count] || premise.isFresh || endsFreshly[read];
-        End own = premise.oldKiller;
-        End killer = killers[count];
-        killer = own != null && (killer == null || own.time.isBefore(killer.time)) ? own : killer;
-        stillborn = null;
-        isStirred[count + 1] = isDue;
-        born[count + 1] = born[count].max(premise.born);
-        killers[count + 1] = killer;
-        if (!isDue && ahead[read + 1].equals(Time.NEVER)) {
+        isStirred[taken] = isStirred[count] || premise.isFresh || endsFreshly[read];
+        isFresh[taken] = isFresh[count] || premise.isFresh;
+        born[taken] = born[count].max(premise.born);
+        reprieves[taken] = premise.isRevised ? reprieves[count].max(premise.reprieve) : reprieves[count];
+        End oldKiller = End.earlier(oldKillers[count], premise.oldKiller);
+        End killer = End.earlier(killers[count], premise.killer);
+        oldKillers[taken] = oldKiller;
+        killers[taken] = killer;
+        stillborn = List.of();
+        if (!isStirred[taken] && ahead[read + 1].equals(Time.NEVER)) {
             return false;
         }
-        if (killer == null || hasRevision) {
-            return true;
+        if (!hasRevision && kills(oldKiller, taken)) {
+            stillborn = List.of(requireNonNull(oldKiller));
+        } else if (isFresh[taken] && kills(killer, taken)) {
+            stillborn = List.of(requireNonNull(killer));
+        } else if (staysDead(taken) && !born[taken].isBefore(reprieves[taken].max(reprieveAhead[read + 1]))) {
+            stillborn = List.of(requireNonNull(oldKiller), requireNonNull(killer));
         }
-        if (!born[count + 1].isBefore(killer.time)) {
-            stillborn = killer;
-            return false;
-        }
-        return isDue
-                || ahead[read + 1].isBefore(killer.time)
-                || !run.work().marks.areStable(killer.needs);
+        return stillborn.isEmpty()
+                && (oldKiller == null
+                        || hasRevision
+                        || isStirred[taken]
+                        || ahead[read + 1].isBefore(oldKiller.time)
+                        || !run.work().marks.areStable(oldKiller.needs));
+    }
+
+    private boolean kills(@Nullable End end, int count) {
+        return end != null && !born[count].isBefore(end.time);
     }
 }

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import org.crosswalk.plan.Relation;
@@ -49,6 +51,9 @@ final class Timeline {
     /** A fact is stopped no more often than this in a transaction, so disputes end. */
     private static final int MAX_STOPS = 3;
 
+    private static final Comparator<Life> BY_ROW =
+            Comparator.comparing(life -> life.row().key(), Comparators.lexicographical(Values::compare));
+
     private final Life own;
     private final Policy policy;
     private final BiPredicate<Value, Value> areAlike;
@@ -87,41 +92,59 @@ final class Timeline {
      */
     List<Moment> play(List<Life> lives, Stamp floor, boolean passedThen, List<Time> starts) {
         Time first = new Time(floor, Integer.MAX_VALUE);
-        NavigableSet<Time> times = new TreeSet<>(starts);
+        Set<Time> changes = new HashSet<>();
         for (Life life : lives) {
-            for (Time time :
-                    life.died().equals(Time.NEVER) ? List.of(life.born()) : List.of(life.born(), life.died())) {
-                times.addAll(List.of(time, time.next(), time.next().next()));
-            }
+            changes.add(life.born());
+            changes.add(life.died());
         }
+        changes.remove(Time.NEVER);
+        NavigableSet<Time> times = new TreeSet<>(starts);
+        for (Time time : changes) {
+            times.addAll(List.of(time, time.next(), time.next().next()));
+        }
+        List<Life> mine = lives.stream().filter(this::isOwn).sorted(BY_ROW).toList();
         List<Moment> moments = new ArrayList<>();
-        List<Life> before = at(lives, first);
+        boolean isThere = !at(mine, first).isEmpty();
         boolean passes = passedThen;
-        Object obstacle = obstacle(before);
+        Object obstacle = obstacle(at(mine, first), at(lives, first));
+        Object found = obstacle;
         Stamp transaction = floor;
-        int stops = 0;
-        if (before.stream().anyMatch(this::isOwn)) {
+        // An obstacle that goes when the fact is stopped, and comes back when it passes, rests on it.
+        Set<Object> stops = new HashSet<>();
+        if (isThere) {
             moments.add(new Moment(first, passes));
         }
         for (Time time : times.tailSet(first, false)) {
-            boolean wasThere = before.stream().anyMatch(this::isOwn);
-            boolean passed = passes && wasThere;
-            Object found = obstacle(before);
-            stops = time.stamp().equals(transaction) ? stops : 0;
-            passes = (wasThere && found.equals(obstacle)) || time.phase() > Verdicts.MAX_PHASE
+            boolean passed = passes && isThere;
+            if (!time.stamp().equals(transaction)) {
+                stops.clear();
+            }
+            passes = (isThere && found.equals(obstacle)) || time.phase() > Verdicts.MAX_PHASE
                     ? passed
-                    : found == Obstacle.NONE
-                            || (passed && found == Obstacle.EQUAL_COPY)
-                            || (passed && (stops >= MAX_STOPS || time.phase() > Verdicts.LAST_STOP || bindsToName()));
-            stops += passed && !passes ? 1 : 0;
+                    : found == Obstacle.NONE || (passed && !canStop(found, stops, time));
+            if (passed && !passes) {
+                stops.add(found);
+            }
             obstacle = found;
             transaction = time.stamp();
-            before = at(lives, time);
-            if (before.stream().anyMatch(this::isOwn)) {
+            if (changes.contains(time)) {
+                List<Life> placements = at(mine, time);
+                isThere = !placements.isEmpty();
+                found = isThere || !waits() ? obstacle(placements, at(lives, time)) : Obstacle.TOO_NEW;
+            }
+            if (isThere) {
                 moments.add(new Moment(time, passes));
             }
         }
         return moments;
+    }
+
+    private boolean canStop(Object obstacle, Set<Object> stops, Time time) {
+        return obstacle != Obstacle.EQUAL_COPY
+                && !stops.contains(obstacle)
+                && stops.size() < MAX_STOPS
+                && time.phase() <= Verdicts.LAST_STOP
+                && !bindsToName();
     }
 
     /** What a placeholder is bound to besides is bound to the same in the end, and may well rest on this binding. */
@@ -139,19 +162,26 @@ final class Timeline {
         return there;
     }
 
-    private Object obstacle(List<Life> before) {
-        List<Life> placements = before.stream()
-                .filter(this::isOwn)
-                .sorted(Comparator.comparing(life -> life.row().key(), Comparators.lexicographical(Values::compare)))
-                .toList();
+    private Object obstacle(List<Life> placements, List<Life> before) {
         if (placements.isEmpty() && waits()) {
             return Obstacle.TOO_NEW;
         }
         List<Life> mine = placements.isEmpty() ? List.of(own) : placements;
         boolean hasEqualCopy = false;
+        Life last = null;
         for (Life placement : mine) {
+            if (last != null
+                    && last.row().equals(placement.row())
+                    && last.value().equals(placement.value())) {
+                continue;
+            }
+            last = placement;
             List<Life> row = new ArrayList<>(placements.isEmpty() ? mine : List.of());
-            before.stream().filter(life -> life.row().equals(placement.row())).forEach(row::add);
+            for (Life life : before) {
+                if (life.row().equals(placement.row())) {
+                    row.add(life);
+                }
+            }
             hasEqualCopy |= row.removeIf(life -> isEqualCopy(life, placement));
             if (!placement.standsAmong(row) || placement.isStaleAmong(row)) {
                 return Obstacle.BETTER_COPY;

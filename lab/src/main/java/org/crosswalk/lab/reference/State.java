@@ -1,5 +1,7 @@
 package org.crosswalk.lab.reference;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +21,7 @@ final class State {
     /** For each placeholder, the neighbours to which this peer has introduced it. */
     private final Map<Value, List<String>> introduced = new HashMap<>();
 
-    private final Map<Statement, Integer> stops = new HashMap<>();
+    private final SetMultimap<Statement, Tests.Obstacle> stops = HashMultimap.create();
     private Facts before;
     private Tests tests;
     private History history;

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.reference;
 
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +17,7 @@ import org.crosswalk.value.Value;
 final class Tests {
     private static final int MOST_STOPS = 3;
 
-    private sealed interface Obstacle {}
+    sealed interface Obstacle {}
 
     private enum Plain implements Obstacle {
         NONE,
@@ -49,9 +50,9 @@ final class Tests {
      * The verdicts of the next phase.
      *
      * @param facts those of this phase
-     * @param stops how often each fact has been stopped in the next phase's transaction, which this brings up to date
+     * @param stops what has stopped each fact in the next phase's transaction, which this brings up to date
      */
-    Tests next(Facts facts, int phase, Map<Statement, Integer> stops) {
+    Tests next(Facts facts, int phase, SetMultimap<Statement, Obstacle> stops) {
         boolean isBeyondLimit = phase > Verdicts.MAX_PHASE;
         if (facts == before && isBeyondLimit == isFrozen) {
             // Every obstacle is as it was.
@@ -69,11 +70,12 @@ final class Tests {
                     : obstacle == Plain.NONE
                             || (last.passes()
                                     && (obstacle == Plain.EQUAL_COPY
-                                            || stops.getOrDefault(statement, 0) >= MOST_STOPS
+                                            || stops.containsEntry(statement, obstacle)
+                                            || stops.get(statement).size() >= MOST_STOPS
                                             || phase > Verdicts.LAST_STOP
                                             || bindsToName(statement)));
             if (last.passes() && !passes) {
-                stops.merge(statement, 1, Integer::sum);
+                stops.put(statement, obstacle);
             }
             next.verdicts.put(statement, new Verdict(obstacle, passes));
         }
