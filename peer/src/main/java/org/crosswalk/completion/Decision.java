@@ -36,6 +36,8 @@ final class Decision {
     /** For each that does not show, the transaction that it is after; none if it is stuck itself or only in line. */
     private final Map<Stamp, Stamp> blockers = new HashMap<>();
 
+    private final Set<Stamp> timedOut = new HashSet<>();
+
     Decision(NavigableMap<Stamp, Pending> members, Context context, long nowMs) {
         this.members = members;
         this.context = context;
@@ -71,6 +73,11 @@ final class Decision {
 
     private static boolean isKeptItself(Pending next) {
         return next.isArriving || next.isSetAside;
+    }
+
+    /** Whether it waits only because time ran out. What it is after may then wait only for it. */
+    boolean hasTimedOut(Stamp transaction) {
+        return timedOut.contains(transaction);
     }
 
     private void spread() {
@@ -131,6 +138,7 @@ final class Decision {
                     && blockers.containsKey(next.stamp)
                     && nowMs - next.sealedAtMs >= PATIENCE_MS) {
                 outcomes.put(next.stamp, Outcome.WAITS);
+                timedOut.add(next.stamp);
                 hasGivenUp = true;
             }
         }

@@ -413,7 +413,9 @@ public final class Visibility implements Opening.Shown {
             unsaved.add(next);
         }
         if (next.obstacle == null && !next.isArriving) {
-            if (before != null && decision.of(before.stamp) == Decision.Outcome.WAITS) {
+            if (before != null
+                    && decision.of(before.stamp) == Decision.Outcome.WAITS
+                    && !decision.hasTimedOut(next.stamp)) {
                 before.dependents.add(next);
             } else {
                 polled.add(next);
