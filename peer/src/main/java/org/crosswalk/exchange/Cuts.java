@@ -77,8 +77,8 @@ final class Cuts {
         for (int i = 0; i < cutting.size(); ) {
             Marker first = cutting.get(i);
             Stamp[] needs = work.with(new Stamp[] {first.at()});
-            End end = new End(token, Time.of(first.at()), 0, first.at(), first.edit(), needs);
-            work.add(keeper, end);
+            // After a lost disk, a neighbour may have brought this end back before the log is read.
+            End end = work.add(keeper, new End(token, Time.of(first.at()), 0, first.at(), first.edit(), needs));
             // What has been overridden never shows, whatever comes of the transactions that bring it.
             end.state = first.at().equals(work.carrier) && !work.isReturn
                     ? end.state

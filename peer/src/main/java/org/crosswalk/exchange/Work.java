@@ -143,12 +143,12 @@ final class Work {
         change.since = change.since.min(since);
     }
 
-    /** Adds an end to a row, unless that has it. */
-    void add(Row row, End end) {
+    /** Adds an end to a row, unless that has it, and returns the one that it has then. */
+    End add(Row row, End end) {
         rows.thaw(row, end.from);
         for (int i = 0; i < row.ends.size(); i++) {
             if (row.ends.get(i).saysSame(end) && marks.areAmong(row.ends.get(i).needs, end.needs)) {
-                return;
+                return row.ends.get(i);
             }
         }
         end.state = row.id.kind() == RowId.Kind.HOLDER ? End.VISIBLE : isReturn ? End.RETURNED : 0;
@@ -156,6 +156,7 @@ final class Work {
         end.addedAt = next();
         row.ends = Row.plus(row.ends, end);
         arrived(row);
+        return end;
     }
 
     /** No reader will see an end without the one that has revised it. */
