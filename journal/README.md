@@ -8,6 +8,7 @@ One page for each key decision: the problem, what was tried, what failed, and wh
 |---|---|
 | [second-core](second-core.md) | why the first core was replaced, and by what |
 | [one-ticked-thread](one-ticked-thread.md) | the engine's thread, its tick and its log |
+| [speed-of-the-second-core](speed-of-the-second-core.md) | what a derived row costs, and the targets that are missed |
 | [large-work](large-work.md) | large transactions and fan-outs, in slices |
 | [revising-in-place](revising-in-place.md) | following a change of definition |
 | [baseline](baseline.md) | the commits that later ones are measured against |

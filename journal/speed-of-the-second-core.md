@@ -1,0 +1,47 @@
+# The speed of the second core
+
+**Problem.** The second core was to cost about 30 µs a derived row in one warm JVM, and a quarter of the first core's processor time on 100 peers and 8 cores, with the slowest of 1,667 edits a second within 10 s.
+It had never been profiled.
+
+**In short: all three are missed.** A row costs 240 to 550 µs in a warm JVM. On processes it cost 60% of the first core's in the one run of three that kept up, and more than the first core's in the two that did not.
+[Performance](../docs/performance.md) has those runs. Commit 8910e27 is the second baseline.
+
+All other figures here are single runs on a shared 32-core AMD EPYC with a load average of 40 to 140. Counts repeat exactly. Times compare only between runs that were made at the same moment.
+
+## In one JVM
+
+A throw-away harness gave the week's engines a turn every 50 ms of virtual time, counted their reads and writes, and took the thread's processor time inside turns. It has no sockets, syncs or SQLite.
+With 24 peers, 60,000 rows, 400 edits a second and RocksDB in memory, for each derived row, over each 10 s after the first:
+
+| | the week | without the 3% of students who go round a ring (for diagnosis only) |
+|---|---|---|
+| processor time | 500 to 555 µs | 240 to 335 µs |
+| allocated | 135 to 166 kB | 59 to 78 kB |
+| sent | 1,230 to 1,600 bytes | 550 to 760 bytes |
+
+A derived row also takes 9 derivations sent, 4.5 row records written, 2.4 read, 3 scans and 2 counters. The design wanted a row written once. It is written when it arrives, when it shows, and for each echo.
+
+**Rings are nearly half of it.** The corrections run backwards round a ring before the grade has come forwards. Each registry makes the exam with stopgaps and sends those on, until the real values come and end them all.
+One such exam had 158 derivations and 70 ends, with witnesses of 60 tokens and more. That was left as it is: a cure has to keep stopgaps back until the rest of the wave is in, which changes the protocol.
+
+## What was changed
+
+| | why | effect |
+|---|---|---|
+| An equal copy stops no fact that has passed | With surrogate ids on a ring, the better copy is an echo that rests on the fact. The verdict flapped, and firings multiplied the pieces | loading 50,000 rows on 48 peers had reached single turns of 6 s, and now takes 10 s in all |
+| The network's spills are found once | Each peer analysed all mappings again for every other peer | a tenth of a run with 48 peers had gone on that |
+| Long witnesses are sorted, searched by halves and encoded against the last; values compare without method handles; fewer lambdas in the store | each was 1 to 3% of a profile | with a change of the tokens' encoding made meanwhile: 168 to 121 kB allocated, 8.8 to 5.7 kB of rows written. Sorting alone gained nothing (2,409 and 2,468 µs) |
+| No optimising compiler above four peers a core | it does not pay in a short run | 2,167 to 1,511 µs, with 3 of 24 peers having had it |
+| A longer tick | turns cost more when the caches are cold | 1,511 to 1,259 µs with 120 ms in place of 50, but p50 rose from 0.8 to 1.7 s. It is now 100 ms at most |
+
+The last two were measured with 24 processes for 30 s. Neither was tried for ten minutes or at full size, where the largest campus may miss its compiler.
+
+**No gain.** Huge pages with a larger young heap gave 2,343 against 2,468 µs, for 14 MiB a peer. With more inlining by the first compiler too it was 1,542 against 1,511. Neither was kept.
+
+## What is left
+
+The profile of processes is flat: joins and firing 14%, the first compiler 10%, showing 9%, the collector 6%, own commits 6%, RocksDB's writes 5%, sockets 7%, syncs 3%. No tuning of one part gives a factor of four.
+
+- **Work grows with the lag.** The same workload cost 0.98, 2.14 and 6.01 ms a row in three runs. The cause is not known. The suspicion is that unstable transactions breed spare copies, needs and reliances, which slow the seals further.
+- When a gathered row's derivation ends and nothing replaces it, as with a stopgap from a ring, `Picker.replace` reads every child. That was 1 to 5% here, and by reading grows with the size of a course.
+- We had guessed that the store and the syncs would lead. Together they are about a sixth.
