@@ -43,12 +43,6 @@ public final class Completion {
     /** A counter that must not go back, even with a lost disk. */
     public static final String LAST_NUMBER = "last message";
 
-    private static final long MARK_MS_PER_PEER = 10;
-    private static final long SOONEST_MARK_MS = 500;
-
-    /** An origin marks its own transactions. Others do so for one that stays silent this many times as long. */
-    private static final int MARKS_OF_OTHERS = 4;
-
     private final int self;
     private final Exchange.Parts parts;
     private final Exchange exchange;
@@ -63,13 +57,10 @@ public final class Completion {
     private final Visibility visibility;
     private final Customs customs;
     private final Function<Stamp, List<RowId>> shownRows;
-    private final long markEveryMs;
+    private final Marking marking;
 
     /** A laptop may not, since nobody waits for it. */
     private final boolean mayClaimItself;
-
-    /** The stable marks as they were when others' were last looked at. */
-    private final long[] marksBefore;
 
     /** The acknowledgements that wait until this peer has gathered its rows; null if it is not doing so. */
     private @Nullable Map<Stamp, List<Runnable>> withheld;
@@ -79,8 +70,6 @@ public final class Completion {
 
     private Stamp swept = Stamp.FIRST;
     private long nowMs;
-    private long markAtMs;
-    private long markRounds;
     private long activity;
     private boolean mustSync;
 
@@ -113,8 +102,7 @@ public final class Completion {
                 parts, board, relevance, holds, shownRows, page -> forEachGossip(gossip -> gossip.ask(page)));
         customs = new Customs(parts, name);
         this.shownRows = shownRows;
-        markEveryMs = Math.max(SOONEST_MARK_MS, MARK_MS_PER_PEER * parts.marks().size());
-        marksBefore = new long[parts.marks().size()];
+        marking = new Marking(board, self);
         links.values()
                 .forEach(link -> link.outbox
                         .unclaimed(self)
@@ -308,9 +296,7 @@ public final class Completion {
             launcher.launchQueued(nowMs);
             changed();
         }
-        if (nowMs >= markAtMs) {
-            mark();
-        }
+        marking.work(nowMs);
     }
 
     /** Sends each neighbour what is due, and returns whether the turn's writes must be durable before that leaves. */
@@ -349,7 +335,7 @@ public final class Completion {
                     ? wakeMs
                     : !connection.errands.isEmpty() ? 0 : Math.min(wakeMs, link.dueAtMs(connection));
         }
-        return Math.min(wakeMs, markAtMs);
+        return Math.min(wakeMs, marking.dueAtMs());
     }
 
     public long activity() {
@@ -582,22 +568,6 @@ public final class Completion {
         return launcher.mayLaunch(nowMs) && (isConnected() || links.isEmpty());
     }
 
-    /** Marks go to every peer, so each origin's advances only now and then. */
-    private void mark() {
-        boolean isBehind = false;
-        boolean marksOthers = ++markRounds % MARKS_OF_OTHERS == 0;
-        for (Board.Page page : board.pages()) {
-            if (page.sealed > board.stable(page)) {
-                if (page.origin == self || (marksOthers && marksBefore[page.index] == board.stable(page) + 1)) {
-                    board.stabilise(page);
-                }
-                isBehind |= page.sealed > board.stable(page);
-                marksBefore[page.index] = marksOthers ? board.stable(page) + 1 : marksBefore[page.index];
-            }
-        }
-        markAtMs = isBehind ? nowMs + markEveryMs : Long.MAX_VALUE;
-    }
-
     private void forEachGossip(Consumer<Gossip> action) {
         for (Link link : links.values()) {
             if (link.connection != null) {
@@ -639,7 +609,7 @@ public final class Completion {
         @SuppressWarnings("ReferenceEquality")
         public void sealed(Board.Page page, @Nullable Link from) {
             activity += page.sealed > board.stable(page) ? 1 : 0;
-            markAtMs = Math.min(markAtMs, nowMs + markEveryMs);
+            marking.plan(nowMs);
             for (Link link : links.values()) {
                 if (link.connection != null) {
                     link.connection.gossip.sealed(page, link == from);

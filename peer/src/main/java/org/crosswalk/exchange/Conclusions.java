@@ -456,7 +456,8 @@ final class Conclusions {
             long step = Tokens.mix(
                     Tokens.mix(
                             Tokens.mix(program.mapping, alias.fingerprint()),
-                            RowId.alias(pair.low()).fingerprint()),
+                            // A token travels further than a real id may.
+                            pair.low().isReal() ? 0 : RowId.alias(pair.low()).fingerprint()),
                     source);
             Derivation next = run.combination().conclude(Fact.binding(pair.low(), source), step);
             next.parent = parent;
