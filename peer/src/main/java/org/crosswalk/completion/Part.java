@@ -76,7 +76,7 @@ record Part(int table, List<Integer> key, boolean isRestated, List<Effect> effec
             }
             for (RowId row : Iterables.concat(List.of(delivery.row()), delivery.parents())) {
                 for (End end : row.kind() == RowId.Kind.HOLDER ? List.<End>of() : delivery.ends()) {
-                    if (isReplaced(end, row, delivery)) {
+                    if (isReplaced(end, row, delivery) || (end.isOfParentsOnly() && row.equals(delivery.row()))) {
                         continue;
                     }
                     effects.computeIfAbsent(row, _ -> new LinkedHashSet<>())

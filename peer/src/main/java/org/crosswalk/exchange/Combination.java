@@ -127,7 +127,7 @@ final class Combination {
     }
 
     private void send(End end, Delivery delivery, @Nullable RowId parent) {
-        delivery.add(end.needing(work.with(end.needs)), parent);
+        delivery.add(end, work.with(end.needs), parent);
     }
 
     /** Adds a token to the witness that is being put together. */

@@ -49,15 +49,19 @@ public final class Delivery {
         }
     }
 
-    void add(End end, @Nullable RowId parent) {
+    void add(End end, Stamp[] needs, @Nullable RowId parent) {
         if (parent != null && !parents.contains(parent)) {
             parents = Row.plus(parents, parent);
         }
+        int state = parent == null ? 0 : End.OF_PARENTS;
         for (int i = 0; i < ends.size(); i++) {
-            if (ends.get(i).saysSame(end) && Arrays.equals(ends.get(i).needs, end.needs)) {
+            if (ends.get(i).saysSame(end) && Arrays.equals(ends.get(i).needs, needs)) {
+                ends.get(i).state &= state;
                 return;
             }
         }
-        ends = Row.plus(ends, end);
+        End copy = end.needing(needs);
+        copy.state = state;
+        ends = Row.plus(ends, copy);
     }
 }

@@ -17,6 +17,9 @@ public final class End {
     /** As {@link Derivation#RETURNED}. */
     static final int RETURNED = 4;
 
+    /** In a delivery: of what the sender has sent to the row, only derivations of its parents rest on the token. */
+    static final int OF_PARENTS = 8;
+
     final long token;
     final Time time;
 
@@ -54,6 +57,10 @@ public final class End {
 
     public long edit() {
         return edit;
+    }
+
+    public boolean isOfParentsOnly() {
+        return state == OF_PARENTS;
     }
 
     public List<Stamp> needs() {

@@ -76,8 +76,8 @@ public final class Translator {
             }
             for (End end : all.ends) {
                 if (stamps.contains(end.from) || witnesses.contains(end.token)) {
-                    next.add(end, null);
-                    all.parents.forEach(parent -> next.add(end, parent));
+                    next.add(end, end.needs, null);
+                    all.parents.forEach(parent -> next.add(end, end.needs, parent));
                 }
             }
         }
