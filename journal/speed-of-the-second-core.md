@@ -42,6 +42,8 @@ The last two were measured with 24 processes for 30 s. Neither was tried for ten
 
 The profile of processes is flat: joins and firing 14%, the first compiler 10%, showing 9%, the collector 6%, own commits 6%, RocksDB's writes 5%, sockets 7%, syncs 3%. No tuning of one part gives a factor of four.
 
-- **Work grows with the lag.** The same workload cost 0.98, 2.14 and 6.01 ms a row in three runs. The cause is not known. The suspicion is that unstable transactions breed spare copies, needs and reliances, which slow the seals further.
+- **Work grows with the lag.** The same workload cost 0.98, 2.14 and 6.01 ms a row in three runs. The harness shows a like growth with no fault and no shortage of cores, if 100 peers at 1,667 edits a second take a
+  turn only every 700 ms. After 30 s each row that showed cost 27 writes to the board, against 0.1 to 0.3 with 24 peers and quick turns. A fifth of the time went on `Board.add`, which compares a new reliance with all of its transaction's,
+  and a third on firing. So slow seals seem to breed reliances, which slow the seals further. That this is what happened on processes is not proved, and it is not mended.
 - When a gathered row's derivation ends and nothing replaces it, as with a stopgap from a ring, `Picker.replace` reads every child. That was 1 to 5% here, and by reading grows with the size of a course.
 - We had guessed that the store and the syncs would lead. Together they are about a sixth.
