@@ -73,7 +73,10 @@ final class Bindings {
             hasNames |= Names.isBindable(row.id.key().get(i));
         }
         if (hasNames) {
-            lead(row, run.work());
+            // Once it has a place, each new binding leads it on.
+            if (row.places.isEmpty()) {
+                lead(row, run.work());
+            }
             place(row, change.since, run);
         }
     }

@@ -63,11 +63,14 @@ final class Combination {
         if ((!isFresh && !hasFreshEnd) || born.stamp().clock() > work.horizon) {
             return Due.NOTHING;
         }
+        if (chosen[0].isMerged) {
+            return born.isBefore(reprieve) ? Due.ALL_ENDS : Due.NOTHING;
+        }
         if (now == null) {
             return Due.EVERYTHING;
         }
         if (!isFresh && (before == null || born.isBefore(before.time))) {
-            boolean isMasked = before != null && !now.time.isBefore(before.time) && work.marks.areStable(before.needs);
+            boolean isMasked = before != null && !now.time.isBefore(before.time) && work.marks.areAmong(before.needs, work.needs);
             return isRevised ? Due.ALL_ENDS : isMasked ? Due.NOTHING : Due.FRESH_ENDS;
         }
         if (born.isBefore(now.time) || (work.isExhaustive && isAliveForSome())) {

@@ -90,6 +90,7 @@ public final class Derivation {
 
     private List<End> searched = List.of();
     private int searchedCount;
+    private @Nullable Time death = Time.NEVER;
 
     Derivation(Fact fact, long token, Time born, long[] shared, long[] own, Stamp[] needs) {
         this.fact = fact;
@@ -205,13 +206,23 @@ public final class Derivation {
             searched = all;
             searchedCount = 0;
             ends = List.of();
+            death = Time.NEVER;
         }
         List<End> found = ends;
         for (; searchedCount < all.size(); searchedCount++) {
             found = restsOn(all.get(searchedCount).token) ? Row.plus(found, all.get(searchedCount)) : found;
         }
-        ends = List.copyOf(found);
+        if (found != ends) {
+            ends = List.copyOf(found);
+            death = null;
+        }
         return ends;
+    }
+
+    Time deathAmong(List<End> all) {
+        List<End> own = endsAmong(all);
+        death = death == null ? End.death(own) : death;
+        return death;
     }
 
     /** Whether it can stand in for the other, for as long as it lives. */

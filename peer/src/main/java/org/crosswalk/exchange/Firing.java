@@ -42,7 +42,6 @@ final class Firing implements Matcher.Sink {
     private final Premise[] chosen;
     private final Program.Read[] chosenFor;
     private final Prospects prospects;
-    private final Remains remains = new Remains();
 
     private Row[] rows = {};
     private Value[] slots = {};
@@ -169,7 +168,46 @@ final class Firing implements Matcher.Sink {
 
     private void choose(Program.Cell cell, Mode mode) {
         choose(cell, mode, 0, 0, Shadow.NONE, hasRevision ? 2 : 1);
-        remains.clear();
+        if (hasRevision && prospects.hasSkippedRemains()) {
+            List<List<Premise>> merged = new ArrayList<>();
+            for (int i = 0; i < cell.reads.length; i++) {
+                merged.add(Remains.merge(candidates(cell.reads[i]), cell.reads[i], i == cell.carrier));
+            }
+            chooseRemains(cell, mode, merged, 0, 0);
+        }
+    }
+
+    private void chooseRemains(Program.Cell cell, Mode mode, List<List<Premise>> merged, int next, int count) {
+        if (next == cell.reads.length) {
+            conclusions.draw(cell, chosen, chosenFor, count, slots, false, false, rows[trigger].id, run);
+            return;
+        }
+        if (isLeftOut(cell, next, mode)) {
+            chooseRemains(cell, mode, merged, next + 1, count);
+            return;
+        }
+        Program.Read read = cell.reads[next];
+        Value before = read.slot() < 0 ? null : slots[read.slot()];
+        for (Premise premise : merged.get(next)) {
+            if (take(premise, read, next == cell.carrier, mode, count)) {
+                chooseRemains(cell, mode, merged, next + 1, count + 1);
+                unbind(read, before);
+            }
+        }
+    }
+
+    /** A patch or an erasure does not read the existence of its own row. */
+    private static boolean isLeftOut(Program.Cell cell, int place, Mode mode) {
+        Program.Read read = cell.reads[place];
+        return mode != Mode.PLAIN && place != cell.carrier && read.slot() < 0 && read.atom() == cell.reads[cell.carrier].atom();
+    }
+
+    /** Chooses a premise after the first so many, if it fits them. */
+    private boolean take(Premise premise, Program.Read read, boolean isCarrier, Mode mode, int count) {
+        chosen[count] = premise;
+        chosenFor[count] = read;
+        return meets(premise, read, isCarrier, mode)
+                && (read.slot() < 0 || program.bind(slots, read.slot(), premise.derivation.value));
     }
 
     private List<Premise> candidates(Program.Read read) {
@@ -221,7 +259,7 @@ final class Firing implements Matcher.Sink {
         }
         Program.Read read = cell.reads[next];
         boolean isCarrier = next == cell.carrier;
-        if (mode != Mode.PLAIN && !isCarrier && read.slot() < 0 && read.atom() == cell.reads[cell.carrier].atom()) {
+        if (isLeftOut(cell, next, mode)) {
             choose(cell, mode, next + 1, count, worst, spare);
             return;
         }
@@ -229,25 +267,15 @@ final class Firing implements Matcher.Sink {
         Value before = read.slot() < 0 ? null : slots[read.slot()];
         for (int k = 0; k < candidates.size(); k++) {
             Premise premise = candidates.get(k);
-            if (!meets(premise, read, isCarrier, mode)
-                    || (read.slot() >= 0 && !program.bind(slots, read.slot(), premise.derivation.value))) {
+            if (!take(premise, read, isCarrier, mode, count)) {
                 continue;
             }
-            chosen[count] = premise;
-            chosenFor[count] = read;
             if (!prospects.take(premise, next, count)) {
                 for (End killer : prospects.stillborn()) {
                     if (!run.work().hasRelied(killer.needs, rows[trigger].id)
                             && !isGivenWithout(killer, cell, mode, count + 1)) {
                         run.work().rely(killer.needs, rows[trigger].id);
                     }
-                }
-                unbind(read, before);
-                continue;
-            }
-            if (prospects.staysDead(count + 1)) {
-                if (!premise.derivation.is(Derivation.IDLE) && remains.add(cell, chosen, chosenFor, count + 1)) {
-                    choose(cell, mode, next + 1, count + 1, worst, spare);
                 }
                 unbind(read, before);
                 continue;

@@ -218,7 +218,7 @@ final class Picker {
             }
             List<End> ends = row.endsOf(old);
             picks += ends.isEmpty() ? 1 : 0;
-            if (!next.born.isBefore(old.born) && !End.death(ends).isBefore(death) && !old.restsOn(next.token)) {
+            if (!next.born.isBefore(old.born) && !row.death(old).isBefore(death) && !old.restsOn(next.token)) {
                 Stamp[] doubts = doubts(old, ends, next, itsEnds, work);
                 if (doubts.length == 0) {
                     return false;

@@ -3,6 +3,7 @@ package org.crosswalk.exchange;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.crosswalk.plan.Relation;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class Premise {
     final boolean isFresh;
     final boolean hasFreshEnd;
     final boolean isRevised;
+    final boolean isMerged;
 
     /** Its {@link End#reprieves}, and the latest of their times. */
     final List<End> reprieves;
@@ -55,9 +57,33 @@ final class Premise {
         hasFreshEnd = isAnyFresh;
         isRevised = isAnyFresh && End.isAnyRevised(ends, since);
         reprieves = isRevised ? End.reprieves(ends, since) : List.of();
-        reprieve = isRevised ? reprieves.stream().map(end -> end.time).reduce(Time.ALWAYS, Time::max) : Time.ALWAYS;
+        reprieve = latest(reprieves);
+        isMerged = false;
         killer = End.deciding(ends, Long.MAX_VALUE);
         oldKiller = isAnyFresh ? End.deciding(ends, since) : killer;
+    }
+
+    /** One that stands for the {@link Remains} of all these. It has only their killers and reprieves. */
+    Premise(List<Premise> alike) {
+        row = alike.getFirst().row;
+        derivation = alike.getFirst().derivation;
+        pass = null;
+        born = alike.stream().map(each -> each.born).reduce(Time.NEVER, Time::min);
+        reprieves = alike.stream().flatMap(each -> each.reprieves.stream()).distinct().toList();
+        reprieve = latest(reprieves);
+        ends = Stream.concat(reprieves.stream(), alike.stream().flatMap(each -> Stream.ofNullable(each.killer)))
+                .distinct()
+                .toList();
+        isFresh = false;
+        hasFreshEnd = !reprieves.isEmpty();
+        isRevised = hasFreshEnd;
+        isMerged = true;
+        killer = null;
+        oldKiller = null;
+    }
+
+    private static Time latest(List<End> ends) {
+        return ends.isEmpty() ? Time.ALWAYS : ends.stream().map(end -> end.time).reduce(Time.ALWAYS, Time::max);
     }
 
     static Premise carrying(Row row, Derivation derivation, long since) {

@@ -25,6 +25,7 @@ final class Prospects {
 
     private Firing.Run run;
     private boolean hasRevision;
+    private boolean hasSkippedRemains;
     private List<End> stillborn = List.of();
 
     @SuppressWarnings("NullAway") // Each cell begins by setting the run.
@@ -45,6 +46,7 @@ final class Prospects {
     void begin(Program.Read[] reads, List<List<Premise>> lists, Firing.Run current, boolean isRevised) {
         run = current;
         hasRevision = isRevised;
+        hasSkippedRemains = false;
         Time earliest = Time.NEVER;
         Time latest = Time.ALWAYS;
         ahead[reads.length] = earliest;
@@ -72,9 +74,9 @@ final class Prospects {
         return stillborn;
     }
 
-    /** Whether the first so many premises are dead at birth, as they were before the fresh ends came. */
-    boolean staysDead(int count) {
-        return kills(killers[count], count) && kills(oldKillers[count], count);
+    /** Whether it has refused premises whose {@link Remains} are due. */
+    boolean hasSkippedRemains() {
+        return hasSkippedRemains;
     }
 
     /** Adds a premise for a read to the first so many. Returns false if nothing can come of them. */
@@ -97,7 +99,8 @@ final class Prospects {
             stillborn = List.of(requireNonNull(oldKiller));
         } else if (isFresh[taken] && kills(killer, taken)) {
             stillborn = List.of(requireNonNull(killer));
-        } else if (staysDead(taken) && !born[taken].isBefore(reprieves[taken].max(reprieveAhead[read + 1]))) {
+        } else if (kills(killer, taken) && kills(oldKiller, taken)) {
+            hasSkippedRemains |= born[taken].isBefore(reprieves[taken].max(reprieveAhead[read + 1]));
             stillborn = List.of(requireNonNull(oldKiller), requireNonNull(killer));
         }
         return stillborn.isEmpty()

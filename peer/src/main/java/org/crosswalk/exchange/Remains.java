@@ -1,55 +1,32 @@
 package org.crosswalk.exchange;
 
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The choices of premises, dead at birth, that a firing has gone on from after a revision. Each has only to take its killer and
- * its revisions to the rows that it may once have reached, so one stands for all that would take the same to the same rows.
+ * A combination that is dead at birth may have been sent before it was, and a revision may take back the only end that its
+ * receiver has. So its killer has to follow. There are far too many to go through, so all candidates that lead to the same rows
+ * are merged, and each such row gets the killers of them all.
  */
 final class Remains {
     /** What decides where a premise leads. Of one that is only read, that is little more than its value. */
     private record Lead(Fact fact, Value value, @Nullable RowId spelt, long root, long echo) {}
 
-    private record Errand(
-            List<Lead> leads,
-            @Nullable End killer,
-            @Nullable End oldKiller,
-            Set<End> revisions) {}
+    private Remains() {}
 
-    private Map<Errand, Time> earliest = new HashMap<>();
-
-    /** Returns false if the first so many premises add nothing to an earlier choice. */
-    boolean add(Program.Cell cell, Premise[] chosen, Program.Read[] reads, int count) {
-        List<Lead> leads = new ArrayList<>(count);
-        Set<End> revisions = new HashSet<>();
-        End killer = null;
-        End oldKiller = null;
-        Time born = Time.ALWAYS;
-        for (int i = 0; i < count; i++) {
-            Premise premise = chosen[i];
-            leads.add(lead(premise.derivation, reads[i], reads[i].equals(cell.reads[cell.carrier])));
-            revisions.addAll(premise.reprieves);
-            killer = End.earlier(killer, premise.killer);
-            oldKiller = End.earlier(oldKiller, premise.oldKiller);
-            born = born.max(premise.born);
+    static List<Premise> merge(List<Premise> candidates, Program.Read read, boolean isCarrier) {
+        Map<Lead, List<Premise>> alike = new LinkedHashMap<>();
+        for (Premise next : candidates) {
+            if (!next.isFresh && !next.derivation.is(Derivation.IDLE)) {
+                alike.computeIfAbsent(lead(next.derivation, read, isCarrier), _ -> new ArrayList<>())
+                        .add(next);
+            }
         }
-        Errand errand = new Errand(leads, killer, oldKiller, revisions);
-        if (!born.isBefore(earliest.getOrDefault(errand, Time.NEVER))) {
-            return false;
-        }
-        earliest.put(errand, born);
-        return true;
-    }
-
-    void clear() {
-        earliest = earliest.isEmpty() ? earliest : new HashMap<>();
+        return alike.values().stream().map(Premise::new).toList();
     }
 
     private static Lead lead(Derivation premise, Program.Read read, boolean isCarrier) {
@@ -57,7 +34,8 @@ final class Remains {
         if (isCarrier) {
             return new Lead(fact, premise.value, premise.spelt, premise.root(), premise.echo);
         }
-        Fact bare = new Fact(0, fact.value(), Stamp.FIRST, Stamp.FIRST, fact.flags() & Fact.FAILED, 0, fact.depth());
+        int flags = fact.flags() & (Fact.FAILED | Fact.ERASURE);
+        Fact bare = new Fact(0, fact.value(), Stamp.FIRST, Stamp.FIRST, flags, 0, fact.depth());
         return new Lead(bare, premise.value, premise.spelt, read.namesHolder() ? premise.root() : 0, 0);
     }
 }

@@ -145,7 +145,7 @@ public final class Row {
     }
 
     Time death(Derivation derivation) {
-        return End.death(endsOf(derivation));
+        return ends.isEmpty() ? Time.NEVER : derivation.deathAmong(ends);
     }
 
     List<End> endsOf(Derivation derivation) {

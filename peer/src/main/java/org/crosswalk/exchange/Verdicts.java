@@ -102,7 +102,8 @@ public final class Verdicts {
             if (column != Relation.EXISTS) {
                 note(row, column, since);
             }
-            for (int i = 0; i < row.derivations.size(); i++) {
+            long noted = 0;
+            for (int i = 0; i < row.derivations.size() && (column == Relation.EXISTS || derivation.isLogged()); i++) {
                 Derivation other = row.derivations.get(i);
                 if (other.parent == null && other.fact.is(Fact.ERASURE) && derivation.isLogged()) {
                     dirty.merge(new Cell(row.id, ERASURES), since, Stamp::min);
@@ -110,7 +111,9 @@ public final class Verdicts {
                         && other.parent == null
                         && other.fact.column() != Relation.EXISTS
                         && !other.fact.is(Fact.ERASURE)
-                        && other.fact.is(Fact.PATCH | Fact.STOPGAP)) {
+                        && other.fact.is(Fact.PATCH | Fact.STOPGAP)
+                        && (other.fact.column() >= Long.SIZE || (noted & 1L << other.fact.column()) == 0)) {
+                    noted |= other.fact.column() < Long.SIZE ? 1L << other.fact.column() : 0;
                     note(row, other.fact.column(), since);
                 }
             }
@@ -169,10 +172,13 @@ public final class Verdicts {
             isNeeded = row.passes.get(i).fact.column() == column;
         }
         // A row that is placed here may have a pass for the sake of another row that it is placed in.
+        RowId last = null;
         for (int i = 0; i < row.derivations.size() && (isNeeded || !row.members.isEmpty()); i++) {
             Derivation other = row.derivations.get(i);
-            if (other.isPickedFor(column) && (isNeeded || other.spelt != null)) {
-                dirty.merge(new Cell(other.spelt == null ? row.id : other.spelt, column), since, Stamp::min);
+            RowId home = other.spelt == null ? row.id : other.spelt;
+            if (other.isPickedFor(column) && (isNeeded || other.spelt != null) && !home.equals(last)) {
+                last = home;
+                dirty.merge(new Cell(home, column), since, Stamp::min);
             }
         }
     }
@@ -280,7 +286,7 @@ public final class Verdicts {
             if ((next.isPickedFor(column) || next.isPickedFor(Relation.EXISTS)) && !next.fact.is(Fact.ERASURE)) {
                 List<End> ends = row.endsOf(next);
                 lives.add(new Timeline.Life(
-                        next, row.id, next.spelt == null ? row.id : next.spelt, next.born, End.death(ends), ends));
+                        next, row.id, next.spelt == null ? row.id : next.spelt, next.born, row.death(next), ends));
             }
         }
         return row.archived.horizon();
@@ -371,12 +377,16 @@ public final class Verdicts {
         boolean weighsExistence = lives.stream()
                 .anyMatch(life -> life.fact().is(Fact.PATCH)
                         || (life.fact().column() == Relation.EXISTS && timeline.isRival(life)));
+        Stamp[] needs = work.needs;
         for (Timeline.Life life : lives) {
             if (weighsExistence || life.fact().column() != Relation.EXISTS) {
-                work.rely(life.derivation().needs, home.id);
-                life.ends().forEach(end -> work.rely(end.needs, home.id));
+                needs = work.marks.union(needs, life.derivation().needs);
+                for (End end : life.ends()) {
+                    needs = work.marks.union(needs, end.needs);
+                }
             }
         }
+        work.rely(needs, home.id);
         for (Pass pass : passes) {
             work.rely(pass.needs, home.id);
             home.endsOf(pass.token).forEach(end -> work.rely(end.needs, home.id));

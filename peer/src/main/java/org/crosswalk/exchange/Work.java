@@ -165,11 +165,11 @@ final class Work {
         for (int i = 0; i < all.size(); i++) {
             End fresh = all.get(i);
             if (fresh.addedAt > startedAt && fresh.version != 0) {
-                row.ends = row.ends.stream()
-                        .filter(old -> !fresh.revises(old)
-                                || old.state != fresh.state
-                                || !marks.areAmong(fresh.needs, old.needs))
-                        .toList();
+                List<End> left = new ArrayList<>(row.ends);
+                // Derivations search a list again once it is replaced.
+                if (left.removeIf(old -> fresh.revises(old) && old.state == fresh.state && marks.areAmong(fresh.needs, old.needs))) {
+                    row.ends = left;
+                }
             }
         }
     }
