@@ -55,15 +55,17 @@ public final class Admission {
     public Result admit(Map<RowId, Opening.Opened> opened) {
         Map<Stamp, List<RowId>> named = new HashMap<>();
         Histories histories = new Histories(court);
-        Set<RowId> rows = new LinkedHashSet<>();
+        List<RowId> causes = new ArrayList<>();
         for (Map.Entry<RowId, Opening.Opened> row : opened.entrySet()) {
             for (Stamp stamp : row.getValue().named) {
                 named.computeIfAbsent(stamp, _ -> new ArrayList<>()).add(row.getKey());
             }
             if (row.getKey().isOfTable() || hasNewBindings(histories.of(row.getKey()))) {
-                histories.addAffected(row.getKey(), rows);
+                causes.add(row.getKey());
             }
         }
+        Set<RowId> rows = new LinkedHashSet<>();
+        histories.addAffected(causes, rows);
         court.touched().add(named);
         Set<Stamp> wereHeld = new TreeSet<>();
         Trial trial;
@@ -168,7 +170,7 @@ public final class Admission {
     public List<RowId> affectedBy(List<RowId> rows) {
         Histories histories = new Histories(court);
         Set<RowId> affected = new LinkedHashSet<>();
-        rows.forEach(row -> histories.addAffected(row, affected));
+        histories.addAffected(rows, affected);
         return List.copyOf(affected);
     }
 

@@ -2,6 +2,7 @@ package org.crosswalk.admission;
 
 import com.google.common.collect.Comparators;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -62,9 +63,10 @@ final class Histories {
         return hasThawed;
     }
 
-    /** Adds the rows of tables on which the history of this row can bear. */
-    void addAffected(RowId row, Set<RowId> affected) {
-        addAffected(row, affected, row.isOfTable() ? Set.of() : new HashSet<>());
+    /** Adds the rows of tables on which the histories of these rows can bear. */
+    void addAffected(Collection<RowId> changed, Set<RowId> affected) {
+        Set<RowId> seen = new HashSet<>();
+        changed.forEach(row -> addAffected(row, affected, seen));
     }
 
     Value resolve(Value value, Predicate<Unit> isHeld) {
@@ -150,13 +152,16 @@ final class Histories {
     }
 
     private void addAffected(RowId row, Set<RowId> affected, Set<RowId> seen) {
+        if (!seen.add(row)) {
+            return;
+        }
         if (row.isOfTable()) {
             affected.add(row);
             List<RowId> places = rows.get(row).places();
             if (!places.isEmpty()) {
                 affected.addAll(places);
             }
-        } else if (row.kind() == RowId.Kind.ALIAS && seen.add(row)) {
+        } else if (row.kind() == RowId.Kind.ALIAS) {
             index.naming(row.key().getFirst()).forEach(naming -> addAffected(naming, affected, seen));
         }
     }

@@ -85,7 +85,7 @@ final class Trial {
 
     Set<RowId> rowsOf(Stamp stamp) {
         Set<RowId> rows = new LinkedHashSet<>();
-        touchedBy(stamp).values().forEach(some -> some.forEach(row -> scene.histories.addAffected(row, rows)));
+        touchedBy(stamp).values().forEach(some -> scene.histories.addAffected(some, rows));
         return rows;
     }
 

@@ -77,10 +77,9 @@ public final class End {
 
     /** Whether every reader who sees this cut sees one of those that is no later, as when one marker cuts two derivations. */
     boolean isMatchedAmong(List<End> others, Marks marks) {
-        for (int i = 0; i < others.size(); i++) {
+        for (int i = 0; version == 0 && i < others.size(); i++) {
             End other = others.get(i);
-            if (version == 0
-                    && other.version == 0
+            if (other.version == 0
                     && !time.isBefore(other.time)
                     && marks.areAmong(other.needs, needs)) {
                 return true;

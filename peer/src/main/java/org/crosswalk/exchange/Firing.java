@@ -462,7 +462,7 @@ final class Firing implements Matcher.Sink {
                     && since.isBefore(end.time.stamp())) {
                 // What had ended before it may have been archived when this end came, and so was not sent then.
                 return Shadow.LIFTED;
-            } else if (end.addedAt <= run.since() && marks.areStable(end.needs)) {
+            } else if (end.addedAt <= run.since() && marks.areAmong(end.needs, run.work().needs)) {
                 return Shadow.NONE;
             } else {
                 endsApart = true;

@@ -46,7 +46,8 @@ final class Picker {
     /** Looks at what has come to a row since the last time. */
     void settle(Change change, Work work) {
         Row row = change.row;
-        List<End> ends = row.endsSince(change.settledAt);
+        long since = change.settledAt;
+        List<End> ends = row.endsSince(since);
         change.settledAt = work.count();
         change.isUnsettled = false;
         List<Derivation> shortened = ends.isEmpty() ? List.of() : follow(row, ends, work);
@@ -72,7 +73,7 @@ final class Picker {
         }
         for (Derivation ended : shortened) {
             if (row.isGathered && ended.isAtHome()) {
-                replace(row, ended, work);
+                replace(row, ended, since, work);
             }
         }
     }
@@ -256,9 +257,15 @@ final class Picker {
     }
 
     /** Looks among the children for what a derivation has covered until its end. */
-    private void replace(Row row, Derivation ended, Work work) {
+    private void replace(Row row, Derivation ended, long since, Work work) {
         End end = End.deciding(row.endsOf(ended), Long.MAX_VALUE);
         if (end == null || isReplaced(row, ended, end.time, work)) {
+            return;
+        }
+        if (end.addedAt <= since
+                && work.marks.areAmong(end.needs, work.needs)
+                && !End.isAnyRevised(row.endsOf(ended), since)) {
+            // It ends as it did, for every reader.
             return;
         }
         index.findHolders(row.id, Tokens.mix(end.token, 0), id -> {
