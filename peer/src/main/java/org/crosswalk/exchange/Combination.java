@@ -70,7 +70,8 @@ final class Combination {
             return Due.EVERYTHING;
         }
         if (!isFresh && (before == null || born.isBefore(before.time))) {
-            boolean isMasked = before != null && !now.time.isBefore(before.time) && work.marks.areAmong(before.needs, work.needs);
+            boolean isMasked =
+                    before != null && !now.time.isBefore(before.time) && work.marks.areAmong(before.needs, work.needs);
             return isRevised ? Due.ALL_ENDS : isMasked ? Due.NOTHING : Due.FRESH_ENDS;
         }
         if (born.isBefore(now.time) || (work.isExhaustive && isAliveForSome())) {

@@ -79,9 +79,7 @@ public final class End {
     boolean isMatchedAmong(List<End> others, Marks marks) {
         for (int i = 0; version == 0 && i < others.size(); i++) {
             End other = others.get(i);
-            if (other.version == 0
-                    && !time.isBefore(other.time)
-                    && marks.areAmong(other.needs, needs)) {
+            if (other.version == 0 && !time.isBefore(other.time) && marks.areAmong(other.needs, needs)) {
                 return true;
             }
         }
@@ -100,18 +98,6 @@ public final class End {
         return first;
     }
 
-    /** Whether one that has come since then revises another. */
-    static boolean isAnyRevised(List<End> ends, long since) {
-        for (End end : ends) {
-            for (int i = 0; end.addedAt > since && end.version != 0 && i < ends.size(); i++) {
-                if (end.revises(ends.get(i))) {
-                    return true;
-                }
-            }
-        }
-        return false;
-    }
-
     /** Whether every reader sees an end that is no later than this birth. */
     static boolean isStillborn(Time born, List<End> ends, Marks marks) {
         return ends.stream()
@@ -122,10 +108,15 @@ public final class End {
 
     /** Those that have come since then and put another off. Only what is born before one of them can come back to life. */
     static List<End> reprieves(List<End> ends, long since) {
-        return ends.stream()
-                .filter(end -> end.addedAt > since
-                        && ends.stream().anyMatch(old -> end.revises(old) && old.time.isBefore(end.time)))
-                .toList();
+        List<End> found = List.of();
+        for (End end : ends) {
+            boolean putsOff = false;
+            for (int i = 0; end.addedAt > since && end.version != 0 && !putsOff && i < ends.size(); i++) {
+                putsOff = end.revises(ends.get(i)) && ends.get(i).time.isBefore(end.time);
+            }
+            found = putsOff ? Row.plus(found, end) : found;
+        }
+        return found;
     }
 
     static Time death(List<End> ends) {

@@ -199,7 +199,10 @@ final class Firing implements Matcher.Sink {
     /** A patch or an erasure does not read the existence of its own row. */
     private static boolean isLeftOut(Program.Cell cell, int place, Mode mode) {
         Program.Read read = cell.reads[place];
-        return mode != Mode.PLAIN && place != cell.carrier && read.slot() < 0 && read.atom() == cell.reads[cell.carrier].atom();
+        return mode != Mode.PLAIN
+                && place != cell.carrier
+                && read.slot() < 0
+                && read.atom() == cell.reads[cell.carrier].atom();
     }
 
     /** Chooses a premise after the first so many, if it fits them. */

@@ -264,7 +264,7 @@ final class Picker {
         }
         if (end.addedAt <= since
                 && work.marks.areAmong(end.needs, work.needs)
-                && !End.isAnyRevised(row.endsOf(ended), since)) {
+                && End.reprieves(row.endsOf(ended), since).isEmpty()) {
             // It ends as it did, for every reader.
             return;
         }

@@ -24,7 +24,10 @@ final class Premise {
     final Time born;
     final boolean isFresh;
     final boolean hasFreshEnd;
+
+    /** Whether an end has been put off. One that is brought forward is like any new end. */
     final boolean isRevised;
+
     final boolean isMerged;
 
     /** Its {@link End#reprieves}, and the latest of their times. */
@@ -55,8 +58,8 @@ final class Premise {
             isAnyFresh |= ends.get(i).addedAt > since;
         }
         hasFreshEnd = isAnyFresh;
-        isRevised = isAnyFresh && End.isAnyRevised(ends, since);
-        reprieves = isRevised ? End.reprieves(ends, since) : List.of();
+        reprieves = isAnyFresh ? End.reprieves(ends, since) : List.of();
+        isRevised = !reprieves.isEmpty();
         reprieve = latest(reprieves);
         isMerged = false;
         killer = End.deciding(ends, Long.MAX_VALUE);
@@ -69,7 +72,10 @@ final class Premise {
         derivation = alike.getFirst().derivation;
         pass = null;
         born = alike.stream().map(each -> each.born).reduce(Time.NEVER, Time::min);
-        reprieves = alike.stream().flatMap(each -> each.reprieves.stream()).distinct().toList();
+        reprieves = alike.stream()
+                .flatMap(each -> each.reprieves.stream())
+                .distinct()
+                .toList();
         reprieve = latest(reprieves);
         ends = Stream.concat(reprieves.stream(), alike.stream().flatMap(each -> Stream.ofNullable(each.killer)))
                 .distinct()

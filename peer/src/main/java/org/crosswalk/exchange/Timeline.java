@@ -48,7 +48,7 @@ final class Timeline {
         EQUAL_COPY
     }
 
-    /** A fact is stopped no more often than this in a transaction, so disputes end. */
+    /** A fact is stopped by no more obstacles than this in a transaction, and by each only once, so disputes end. */
     private static final int MAX_STOPS = 3;
 
     private static final Comparator<Life> BY_ROW =

@@ -167,7 +167,8 @@ final class Work {
             if (fresh.addedAt > startedAt && fresh.version != 0) {
                 List<End> left = new ArrayList<>(row.ends);
                 // Derivations search a list again once it is replaced.
-                if (left.removeIf(old -> fresh.revises(old) && old.state == fresh.state && marks.areAmong(fresh.needs, old.needs))) {
+                if (left.removeIf(old ->
+                        fresh.revises(old) && old.state == fresh.state && marks.areAmong(fresh.needs, old.needs))) {
                     row.ends = left;
                 }
             }
