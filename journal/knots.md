@@ -16,5 +16,6 @@ Times are processor seconds in a cold JVM on a busy machine, one run each. Befor
 | Merge the candidates that lead to the same rows (`Remains`) | 2081973 gets to its 99th piece of work. Chosen. |
 | Shadow equal bindings and losers in evidence and placement | 3092579 stores 12,600 derivations for 17,300, and is no faster. |
 | An admission walks each alias once | 7075779, whose slices are tiny, comes to rest in time. Chosen. |
+| The sender remembers what it has sent under a transaction | 2081973 sends 4,500 derivations for 16,000, and is still far too slow. |
 
-2081973 still sends over 2 MB. Three in four of its derivations are sent again, probably because each new cover that ends frees them anew.
+2081973 is still too slow, and sends over 2 MB. Three in four of its derivations are sent again, probably because each new cover that ends frees them anew.

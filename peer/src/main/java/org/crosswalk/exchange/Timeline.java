@@ -121,7 +121,7 @@ final class Timeline {
             }
             passes = (isThere && found.equals(obstacle)) || time.phase() > Verdicts.MAX_PHASE
                     ? passed
-                    : found == Obstacle.NONE || (passed && !canStop(found, stops, time));
+                    : (found == Obstacle.NONE || (passed && !canStop(found, stops, time)));
             if (passed && !passes) {
                 stops.add(found);
             }
