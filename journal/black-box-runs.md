@@ -2,7 +2,7 @@
 
 > This page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
 
-[The manual](../docs/faults.md) has the method and the latest figures. These are the earlier ones, each a single run. All on three machines failed.
+[The manual](../docs/faults.md) has the method. These are the earlier runs, each a single one, and [the last](#the-last-runs-of-the-first-core) follow. All the earlier ones on three machines failed.
 
 ## Three machines
 
@@ -68,3 +68,57 @@ Each was measured at b904a2b by taking the allowance out.
 |---|---|---|
 | With tiny windows, a link counts as stuck after 60 s, and not after the 4 s of a real peer | 1,200, with `campuses` and `invented_ids` | 2 split transactions, without any fault. The allowance is gone since 4de6184 |
 | No change of definition at a peer with two unanswered edits | 1,500, with `redefinitions` and `concurrency` | 1 of `OwnEditsShowAtOnce`, which cannot see a step that a rebuild drops |
+
+## The last runs of the first core
+
+Each is a single run, and the faults are rare enough that one pass proves little.
+
+### Three machines
+
+| | ef551ba | 3be33af | f937073 | 1305993 |
+|---|---|---|---|---|
+| verdict | passed | passed | **failed** | passed |
+| steps and reads judged | 94,866 and 4,202 | 95,758 and 4,034 | 95,522 and 4,184 | 96,898 and 4,296 |
+| split, of about 35,000 deliveries | 0 | 0 | **1** | 0 |
+| other findings of the audit | 0 | 0 | 0 | 0 |
+| wrong rows, of 1,702,726 | 0 | 0 | 0 | 0 |
+| holds that did not lift | 0 | 0 | **45** | 0 |
+| at rest after | 475 s | 450 s | 470 s | 480 s |
+| half of the edits shown everywhere after | 196 s | 160 s | 187 s | 200 s |
+
+All 180,027 edits were acknowledged in each, with no refusal. `up` takes three to five minutes to start 100 peers on so busy a machine, which is most of these times.
+
+Neither failure at f937073 is explained, and no change has been made for them:
+
+- **Holds at rest.** Two peers still listed 16 and 29 transactions of one hub as `waiting_for_peer`, with all their links connected and idle. The transactions
+  date from the first cut, and both peers lost their power later. No row was missing.
+- **The split.** A sheet showed without a correction made away from home, which came 30 steps later.
+
+### One machine
+
+| run | commit, cores | result |
+|---|---|---|
+| `faults --peers 8 --seconds 90` | 1305993, eight | All seven checkers passed, with 14 faults and 4,058 transactions |
+| | f937073, three that other tests shared | **Failed** `ConnectedPeersGoOn`: a sheet took 15.7 s to a neighbour that had just returned. The other six passed |
+| `week --peers 24 --rows 60000 --rate 200 --mishaps 10 --seconds 120 --audit` | 1305993, eight | Passed, with six mishaps: no finding in 19,304 steps, and no difference in 157,065 rows |
+| | f937073, four that other tests shared | Passed, but its first recovery lasted as long as the load, so it had no other mishap |
+
+### Virtual time
+
+`simulate --seed 21000000 --seeds 100000 --shrink 0` at 1305993, in batches of 2,500 on 80 cores, took six minutes:
+
+| | seeds | for example |
+|---|---|---|
+| passed | 99,939 | |
+| undecided: too large for the reference | 15 | |
+| **failed** | **46** | |
+| `TooSlow` | 45 | 21002573 |
+| `StepsAreWholeTransactions` | 1 | 21034229 |
+
+No seed lost an acknowledged edit, broke a constraint or ended with wrong tables. These seeds have no undos and no changes of definition, which are played only on request.
+
+| test | commit | failed |
+|---|---|---|
+| `faults --virtual N --peers 5 --seconds 40 --rate 4` | 25d0bc5; f937073 without 31faf9e | 0 of 1,000 from seed 300000; 0 of 400 each from 307000 and 311000 |
+| `StormTest`: grading week under overlapping faults | f937073 without 31faf9e; 1305993 | **2** of 288 from 52000, both overtaken and not held (52103, 52340); 0 of 80 more |
+| `LostDiskStormTest`: the same with lost disks | 29ab6f3 | **2** of 60 from 400 |
