@@ -163,7 +163,7 @@ final class Board {
             }
             openClaims -= wasOpen && !known.isOpen() ? 1 : 0;
             notice = known;
-        } else if (news instanceof Notice.After && of(carrier).contains(news)) {
+        } else if (news instanceof Notice.After after && after.isAmong(of(carrier))) {
             return;
         } else {
             page.notices

@@ -30,6 +30,19 @@ sealed interface Notice permits Claim, Notice.After {
      * @param parts the rows of that peer for which it did; empty for any
      */
     record After(Stamp carrier, Stamp on, int peer, List<Part> parts) implements Notice {
+        /** Few have the same transaction and peer, so the parts are seldom compared. */
+        boolean isAmong(List<Notice> ofCarrier) {
+            for (int i = 0; i < ofCarrier.size(); i++) {
+                if (ofCarrier.get(i) instanceof After other
+                        && peer == other.peer
+                        && on.equals(other.on)
+                        && parts.equals(other.parts)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
         @Override
         public Encoder writeId(Encoder out) {
             return out.octet(AFTER)

@@ -33,6 +33,9 @@ final class Firing implements Matcher.Sink {
         STRONG
     }
 
+    /** After so many dead combinations in one cell it relies on their ends, which is safe, rather than see whether it must. */
+    private static final int MOST_DOUBTS = 32;
+
     final Program program;
     private final Rows store;
     private final Matcher matcher;
@@ -50,6 +53,7 @@ final class Firing implements Matcher.Sink {
     private Stamp since = Stamp.FIRST;
     private boolean hasFreshEnd;
     private boolean hasRevision;
+    private int doubts;
 
     /** Whether the last shadow that was found is cast by a premise that is not fresh. */
     private boolean isOldShadow;
@@ -141,6 +145,7 @@ final class Firing implements Matcher.Sink {
         boolean isFresh = false;
         hasFreshEnd = false;
         hasRevision = false;
+        doubts = 0;
         for (int i = 0; i < cell.reads.length && (isPlain || kinds != 0); i++) {
             List<Premise> candidates = candidates(cell.reads[i]);
             for (int k = 0; k < candidates.size(); k++) {
@@ -276,7 +281,7 @@ final class Firing implements Matcher.Sink {
             if (!prospects.take(premise, next, count)) {
                 for (End killer : prospects.stillborn()) {
                     if (!run.work().hasRelied(killer.needs, rows[trigger].id)
-                            && !isGivenWithout(killer, cell, mode, count + 1)) {
+                            && (++doubts > MOST_DOUBTS || !isGivenWithout(killer, cell, mode, count + 1))) {
                         run.work().rely(killer.needs, rows[trigger].id);
                     }
                 }
