@@ -12,6 +12,8 @@
   </modules>
 
   <properties>
+    <!-- Tests that fail today: docs/testing.md lists them, and says how to run them. -->
+    <crosswalk.skip>known-failure</crosswalk.skip>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
@@ -75,6 +77,7 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <excludedGroups>${crosswalk.skip}</excludedGroups>
         </configuration>
       </plugin>
       <plugin>

@@ -79,6 +79,11 @@ The archive first took only what was stable, since a reader further on may not h
 what this peer's reader has seen ended, and work that reads the row relies on that. In the same way a verdict relied on every unstable transaction in its cell, so 160 updates made notices by the square; a
 reliance that this peer's earlier notices imply is now left out.
 
+**Lag multiplied histories.** With turns 700 ms apart, a week of 48 peers stuck in one turn, on a student whose exams go round a ring: each exam had over 400 derivations. While nothing is stable, no premise
+shadows another, since some reader might have the one and not the other, so each hop multiplied the histories of five reads. Where a premise has three or more covers it is now left out anyway, and the carrier
+relies on what the cover needs. The longest turn of that run fell to 2.5 s. The first version let two premises shadow each other, one by this rule and one by being better, and lost rows in 2 of 400 seeds. Bounding
+the search for needless reliances, which was at the top of the stack, had gained almost nothing.
+
 ## What it costs
 
 Waiting is stricter. The first core let any arrival of an edit excuse all of its stuck parts, which was where its half transactions came from. Without that, more is held during an outage although nothing of it

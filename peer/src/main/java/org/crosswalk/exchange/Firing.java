@@ -36,6 +36,9 @@ final class Firing implements Matcher.Sink {
     /** After so many dead combinations in one cell it relies on their ends, which is safe, rather than see whether it must. */
     private static final int MOST_DOUBTS = 32;
 
+    /** With so many covers, a premise is left out for one that only some readers have, and the carrier relies on that. */
+    private static final int CROWD = 3;
+
     final Program program;
     private final Rows store;
     private final Matcher matcher;
@@ -405,7 +408,8 @@ final class Firing implements Matcher.Sink {
             int j = covers[c];
             Premise other = candidates.get(j);
             if (meets(other, read, isCarrier, mode)) {
-                Shadow shadow = shadow(other, premise, born, needs, count);
+                boolean mayRely = j < k && !isFree && covers.length >= CROWD && !isShadowed(deepest) && !run.work().avoidsReliance;
+                Shadow shadow = shadow(other, premise, born, needs, count, mayRely);
                 // A later one covers only if it is better, or each could be left out for the other.
                 shadow =
                         j < k || shadow == Shadow.LIFTED || (shadow == Shadow.STRONG && !isFree) ? shadow : Shadow.NONE;
@@ -448,15 +452,15 @@ final class Firing implements Matcher.Sink {
     }
 
     /** How one premise covers another, beside chosen ones with this birth and these needs. */
-    private Shadow shadow(Premise cover, Premise premise, Time born, Stamp[] needs, int count) {
+    private Shadow shadow(Premise cover, Premise premise, Time born, Stamp[] needs, int count, boolean mayRely) {
         Marks marks = run.work().marks;
         Stamp[] more = cover.addNeeds(needs, marks);
         Shadow shadow = more.length == needs.length && !born.isBefore(cover.born) ? Shadow.STRONG : Shadow.WEAK;
-        if (shadow == Shadow.WEAK
-                && (born.max(premise.born).isBefore(cover.born)
-                        || !marks.areAmong(more, premise.addNeeds(needs, marks)))) {
+        if (shadow == Shadow.WEAK && born.max(premise.born).isBefore(cover.born)) {
             return Shadow.NONE;
         }
+        Stamp[] doubted = shadow == Shadow.WEAK ? marks.without(more, premise.addNeeds(needs, marks)) : Marks.NO_NEEDS;
+        End killer = mayRely ? prospects.cut(count + 1) : null;
         boolean endsApart = false;
         for (End end : cover.ends) {
             if (isShared(end, count)) {
@@ -464,6 +468,9 @@ final class Firing implements Matcher.Sink {
             }
             if (premise.restsOn(end.token) || end.isMatchedAmong(premise.ends, marks)) {
                 shadow = Shadow.WEAK;
+            } else if (killer != null && !end.time.isBefore(killer.time)) {
+                shadow = Shadow.WEAK;
+                doubted = marks.union(doubted, killer.needs);
             } else if (end.addedAt <= run.since()
                     && hasFreshEnd
                     && !cover.isFresh
@@ -476,7 +483,11 @@ final class Firing implements Matcher.Sink {
                 endsApart = true;
             }
         }
-        return !endsApart ? shadow : cover.hasFreshEnd && !cover.isFresh ? Shadow.LIFTED : Shadow.NONE;
+        if (endsApart || (doubted.length > 0 && !mayRely)) {
+            return endsApart && cover.hasFreshEnd && !cover.isFresh ? Shadow.LIFTED : Shadow.NONE;
+        }
+        run.work().rely(doubted, rows[trigger].id);
+        return shadow;
     }
 
     private boolean isShared(End end, int count) {

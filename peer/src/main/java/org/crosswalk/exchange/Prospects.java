@@ -111,6 +111,12 @@ final class Prospects {
                         || !run.work().marks.areStable(oldKiller.needs));
     }
 
+    /** What ends the first so many premises, if that cannot be revised. */
+    @Nullable End cut(int count) {
+        End killer = killers[count];
+        return killer != null && killer.version == 0 ? killer : null;
+    }
+
     private boolean kills(@Nullable End end, int count) {
         return end != null && !born[count].isBefore(end.time);
     }
