@@ -81,7 +81,7 @@ reliance that this peer's earlier notices imply is now left out.
 
 **Lag multiplied histories.** With turns 700 ms apart, a week of 48 peers stuck in one turn, on a student whose exams go round a ring: each exam had over 400 derivations. While nothing is stable, no premise
 shadows another, since some reader might have the one and not the other, so each hop multiplied the histories of five reads. Where a premise has three or more covers it is now left out anyway, and the carrier
-relies on what the cover needs. The longest turn of that run fell to 2.5 s. The first version let two premises shadow each other, one by this rule and one by being better, and lost rows in 2 of 400 seeds. Bounding
+relies on what the cover needs. That run then went on, with turns of up to 3.6 s in the 50 s that we watched. The first version let two premises shadow each other, one by this rule and one by being better, and lost rows in 2 of 400 seeds. Bounding
 the search for needless reliances, which was at the top of the stack, had gained almost nothing.
 
 ## What it costs

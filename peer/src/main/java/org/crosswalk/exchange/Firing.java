@@ -408,7 +408,11 @@ final class Firing implements Matcher.Sink {
             int j = covers[c];
             Premise other = candidates.get(j);
             if (meets(other, read, isCarrier, mode)) {
-                boolean mayRely = j < k && !isFree && covers.length >= CROWD && !isShadowed(deepest) && !run.work().avoidsReliance;
+                boolean mayRely = j < k
+                        && !isFree
+                        && covers.length >= CROWD
+                        && !isShadowed(deepest)
+                        && !run.work().avoidsReliance;
                 Shadow shadow = shadow(other, premise, born, needs, count, mayRely);
                 // A later one covers only if it is better, or each could be left out for the other.
                 shadow =

@@ -112,7 +112,8 @@ final class Prospects {
     }
 
     /** What ends the first so many premises, if that cannot be revised. */
-    @Nullable End cut(int count) {
+    @Nullable
+    End cut(int count) {
         End killer = killers[count];
         return killer != null && killer.version == 0 ? killer : null;
     }

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.crosswalk.definition.DefinitionException;
 import org.crosswalk.exchange.Transaction;
@@ -43,11 +44,10 @@ import org.crosswalk.protocol.Step;
 import org.crosswalk.recovery.Change;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.FieldSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Tag;
-import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /** Random networks whose peers start over in the midst of edits and power cuts must end as the reference says. */
 class RandomChangesTest {

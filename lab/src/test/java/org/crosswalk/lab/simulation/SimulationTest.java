@@ -78,11 +78,12 @@ class SimulationTest {
 
     /** These take more than the simulator's time, or do so in a cold JVM. */
     @ParameterizedTest
-    @ValueSource(longs = {
+    @ValueSource(
+            longs = {
                 2081973, // A hidden row that no child asks for rivals a loan.
                 3092579, // Many placeholders are all bound to each other at once.
                 7075779 // A text grows on a cycle that also invents.
-})
+            })
     @Tag("known-failure")
     void knotsMeanWhatTheReferenceSays(long seed) {
         rareCasesMeanWhatTheReferenceSays(seed);
