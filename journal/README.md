@@ -11,6 +11,8 @@ One page for each key decision: the problem, what was tried, what failed, and wh
 | [speed-of-the-second-core](speed-of-the-second-core.md) | what a derived row costs, and the targets that are missed |
 | [large-work](large-work.md) | large transactions and fan-outs, in slices |
 | [revising-in-place](revising-in-place.md) | following a change of definition |
+| [knots](knots.md) | cycles that invent and bind ids, and what they cost |
+| [needless-waiting](needless-waiting.md) | what is held during an outage although it lacks nothing |
 | [baseline](baseline.md) | the commits that later ones are measured against |
 
 ## Around the core
