@@ -51,11 +51,19 @@ class TimelineTest {
     }
 
     @Test
+    void anObstacleThatComesBackStopsAValueOnlyOnceInATransaction() {
+        Life own = life(5, 1, 0, at(1, 0), Time.NEVER);
+        List<Life> lives = List.of(own, life(7, 2, 0, at(2, 0), at(2, 2)), life(7, 2, 0, at(2, 4), at(2, 6)));
+
+        assertThat(turns(own, lives)).containsExactly(at(1, 0), at(2, 1), at(2, 3));
+    }
+
+    @Test
     void aValueIsStoppedThreeTimesAtMostInATransactionAndAgainInTheNext() {
         Life own = life(5, 1, 0, at(1, 0), Time.NEVER);
         List<Life> lives = new ArrayList<>(List.of(own, life(8, 3, 0, at(3, 0), Time.NEVER)));
         for (int phase = 0; phase < 40; phase += 4) {
-            lives.add(life(7, 2, 0, at(2, phase), at(2, phase + 2)));
+            lives.add(life(10 + phase, 2, 0, at(2, phase), at(2, phase + 2)));
         }
 
         assertThat(turns(own, lives))
