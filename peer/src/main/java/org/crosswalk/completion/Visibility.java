@@ -161,6 +161,17 @@ public final class Visibility implements Opening.Shown {
                 .anyMatch(each -> each.stamp.isRepair());
     }
 
+    /** Whether a transaction waits for nothing but this repair. */
+    public boolean keepsBack(Stamp repair) {
+        return !hasShown(repair)
+                && pending.stream()
+                        .flatMap(each -> each.values().stream())
+                        .anyMatch(each -> each.state == Pending.State.WAITING
+                                && !each.stamp.isRepair()
+                                && each.obstacle == null
+                                && each.after.equals(List.of(repair)));
+    }
+
     /** The rows in which a transaction has hidden items. */
     public Set<RowId> hiddenRows(Stamp transaction) {
         Pending found = find(transaction);

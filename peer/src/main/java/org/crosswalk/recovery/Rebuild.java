@@ -95,7 +95,7 @@ final class Rebuild {
 
     /** Whether there is work that waits for no neighbour. */
     boolean isDue() {
-        if (stage() == Stage.READY || !waitingFor().isEmpty()) {
+        if (stage() == Stage.READY || !waitingFor().isEmpty() || isHeld()) {
             return false;
         }
         return stage() == Stage.GATHERING
@@ -115,7 +115,7 @@ final class Rebuild {
 
     /** The next rows for the reader to open, once it has decided what shows. */
     List<Row> rowsToShow() {
-        if (stage() != Stage.SWEEPING || !hasReleased) {
+        if (stage() != Stage.SWEEPING || !hasReleased || isHeld()) {
             return List.of();
         }
         List<Row> rows = walk.next();
@@ -123,6 +123,13 @@ final class Rebuild {
             enter(Stage.READY);
         }
         return rows;
+    }
+
+    /** The lost disk may have shown what now waits only for the repair, so to serve without it would take that back. */
+    private boolean isHeld() {
+        return stage() == Stage.SWEEPING
+                && hasReleased
+                && completion.visibility().keepsBack(repair(SWEPT));
     }
 
     private void replay(long wallMs) {
