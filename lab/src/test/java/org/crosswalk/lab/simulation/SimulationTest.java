@@ -13,7 +13,6 @@ import java.util.stream.LongStream;
 import org.crosswalk.lab.simulation.script.Case;
 import org.crosswalk.lab.simulation.script.Feature;
 import org.crosswalk.lab.simulation.script.Menu;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -40,7 +39,6 @@ class SimulationTest {
     /** One seed of each sends more than the simulator allows. */
     @ParameterizedTest
     @EnumSource(names = {"NESTED_IDS", "CONTESTS"})
-    @Tag("known-failure")
     void dearStagedFeaturesKeepEveryPromise(Feature staged) {
         stagedFeaturesKeepEveryPromise(staged);
     }
@@ -84,7 +82,6 @@ class SimulationTest {
                 3092579, // Many placeholders are all bound to each other at once.
                 7075779 // A text grows on a cycle that also invents.
             })
-    @Tag("known-failure")
     void knotsMeanWhatTheReferenceSays(long seed) {
         rareCasesMeanWhatTheReferenceSays(seed);
     }

@@ -8,13 +8,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosswalk.lab.sim.Host;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OutageTest {
     @Test
-    @Tag("known-failure")
     void littleIsHeldThatLacksNothing(@TempDir Path folder) throws IOException {
         VirtualWeek troubled = new VirtualWeek(folder, 24, 30_000, 200, 1);
         Host hub = troubled.host(3);
