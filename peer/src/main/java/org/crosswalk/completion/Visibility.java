@@ -141,8 +141,7 @@ public final class Visibility implements Opening.Shown {
 
     /** Whether all that shows is complete, so that the tables are just its meaning. */
     public boolean isExact() {
-        return pending.stream()
-                        .flatMap(each -> each.values().stream())
+        return allPending()
                         .noneMatch(each -> each.state == Pending.State.LATE
                                 || parts.policy().isOwn(each.stamp))
                 && board.pages().stream()
@@ -164,8 +163,7 @@ public final class Visibility implements Opening.Shown {
     /** Whether a transaction waits for nothing but this repair. */
     public boolean keepsBack(Stamp repair) {
         return !hasShown(repair)
-                && pending.stream()
-                        .flatMap(each -> each.values().stream())
+                && allPending()
                         .anyMatch(each -> each.state == Pending.State.WAITING
                                 && !each.stamp.isRepair()
                                 && each.obstacle == null
@@ -470,6 +468,10 @@ public final class Visibility implements Opening.Shown {
         } else if (done.state == Pending.State.WAITING) {
             waiting.remove(done.stamp);
         }
+    }
+
+    private Stream<Pending> allPending() {
+        return pending.stream().flatMap(each -> each.values().stream());
     }
 
     private @Nullable Pending find(Stamp transaction) {

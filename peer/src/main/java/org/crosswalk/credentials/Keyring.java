@@ -56,14 +56,7 @@ public final class Keyring {
         this.credentials = credentials;
         authority = credentials.authority();
         readAt = changedAt();
-        try {
-            readRefusals();
-            tokens = new Tokens(credentials.token(), credentials.readToken());
-            proof = proofFor(credentials.certificate(), readKey());
-            noteIfReplaced();
-        } catch (GeneralSecurityException | IllegalArgumentException e) {
-            throw Tls.damaged(credentials.folder(), e);
-        }
+        readFiles();
     }
 
     /** The listener must not block. */
@@ -78,12 +71,7 @@ public final class Keyring {
             return false;
         }
         try {
-            readRefusals();
-            tokens = new Tokens(credentials.token(), credentials.readToken());
-            proof = proofFor(credentials.certificate(), readKey());
-            noteIfReplaced();
-        } catch (GeneralSecurityException | IllegalArgumentException e) {
-            throw Tls.damaged(credentials.folder(), e);
+            readFiles();
         } finally {
             listeners.forEach(Runnable::run);
         }
@@ -177,6 +165,17 @@ public final class Keyring {
                     : null;
         } catch (GeneralSecurityException e) {
             return subject + " cannot be checked: " + e.getMessage();
+        }
+    }
+
+    private void readFiles() throws IOException {
+        try {
+            readRefusals();
+            tokens = new Tokens(credentials.token(), credentials.readToken());
+            proof = proofFor(credentials.certificate(), readKey());
+            noteIfReplaced();
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw Tls.damaged(credentials.folder(), e);
         }
     }
 
