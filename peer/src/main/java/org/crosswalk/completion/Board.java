@@ -27,9 +27,9 @@ final class Board {
     interface Listener {
         void noticed(Notice notice, @Nullable Link from);
 
-        void sealed(Page page, @Nullable Link from);
+        default void sealed(Page page, @Nullable Link from) {}
 
-        void marked(Page page);
+        default void marked(Page page) {}
     }
 
     static final class Page {

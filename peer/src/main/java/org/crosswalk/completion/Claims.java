@@ -11,7 +11,7 @@ import org.crosswalk.plan.Catalogue;
 import org.jspecify.annotations.Nullable;
 
 /** Claims this peer's stuck messages, acts for neighbours that have vanished, and closes the claims on its own links. */
-final class Claims {
+final class Claims implements Board.Listener {
     private final int self;
     private final Board board;
     private final Debts debts;
@@ -21,8 +21,8 @@ final class Claims {
     /** What a closing must be preceded by. It returns false while none may be published. */
     private final Predicate<Stamp> mayClose;
 
-    /** Whether it is this peer's on itself, and still has its cause. */
-    private final Predicate<Claim> isAdmitting;
+    /** Whether a transaction has yet to have its turn here, which is the cause of this peer's claim on itself. */
+    private final Predicate<Stamp> isAhead;
 
     private final Set<Claim> watched = new HashSet<>();
 
@@ -33,8 +33,8 @@ final class Claims {
             Map<Integer, Link> links,
             Sightings tags,
             Predicate<Stamp> mayClose,
-            Predicate<Claim> isAdmitting) {
-        this.isAdmitting = isAdmitting;
+            Predicate<Stamp> isAhead) {
+        this.isAhead = isAhead;
         this.self = self;
         this.board = board;
         this.debts = debts;
@@ -77,9 +77,18 @@ final class Claims {
         return hasClaimed[0];
     }
 
+    @Override
+    public void noticed(Notice notice, @Nullable Link from) {
+        if (notice instanceof Claim claim) {
+            follow(claim);
+        }
+    }
+
     /** Looks at a claim that is new or has changed, or whose message has just been taken or acknowledged. */
     void follow(@Nullable Claim claim) {
-        if (claim == null || (claim.sender != self && claim.addressee != self) || isAdmitting.test(claim)) {
+        if (claim == null
+                || (claim.sender != self && claim.addressee != self)
+                || (claim.sender == claim.addressee && isAhead.test(claim.carrier()))) {
             return;
         }
         Link link = links.get(claim.sender == self ? claim.addressee : claim.sender);

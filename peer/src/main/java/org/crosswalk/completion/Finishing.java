@@ -1,0 +1,96 @@
+package org.crosswalk.completion;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.exchange.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/** What this peer's own recovery means for the work that it finishes: it is withheld, or is after the recovery's repairs. */
+final class Finishing {
+    private final Board board;
+    private final int self;
+
+    /** The acknowledgements that wait until this peer has gathered its rows; null if it is not doing so. */
+    private @Nullable Map<Stamp, List<Runnable>> withheld;
+
+    /** The repairs of this peer's latest recovery: what it has sent again, and what it has taken back. */
+    private Stamp resent = Stamp.FIRST;
+
+    private Stamp swept = Stamp.FIRST;
+
+    Finishing(Board board, int self) {
+        this.board = board;
+        this.self = self;
+    }
+
+    void order(Stamp later, Stamp earlier) {
+        if (!later.equals(earlier) && !board.marks.isStable(earlier)) {
+            board.add(new Notice.After(later, earlier, self, List.of()), null);
+        }
+    }
+
+    void beginGathering() {
+        withheld = new LinkedHashMap<>();
+    }
+
+    boolean isGathering() {
+        return withheld != null;
+    }
+
+    /** Returns whether it had been gathering. */
+    boolean recovered(Stamp sentAgain, Stamp takenBack) {
+        resent = sentAgain;
+        swept = takenBack;
+        Map<Stamp, List<Runnable>> owed = withheld;
+        withheld = null;
+        if (owed != null) {
+            owed.forEach((carrier, acknowledgements) -> acknowledgements.forEach(each -> finish(carrier, each)));
+        }
+        return owed != null;
+    }
+
+    boolean hasLanded(Stamp repair) {
+        Set<Stamp> seen = new HashSet<>(List.of(repair));
+        for (Deque<Stamp> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {
+            Stamp next = open.remove();
+            if (!board.isSealed(next)) {
+                return false;
+            }
+            for (Notice notice : board.of(next)) {
+                if (notice instanceof Notice.After after
+                        && after.parts().isEmpty()
+                        && after.on().isRepair()
+                        && seen.add(after.on())) {
+                    open.add(after.on());
+                }
+            }
+        }
+        return true;
+    }
+
+    void finish(Stamp carrier, Runnable acknowledge) {
+        if (mayFinish(carrier)) {
+            acknowledge.run();
+        } else {
+            requireNonNull(withheld)
+                    .computeIfAbsent(carrier, _ -> new ArrayList<>())
+                    .add(acknowledge);
+        }
+    }
+
+    /** A recovery may have done some of an earlier transaction's work, and may yet take back what that could not find. */
+    boolean mayFinish(Stamp carrier) {
+        if (withheld == null && swept.clock() != 0 && (carrier.isRepair() || carrier.clock() < resent.clock())) {
+            order(carrier, carrier.isRepair() ? resent : swept);
+        }
+        return withheld == null;
+    }
+}

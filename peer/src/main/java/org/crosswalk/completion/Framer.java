@@ -1,0 +1,92 @@
+package org.crosswalk.completion;
+
+import com.google.common.collect.Sets;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.crosswalk.exchange.Delivery;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
+
+/** Puts together what is due on a link. */
+final class Framer {
+    private final Exchange.Parts parts;
+    private final Exchange exchange;
+    private final Map<Integer, Link> links;
+    private final Launcher launcher;
+    private final Visibility visibility;
+    private final Function<Stamp, List<RowId>> shownRows;
+    private final Finishing finishing;
+    private final Turn turn;
+    private final int self;
+
+    Framer(
+            Exchange.Parts parts,
+            Exchange exchange,
+            Map<Integer, Link> links,
+            Launcher launcher,
+            Visibility visibility,
+            Function<Stamp, List<RowId>> shownRows,
+            Finishing finishing,
+            Turn turn) {
+        this.parts = parts;
+        this.exchange = exchange;
+        this.links = links;
+        this.launcher = launcher;
+        this.visibility = visibility;
+        this.shownRows = shownRows;
+        this.finishing = finishing;
+        this.turn = turn;
+        self = parts.policy().self();
+    }
+
+    Frame frame(Link link, Link.Connection connection, boolean sends, Escort escort) {
+        Frame frame = new Frame();
+        if (sends) {
+            link.outbox.send(
+                    turn.nowMs, next -> frame.messages.add(link.isOutdated(next) ? translate(link, next) : next));
+            link.translator = link.outbox.hasUnsent() ? link.translator : null;
+        }
+        long lastOwn = 0;
+        for (Message message : frame.messages) {
+            connection.gossip.await(message.carrier());
+            message.needs().forEach(connection.gossip::await);
+            if (message.carrier().origin() == self && !message.carrier().isRepair()) {
+                escort.accompany(link.name, message.carrier());
+                lastOwn = Math.max(lastOwn, message.carrier().clock());
+            }
+        }
+        if (!link.isLaptop) {
+            launcher.bequeath(connection, lastOwn, links, frame);
+        }
+        connection.gossip.addInterests(frame);
+        if (link.mayHearBoard()) {
+            connection.gossip.addNews(frame);
+        }
+        frame.acknowledgements.addAll(connection.acknowledgements);
+        connection.acknowledgements.clear();
+        frame.taken = connection.taken;
+        frame.backlog = link.outbox.size() + launcher.queued();
+        frame.hasUnsent = link.outbox.hasUnsent();
+        connection.untoldBytes = 0;
+        connection.toldAtMs = turn.nowMs;
+        return frame;
+    }
+
+    private Message translate(Link link, Message old) {
+        if (link.translator == null) {
+            link.translator = exchange.inventory()
+                    .translator(
+                            link.id,
+                            stamp -> Sets.union(
+                                    new LinkedHashSet<>(shownRows.apply(stamp)), visibility.hiddenRows(stamp)));
+        }
+        List<Delivery> deliveries = link.translator.translate(old.carrier(), old.deliveries());
+        Message next = Message.of(old.carrier(), old.depth(), old.inventory(), deliveries, parts.marks());
+        // It is made of the rows as they are now, in which a repair may have replaced what the transaction brought.
+        next.needs().stream().filter(Stamp::isRepair).forEach(repair -> finishing.order(old.carrier(), repair));
+        return next.numbered(old.number());
+    }
+}
