@@ -25,6 +25,7 @@ public final class Instance {
     private final Steps steps;
     private final Driver driver;
     private final Tables tables;
+    private final long streamSeries;
     private long lastForgotten;
     private boolean stopped;
 
@@ -32,6 +33,7 @@ public final class Instance {
             throws IOException {
         this.store = store;
         this.links = links;
+        streamSeries = engine.streamSeries();
         steps = new Steps(engine.stepSeries(), engine.lastStep(), published -> tables().publish(published), meters);
         driver = new Driver(engine, store, links, steps, meters);
         tables = new Tables(tablesFolder, peer, engine.stepSeries(), engine.lastStep(), new EngineFeed(driver));
@@ -47,6 +49,11 @@ public final class Instance {
 
     public Steps steps() {
         return steps;
+    }
+
+    /** See {@link Engine#streamSeries}. */
+    public long streamSeries() {
+        return streamSeries;
     }
 
     /** It may be a moment old, but it takes no turn of the engine. */

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.crosswalk.admission.Listing;
 import org.crosswalk.completion.Limits;
+import org.crosswalk.exchange.NewColumns;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -249,6 +250,11 @@ public final class Engine {
     /** Names the sequence of step numbers. It changes when a peer starts over. */
     public long stepSeries() {
         return core.steps.series();
+    }
+
+    /** Names the steps for a client that knows the rows from them alone. It also changes when old rows gain a column. */
+    public long streamSeries() {
+        return stepSeries() + NewColumns.widenings(core.batch);
     }
 
     public long lastStep() {

@@ -17,6 +17,7 @@ public final class NewColumns {
     private record Column(int position, long addedAfter, boolean isWritten) {}
 
     private static final String ANY = "new columns";
+    private static final String WIDENINGS = "widenings";
 
     private final Exchange.Parts parts;
     private final Batch batch;
@@ -25,6 +26,15 @@ public final class NewColumns {
     public NewColumns(Exchange.Parts parts) {
         this.parts = parts;
         batch = parts.batch();
+    }
+
+    /** How often a table has gained columns, with or without a default. Its rows then show those by no step. */
+    public static long widenings(Batch batch) {
+        return batch.counter(WIDENINGS);
+    }
+
+    public void noteWidening() {
+        batch.count(WIDENINGS, 1);
     }
 
     public boolean isEmpty() {

@@ -49,7 +49,7 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
     }
 
     static String eventId(Instance instance, long step) {
-        return Long.toHexString(instance.steps().series()) + "-" + step;
+        return Long.toHexString(instance.streamSeries()) + "-" + step;
     }
 
     /** The stream of the steps after this one. */

@@ -116,6 +116,9 @@ final class Revision {
         for (Relation table : tables) {
             boolean hasOtherDefaults = old.hadOtherDefaults(table);
             boolean isRechecked = old.hadOtherConstraints(table);
+            if (old.widthOf(table) < table.table().columns().size()) {
+                newColumns.noteWidening();
+            }
             for (int column :
                     Definition.defaulted(table.table(), old.widthOf(table)).toArray()) {
                 newColumns.add(table, column, parts.log().last());

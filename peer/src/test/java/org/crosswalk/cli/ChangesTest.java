@@ -84,6 +84,32 @@ class ChangesTest {
     }
 
     @Test
+    void aMirrorOfTheStreamStaysExactAndReadsAgainOnlyForAColumnOrADefault() throws IOException {
+        record Edit(String file, String text, String other, int rereads) {}
+        String schema = "peers/south/schema.sql";
+        List<Edit> edits = List.of(
+                new Edit(schema, "NOT NULL);", "NOT NULL, year INTEGER DEFAULT 7);", 1),
+                new Edit(schema, "DEFAULT 7", "DEFAULT 7, note TEXT", 1),
+                new Edit(schema, "DEFAULT 7", "DEFAULT 8", 1),
+                new Edit(schema, "note TEXT", "note TEXT, room INTEGER DEFAULT 1 CHECK (room > 0)", 1),
+                new Edit(schema, "note TEXT", "note TEXT CHECK (id <> 4)", 0),
+                new Edit(schema, "CREATE TABLE exam", "CREATE TABLE hall (id INT PRIMARY KEY); CREATE TABLE exam", 0),
+                new Edit("mappings/north_students_south.map", "name: n).", "name: upper(n), note: n).", 0));
+        int students = 3;
+        try (StudentMirror mirror = new StudentMirror(site.client("south"))) {
+            for (Edit edit : edits) {
+                int before = mirror.rereads();
+                replace(edit.file(), edit.text(), edit.other());
+                apply();
+                site.client("north").commit(insertStudents(++students, 1));
+                mirror.requireExactWith(students);
+                assertThat(mirror.rereads() - before).as(edit.other()).isEqualTo(edit.rereads());
+            }
+        }
+        assertThat(site.students("south")).isEqualTo(students - 1);
+    }
+
+    @Test
     void aPeerMovesToOtherAddresses() throws IOException {
         Files.writeString(
                 net.resolve("peers/south/peer.toml"),
