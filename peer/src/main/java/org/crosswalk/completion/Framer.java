@@ -45,8 +45,7 @@ final class Framer {
     Frame frame(Link link, Link.Connection connection, boolean sends, Escort escort) {
         Frame frame = new Frame();
         if (sends) {
-            link.outbox.send(
-                    turn.nowMs, next -> frame.messages.add(link.isOutdated(next) ? translate(link, next) : next));
+            link.outbox.send(turn.nowMs, next -> frame.messages.add(asItLeaves(link, next)));
             link.translator = link.outbox.hasUnsent() ? link.translator : null;
         }
         long lastOwn = 0;
@@ -73,6 +72,14 @@ final class Framer {
         connection.untoldBytes = 0;
         connection.toldAtMs = turn.nowMs;
         return frame;
+    }
+
+    private Message asItLeaves(Link link, Message next) {
+        if (link.isSuperseded(next)) {
+            return Message.of(next.carrier(), next.depth(), next.inventory(), List.of(), parts.marks())
+                    .numbered(next.number());
+        }
+        return link.isOutdated(next) ? translate(link, next) : next;
     }
 
     private Message translate(Link link, Message old) {

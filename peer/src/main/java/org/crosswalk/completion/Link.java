@@ -75,6 +75,7 @@ public final class Link {
     private final String inventoryCounter;
     private final String seenCounter;
     private final String outdatedCounter;
+    private final String supersededCounter;
     private boolean isGathering;
 
     /** It has been stuck, and has taken nothing since. */
@@ -91,6 +92,7 @@ public final class Link {
         id = Ids.of(name);
         inventoryCounter = inventoryCounter(id);
         outdatedCounter = outdatedCounter(id);
+        supersededCounter = "superseded for " + id;
         seenCounter = "inventory of " + id;
         receiptBytes = limits.untakenBytes() / 4;
         outbox = new Outbox(batch, id, limits.untakenBytes(), debts);
@@ -127,6 +129,14 @@ public final class Link {
         batch.setCounter(inventoryCounter, inventory);
     }
 
+    /**
+     * The neighbour is about to be given all its rows again, so the messages that have been made for it so far leave empty.
+     * They may be no use without others that only its lost disk had: a derivation, say, without the end that came after it.
+     */
+    public void supersede() {
+        batch.setCounter(supersededCounter, batch.count(inventoryCounter, 1));
+    }
+
     /** The latest that the neighbour has begun for this peer. */
     public int inventorySeen() {
         return (int) batch.counter(seenCounter);
@@ -153,6 +163,10 @@ public final class Link {
     /** All messages that have been made for a peer so far are to be translated before they leave. */
     static void outdate(int neighbour, Batch batch) {
         batch.setCounter(outdatedCounter(neighbour), batch.count(inventoryCounter(neighbour), 1));
+    }
+
+    boolean isSuperseded(Message message) {
+        return message.inventory() < batch.counter(supersededCounter) && !message.isErrand();
     }
 
     boolean isOutdated(Message message) {

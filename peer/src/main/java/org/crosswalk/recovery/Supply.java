@@ -39,6 +39,7 @@ final class Supply {
         neighbour.set(Neighbour.Fact.LIFE, life);
         neighbour.set(Neighbour.Fact.IS_OWED_SUPPLY, 1);
         neighbour.set(Neighbour.Fact.GIVEN, 0);
+        neighbour.link.supersede();
         jobs.remove(neighbour);
         depositor.refill(neighbour);
     }
