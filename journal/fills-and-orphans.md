@@ -24,9 +24,24 @@ decides: the name covers every head row that unknowns tie together, and `UNIQUE`
 
 ## Orphans
 
-A patch could follow a renamed row only if facts named the entry that their row came from; they name its transaction. A follow-up transaction by the author
-would show the old value for a step and commit in the user's name. Neither was built. Orphans are listed instead, and only if the transaction that took the row brought
-another to that table, or every correction of a deleted row would be listed for good. For the same lack, a patch lands on an older row that is renamed to its key.
+A patch does not follow a renamed row. A follow-up transaction by the author
+would show the old value for a step and commit in the user's name, so it was not built. Orphans are listed instead, and only if the transaction that took the row brought
+another to that table, or every correction of a deleted row would be listed for good.
+
+## Which row a patch belongs to
+
+A patch was stale only in a row whose existence was later than all that its author saw. That gave two wrong answers. When two course codes were swapped, the patch
+landed on the older exam. And a patch of a course, joined with a later exam, was stale in the exam's row, whose cell then showed NULL: the old value had been cut.
+
+| option | result |
+|---|---|
+| The patch carries the source of the existence that its author saw | Not built. One import gives all its exams that source, and the marker cuts the other exam's grade too. |
+| An existence is as late as the cells that its key is made from | Not built. Stating a code again, or renaming it back, would orphan every correction. |
+| Each fact names its row at the origin, and a patch is stale unless it names the same | Not built. A row that is joined from two tables comes home to both, and is the same row in neither. |
+| The same, but only another row *of the same table* makes it stale, or escapes its marker | Chosen. It costs 8 bytes for each row of a firing. |
+| A patch of a joined row reads that row's existence, and is never stale further on | Chosen. It is one more positive read, so it needs no verdict. |
+
+A gathered row has no origin row, or restating would make each exam a source again. So the stamps alone decide there.
 
 ## Holds in one course
 

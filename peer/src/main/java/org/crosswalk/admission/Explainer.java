@@ -94,15 +94,15 @@ record Explainer(
     /** Null for a spell that is simply over. */
     private Explanation.@Nullable Fate fate(Spell spell) {
         Spell shown = shown(spell.column());
-        if (view.isOn(spell) && view.isStale(spell)) {
-            return null;
-        }
-        if (renamer != null && Orphans.isOwnPatch(spell)) {
+        if (renamer != null && Orphans.isLeftBehind(spell, view)) {
             return new Explanation.Fate(
                     Explanation.State.ORPHANED,
                     name(renamer),
                     name(renamer)
                             + " has renamed or replaced the row; make the edit under its new key, and undo this one");
+        }
+        if (view.isOn(spell) && view.isStale(spell)) {
+            return null;
         }
         if (shown != null && view.isOn(spell)) {
             if (shown.equals(spell)) {

@@ -24,19 +24,31 @@ final class Orphans {
         this.court = court;
     }
 
-    static boolean isOwnPatch(Spell spell) {
-        return spell.isEnteredHere() && spell.fact().is(Fact.PATCH) && spell.end() == null;
+    /** Whether it is a patch of this peer's whose row has gone, though another may have its key. */
+    static boolean isLeftBehind(Spell spell, View view) {
+        return spell.isEnteredHere()
+                && spell.fact().is(Fact.PATCH)
+                && spell.end() == null
+                && (view.values() == null || view.isStale(spell));
     }
 
     /** The transaction that has taken the row away from under this peer's patches; null if it has no orphans. */
     @Nullable
     Stamp renamer(View view) {
-        if (view.values() != null || view.spells.stream().noneMatch(Orphans::isOwnPatch)) {
-            return null;
+        for (int i = 0; i < view.spells.size(); i++) {
+            Spell spell = view.spells.get(i);
+            Stamp renamer = isLeftBehind(spell, view) ? renamer(view, spell.fact()) : null;
+            if (renamer != null) {
+                return renamer;
+            }
         }
+        return null;
+    }
+
+    private @Nullable Stamp renamer(View view, Fact patch) {
         view.sources.forEach(source -> court.parts().rows().thaw(source.row));
-        Unit remover =
-                new View(view.id, new Histories(court), view.isHeld, false).remover(spell -> spell.column() == EXISTS);
+        Unit remover = new View(view.id, new Histories(court), view.isHeld, false)
+                .remover(spell -> spell.column() == EXISTS && patch.belongsTo(spell.fact()));
         return remover != null
                         && bringsRows.computeIfAbsent(new Removal(remover.stamp(), view.id.owner()), this::brings)
                 ? remover.stamp()

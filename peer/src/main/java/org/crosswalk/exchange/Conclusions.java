@@ -255,14 +255,17 @@ final class Conclusions {
         }
         int flags =
                 (carrier.flags() & ~(Fact.STOPGAP | Fact.FAILED)) | cell.flags | (failure != null ? Fact.FAILED : 0);
+        // The head's existence says nothing of a joined row, so the firing has seen to it that the patch is not stale.
+        boolean isVouchedFor = carrier.is(Fact.PATCH) && !isErasure && rule.isJoinedIn(cell.rule);
         return new Fact(
                 column,
                 failure != null ? failure : requireNonNull(value),
                 source,
-                carrier.reference(),
+                isVouchedFor ? Stamp.LAST : carrier.reference(),
                 flags,
                 conversions,
-                depth);
+                depth,
+                restates || isVouchedFor ? OriginRow.NONE : carrier.row());
     }
 
     /** Whether a rule for a placeholder parent has a placeholder to make one for. */
@@ -344,7 +347,9 @@ final class Conclusions {
 
     private static boolean keepsFamily(Fact carrier, Fact fact, boolean ignoresKind) {
         return carrier.source().equals(fact.source())
-                && (ignoresKind || ((carrier.flags() ^ fact.flags()) & Fact.KIND) == 0);
+                && carrier.reference().equals(fact.reference())
+                && (ignoresKind
+                        || (((carrier.flags() ^ fact.flags()) & Fact.KIND) == 0 && carrier.row() == fact.row()));
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -26,13 +26,13 @@ public interface Contender {
         return true;
     }
 
-    /** Whether it is a patch of an earlier row with this key than the one whose existence is among these. */
+    /** Whether it is a patch of another row with this key than those whose existence is among these. */
     default boolean isStaleAmong(List<? extends Contender> others) {
         boolean isStale = false;
         for (int i = 0; fact().is(Fact.PATCH) && i < others.size(); i++) {
             Fact other = others.get(i).fact();
             if (other.column() == Relation.EXISTS) {
-                if (!fact().reference().isBefore(other.source())) {
+                if (fact().belongsTo(other)) {
                     return false;
                 }
                 isStale = true;

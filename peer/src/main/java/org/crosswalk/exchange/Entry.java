@@ -13,8 +13,9 @@ import org.crosswalk.value.Value;
  *     row; else since when its origin has said this value
  * @param patch whether it is an edit of a row that was entered elsewhere; for a marker, whether its reach is more than exact
  * @param replacing whether the cell showed a real value before; for such a marker, whether it is beside one
+ * @param row for a marker, the {@link OriginRow} of what it is aimed at; for a patch, that of the existence that its author saw
  */
-public record Entry(int column, Kind kind, Value value, Stamp reference, boolean patch, boolean replacing) {
+public record Entry(int column, Kind kind, Value value, Stamp reference, boolean patch, boolean replacing, long row) {
     public static final Value TRUE = new Value.Bool(true);
 
     private static final Kind[] KINDS = Kind.values();
@@ -33,6 +34,11 @@ public record Entry(int column, Kind kind, Value value, Stamp reference, boolean
         LATE_DEFAULT
     }
 
+    /** One that names no row. */
+    public Entry(int column, Kind kind, Value value, Stamp reference, boolean patch, boolean replacing) {
+        this(column, kind, value, reference, patch, replacing, OriginRow.NONE);
+    }
+
     /** A value that is no patch, and begins a run. */
     public static Entry of(int column, Kind kind, Value value, Stamp transaction) {
         return new Entry(column, kind, value, transaction, false, false);
@@ -42,13 +48,13 @@ public record Entry(int column, Kind kind, Value value, Stamp reference, boolean
     public static Entry ending(Fact fact, boolean travels) {
         boolean isWide = fact.is(Fact.INHERITED);
         return travels
-                ? new Entry(fact.column(), Kind.ERASE, fact.value(), fact.source(), isWide, false)
-                : new Entry(fact.column(), Kind.REJECT, Value.NULL, fact.source(), isWide, false);
+                ? new Entry(fact.column(), Kind.ERASE, fact.value(), fact.source(), isWide, false, fact.row())
+                : new Entry(fact.column(), Kind.REJECT, Value.NULL, fact.source(), isWide, false, fact.row());
     }
 
     Marker marker(Stamp transaction, long edit) {
         Marker.Reach reach = !patch ? Marker.Reach.EXACT : replacing ? Marker.Reach.FILLING : Marker.Reach.WIDE;
-        return new Marker(column, reference, transaction, kind == Kind.UNDO, edit, reach);
+        return new Marker(column, reference, transaction, kind == Kind.UNDO, edit, reach, row);
     }
 
     public boolean isMarker() {
@@ -64,13 +70,14 @@ public record Entry(int column, Kind kind, Value value, Stamp reference, boolean
         return kind != Kind.REJECT && kind != Kind.UNDO;
     }
 
-    /** The fact of an entry that {@linkplain #travels travels}. */
-    public Fact fact(Stamp transaction) {
+    /** The fact of an entry that {@linkplain #travels travels}, and is in this write of a transaction. */
+    public Fact fact(Transaction transaction, int write) {
         int flags = (isDefault() ? Fact.DEFAULT : 0)
                 | (kind == Kind.ERASE ? Fact.ERASURE | Fact.PATCH : 0)
                 | (patch ? Fact.PATCH : 0)
                 | (replacing ? Fact.REPLACING : 0);
-        return new Fact(column, value, transaction, reference, flags, isDefault() ? 1 : 0, 0);
+        long origin = (flags & Fact.PATCH) != 0 ? row : OriginRow.of(transaction, write);
+        return new Fact(column, value, transaction.stamp(), reference, flags, isDefault() ? 1 : 0, 0, origin);
     }
 
     public static Entry read(Decoder in, Stamp transaction) {
@@ -81,17 +88,22 @@ public record Entry(int column, Kind kind, Value value, Stamp reference, boolean
                 in.value(),
                 (head & 32) != 0 ? Stamp.read(in) : transaction,
                 (head & 8) != 0,
-                (head & 16) != 0);
+                (head & 16) != 0,
+                (head & 64) != 0 ? in.fixed64() : OriginRow.NONE);
     }
 
     @SuppressWarnings("EnumOrdinal")
     public void write(Encoder out, Stamp transaction) {
         boolean refers = !reference.equals(transaction);
-        out.octet(kind.ordinal() | (patch ? 8 : 0) | (replacing ? 16 : 0) | (refers ? 32 : 0))
+        boolean namesRow = row != OriginRow.NONE;
+        out.octet(kind.ordinal() | (patch ? 8 : 0) | (replacing ? 16 : 0) | (refers ? 32 : 0) | (namesRow ? 64 : 0))
                 .number(column + 1)
                 .value(value);
         if (refers) {
             reference.write(out);
+        }
+        if (namesRow) {
+            out.fixed64(row);
         }
     }
 }

@@ -304,7 +304,7 @@ public final class Exchange {
                                 entry.column())
                         : edit;
                 Derivation logged = new Derivation(
-                        entry.fact(stamp),
+                        entry.fact(transaction, position),
                         token,
                         Time.of(stamp),
                         Tokens.NONE,

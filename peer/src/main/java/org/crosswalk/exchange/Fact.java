@@ -12,8 +12,10 @@ import org.crosswalk.value.Value;
  * @param flags its kind, whether it failed, and its sharing
  * @param conversions how often it was changed on its way
  * @param depth the cost of the steps on its way that could make rows without end
+ * @param row the {@link OriginRow} that it was entered in; for a patch or an erasure, see {@link Entry#row}
  */
-public record Fact(int column, Value value, Stamp source, Stamp reference, int flags, int conversions, int depth) {
+public record Fact(
+        int column, Value value, Stamp source, Stamp reference, int flags, int conversions, int depth, long row) {
     public static final int DEFAULT = 1;
     public static final int INVENTED = 2;
     public static final int STOPGAP = 4;
@@ -39,6 +41,11 @@ public record Fact(int column, Value value, Stamp source, Stamp reference, int f
     /** The one cell of an alias. */
     public static final int BINDING = 0;
 
+    /** One that stands for no one row. */
+    public Fact(int column, Value value, Stamp source, Stamp reference, int flags, int conversions, int depth) {
+        this(column, value, source, reference, flags, conversions, depth, OriginRow.NONE);
+    }
+
     public static Fact binding(Value value, Stamp source) {
         return new Fact(BINDING, value, source, source, 0, 0, 0);
     }
@@ -53,8 +60,14 @@ public record Fact(int column, Value value, Stamp source, Stamp reference, int f
         return column != Relation.EXISTS && value.isReal() && !is(DEFAULT | STOPGAP);
     }
 
+    /** Whether this patch can have been made in the row that has this existence. */
+    public boolean belongsTo(Fact existence) {
+        return !reference.isBefore(existence.source) && !OriginRow.areRivals(row, existence.row);
+    }
+
     public boolean isOfFamily(Fact other) {
         return column == other.column
+                && row == other.row
                 && ((flags ^ other.flags) & KIND) == 0
                 && source.equals(other.source)
                 && reference.equals(other.reference);

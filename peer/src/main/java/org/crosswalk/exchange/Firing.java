@@ -58,6 +58,11 @@ final class Firing implements Matcher.Sink {
     private boolean hasRevision;
     private int doubts;
 
+    /** While the patches of a joined row are carried, one of the family whose turn it is, and that row's atom. */
+    private @Nullable Fact joinedPatch;
+
+    private int joinedAtom;
+
     /** Whether the last shadow that was found is cast by a premise that is not fresh. */
     private boolean isOldShadow;
 
@@ -164,7 +169,9 @@ final class Firing implements Matcher.Sink {
         if (isPlain) {
             choose(cell, Mode.PLAIN);
         }
-        if ((kinds & Fact.PATCH) != 0) {
+        if ((kinds & Fact.PATCH) != 0 && head.rule.isJoinedIn(cell.rule)) {
+            chooseJoinedPatches(cell);
+        } else if ((kinds & Fact.PATCH) != 0) {
             choose(cell, Mode.PATCH);
         }
         boolean isOfExistence = cell.reads[cell.carrier].column() == Relation.EXISTS;
@@ -174,12 +181,32 @@ final class Firing implements Matcher.Sink {
         }
     }
 
+    /** Each needs an existence that it belongs to, so one existence can shadow another only for one family at a time. */
+    private void chooseJoinedPatches(Program.Cell cell) {
+        List<Fact> families = new ArrayList<>(1);
+        joinedAtom = cell.reads[cell.carrier].atom();
+        for (Premise carrier : candidates(cell.reads[cell.carrier])) {
+            Fact fact = carrier.fact();
+            if (modeOf(fact) == Mode.PATCH && families.stream().noneMatch(fact::isOfFamily)) {
+                families.add(fact);
+                joinedPatch = fact;
+                choose(cell, Mode.PATCH);
+            }
+        }
+        joinedPatch = null;
+    }
+
     private void choose(Program.Cell cell, Mode mode) {
         choose(cell, mode, 0, 0, Shadow.NONE, hasRevision ? 2 : 1);
         if (hasRevision && prospects.hasSkippedRemains()) {
             List<List<Premise>> merged = new ArrayList<>();
             for (int i = 0; i < cell.reads.length; i++) {
-                merged.add(Remains.merge(candidates(cell.reads[i]), cell.reads[i], i == cell.carrier));
+                Program.Read read = cell.reads[i];
+                boolean isCarrier = i == cell.carrier;
+                List<Premise> fitting = candidates(read).stream()
+                        .filter(each -> meets(each, read, isCarrier, mode))
+                        .toList();
+                merged.add(Remains.merge(fitting, read, isCarrier));
             }
             chooseRemains(cell, mode, merged, 0, 0);
         }
@@ -204,10 +231,11 @@ final class Firing implements Matcher.Sink {
         }
     }
 
-    /** A patch or an erasure does not read the existence of its own row. */
-    private static boolean isLeftOut(Program.Cell cell, int place, Mode mode) {
+    /** A patch or an erasure does not read the existence of its own row, unless it is a patch of a joined row. */
+    private boolean isLeftOut(Program.Cell cell, int place, Mode mode) {
         Program.Read read = cell.reads[place];
         return mode != Mode.PLAIN
+                && joinedPatch == null
                 && place != cell.carrier
                 && read.slot() < 0
                 && read.atom() == cell.reads[cell.carrier].atom();
@@ -374,15 +402,23 @@ final class Firing implements Matcher.Sink {
         return shadow == Shadow.WEAK || shadow == Shadow.STRONG;
     }
 
-    private static boolean meets(Premise premise, Program.Read read, boolean isCarrier, Mode mode) {
+    private boolean meets(Premise premise, Program.Read read, boolean isCarrier, Mode mode) {
         Fact fact = premise.fact();
         if (fact.is(Fact.FAILED) && read.isStructural() && !(isCarrier && read.slot() < 0)) {
             return false;
         }
+        Fact patch = joinedPatch;
         if (isCarrier) {
-            return mode == (fact.is(Fact.ERASURE) ? Mode.ERASURE : fact.is(Fact.PATCH) ? Mode.PATCH : Mode.PLAIN);
+            return mode == modeOf(fact) && (patch == null || patch.isOfFamily(fact));
+        }
+        if (patch != null && read.atom() == joinedAtom && read.slot() < 0 && !patch.belongsTo(fact)) {
+            return false;
         }
         return !fact.is(Fact.ERASURE) || (mode == Mode.ERASURE && read.slot() < 0);
+    }
+
+    private static Mode modeOf(Fact carrier) {
+        return carrier.is(Fact.ERASURE) ? Mode.ERASURE : carrier.is(Fact.PATCH) ? Mode.PATCH : Mode.PLAIN;
     }
 
     private Shadow shadow(List<Premise> candidates, int k, Program.Read read, boolean isCarrier, Mode mode, int count) {

@@ -8,8 +8,9 @@ import org.crosswalk.value.Value;
  *
  * @param at the transaction that logged it
  * @param edit the token of that edit
+ * @param row it spares what the same source has entered in a rival of this {@link OriginRow}
  */
-public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long edit, Reach reach) {
+public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long edit, Reach reach, long row) {
     /** Stored by position. */
     public enum Reach {
         /** It is in the row in which its target's facts are spelt. */
@@ -33,6 +34,7 @@ public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long ed
     boolean cuts(Fact fact) {
         return column == fact.column()
                 && aimsAt(fact)
+                && !OriginRow.areRivals(row, fact.row())
                 && !(fact.value() instanceof Value.Null && !fact.is(Fact.FAILED))
                 && (isUndo || !fact.is(Fact.ERASURE));
     }

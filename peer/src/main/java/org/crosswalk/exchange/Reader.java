@@ -36,7 +36,13 @@ public final class Reader {
         if ((parts & 2) != 0) {
             row.passes = in.list(this::pass);
             row.markers = in.list(() -> new Marker(
-                    in.integer() - 1, stamp(), stamp(), in.flag(), in.fixed64(), Marker.REACHES[in.octet()]));
+                    in.integer() - 1,
+                    stamp(),
+                    stamp(),
+                    in.flag(),
+                    in.fixed64(),
+                    Marker.REACHES[in.octet()],
+                    in.fixed64()));
             row.introductions = in.list(() -> {
                 Stamp carrier = stamp();
                 return new Row.Introduction(in.fixed32(), carrier);
@@ -74,9 +80,10 @@ public final class Reader {
         Stamp source = hasStamps ? stamp() : before.source();
         Stamp reference = hasStamps ? stamp() : before.reference();
         Time born = hasStamps ? time() : last.born;
+        long row = (differs & Writer.ORIGIN_ROW) != 0 ? in.fixed64() : before.row();
         Fact fact = (differs & Writer.KIND) != 0
-                ? new Fact(column, value, source, reference, in.integer(), in.integer(), in.integer())
-                : new Fact(column, value, source, reference, before.flags(), before.conversions(), before.depth());
+                ? new Fact(column, value, source, reference, in.integer(), in.integer(), in.integer(), row)
+                : new Fact(column, value, source, reference, before.flags(), before.conversions(), before.depth(), row);
         long[] shared = (differs & Writer.SHARED) != 0 ? tokens.read(in, last.shared) : last.shared;
         Stamp[] needs = (differs & Writer.NEEDS) != 0 ? needs() : last.needs;
         long token = tokens.read(in, last.token);
@@ -99,7 +106,8 @@ public final class Reader {
     }
 
     private Pass pass() {
-        Fact fact = new Fact(in.integer() - 1, in.value(), stamp(), stamp(), in.integer(), in.integer(), 0);
+        Fact fact =
+                new Fact(in.integer() - 1, in.value(), stamp(), stamp(), in.integer(), in.integer(), 0, in.fixed64());
         return new Pass(fact, in.fixed64(), time(), needs());
     }
 

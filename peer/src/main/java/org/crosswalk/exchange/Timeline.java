@@ -81,7 +81,7 @@ final class Timeline {
             return true;
         }
         return life.fact().column() == Relation.EXISTS
-                ? fact.is(Fact.PATCH) && fact.reference().isBefore(life.fact().source())
+                ? fact.is(Fact.PATCH) && !fact.belongsTo(life.fact())
                 : !isOwn(life) && !agree(own, life);
     }
 

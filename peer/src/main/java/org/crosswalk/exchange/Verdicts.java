@@ -405,7 +405,10 @@ public final class Verdicts {
     private long token(Row home, Fact fact, Time start) {
         Encoder out = home.id.write(new Encoder()).number(fact.column()).value(fact.value());
         start.stamp().write(fact.reference().write(fact.source().write(out)));
-        out.number(start.phase()).number(fact.flags()).number(fact.conversions());
+        out.number(start.phase())
+                .number(fact.flags())
+                .number(fact.conversions())
+                .fixed64(fact.row());
         return secret.hashBytes(out.toBytes()).asLong() | Tokens.COLUMN_MASK;
     }
 
@@ -445,6 +448,7 @@ public final class Verdicts {
 
     private static boolean isAimedAt(Derivation erasure, Derivation own) {
         return erasure.fact.column() == own.fact.column()
-                && erasure.fact.reference().equals(own.fact.source());
+                && erasure.fact.reference().equals(own.fact.source())
+                && !OriginRow.areRivals(erasure.fact.row(), own.fact.row());
     }
 }

@@ -20,6 +20,7 @@ public final class Writer {
     static final int NEEDS = 128;
     static final int PLACED = 256;
     static final int INTRODUCES = 512;
+    static final int ORIGIN_ROW = 1024;
 
     /** How many of the latest stamps can be named by their place. */
     static final int RECENT_STAMPS = 16;
@@ -96,6 +97,9 @@ public final class Writer {
             stamp(fact.reference());
             time(next.born);
         }
+        if ((differs & ORIGIN_ROW) != 0) {
+            out.fixed64(fact.row());
+        }
         if ((differs & KIND) != 0) {
             out.number(fact.flags()).number(fact.conversions()).number(fact.depth());
         }
@@ -142,6 +146,7 @@ public final class Writer {
                 && one.conversions() == other.conversions()
                 && one.depth() == other.depth();
         return (sameStamps ? 0 : STAMPS)
+                | (one.row() == other.row() ? 0 : ORIGIN_ROW)
                 | (sameKind ? 0 : KIND)
                 | (Arrays.equals(a.shared, b.shared) ? 0 : SHARED)
                 | (Arrays.equals(a.needs, b.needs) ? 0 : NEEDS)
@@ -157,7 +162,8 @@ public final class Writer {
         Fact fact = pass.fact;
         out.number(fact.column() + 1).value(fact.value());
         stamp(fact.source());
-        stamp(fact.reference()).number(fact.flags()).number(fact.conversions()).fixed64(pass.token);
+        stamp(fact.reference()).number(fact.flags()).number(fact.conversions());
+        out.fixed64(fact.row()).fixed64(pass.token);
         time(pass.start);
         needs(pass.needs);
     }
@@ -169,7 +175,8 @@ public final class Writer {
         stamp(marker.at())
                 .flag(marker.isUndo())
                 .fixed64(marker.edit())
-                .octet(marker.reach().ordinal());
+                .octet(marker.reach().ordinal())
+                .fixed64(marker.row());
     }
 
     private void needs(Stamp[] needs) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.crosswalk.admission.Inspection;
 import org.crosswalk.admission.Spell;
 import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -102,6 +103,7 @@ final class Draft {
         }
         RowId home = isInserted || existence == null ? id : existence.spelt();
         boolean isPatch = !isInserted && !isOwnRow;
+        long patched = isPatch && existence != null ? onlyRow(existence, seen) : OriginRow.NONE;
         for (int column = isInserted ? Relation.EXISTS : 0; column < row.size(); column++) {
             boolean isExistence = column == Relation.EXISTS;
             boolean isGiven = isExistence || written.get(column);
@@ -120,9 +122,19 @@ final class Draft {
                                 isExistence ? Entry.TRUE : row.get(column),
                                 reference,
                                 isPatch,
-                                replaces));
+                                replaces,
+                                patched));
             }
         }
+    }
+
+    /** A row that two rows of one table support is neither's alone. */
+    private static long onlyRow(Spell existence, List<Spell> seen) {
+        long row = existence.fact().row();
+        boolean isShared = seen.stream()
+                .anyMatch(spell -> spell.column() == Relation.EXISTS
+                        && OriginRow.areRivals(row, spell.fact().row()));
+        return isShared ? OriginRow.NONE : row;
     }
 
     private boolean overrides(Spell spell, @Nullable List<Value> row) {

@@ -40,6 +40,11 @@ public record Rule(
         return new Rule(id, mapping, all, target, key, cells, structural, ifPlaceholder, group, erases, toll, echoes);
     }
 
+    /** Whether a cell takes its source from another body row than the one that the head row stands for. */
+    public boolean isJoinedIn(Cell cell) {
+        return cell.carrier().atom() != cells.getFirst().carrier().atom();
+    }
+
     /** The value of an entry that could not be computed. It names no data, since the mapping may not select any. */
     public Value failure(Catalogue catalogue) {
         return new Value.Text("mapping " + catalogue.mapping(mapping).name() + " could not compute it");

@@ -50,7 +50,8 @@ public final class Samples {
                 stamp(),
                 random.nextBoolean(),
                 token(),
-                Marker.REACHES[random.nextInt(Marker.REACHES.length)]));
+                Marker.REACHES[random.nextInt(Marker.REACHES.length)],
+                token()));
         row.introductions = rarely(() -> new Row.Introduction(random.nextInt(), stamp()));
         row.places = rarely(this::rowId);
         row.members = rarely(this::rowId);
@@ -81,7 +82,8 @@ public final class Samples {
                         stamps.reference(),
                         kind.flags(),
                         kind.conversions(),
-                        kind.depth()),
+                        kind.depth(),
+                        either(old, other).row()),
                 either(Tokens.of(last.token, column()), token()),
                 either(last.born, time()),
                 either(last.shared, tokens()),
@@ -110,7 +112,15 @@ public final class Samples {
 
     private Fact fact(int depth) {
         int flags = random.nextInt(2 * Fact.RESTATED);
-        return new Fact(column(), value(), stamp(), stamp(), flags, random.nextInt(Fact.MAX_CONVERSIONS), depth);
+        return new Fact(
+                column(),
+                value(),
+                stamp(),
+                stamp(),
+                flags,
+                random.nextInt(Fact.MAX_CONVERSIONS),
+                depth,
+                either(OriginRow.NONE, token()));
     }
 
     private RowId rowId() {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.value.Value;
@@ -23,16 +24,23 @@ final class Cuts {
         }
     }
 
-    private record Marker(Stamp transaction, Entry.Kind kind) {}
+    private record Marker(Stamp transaction, Entry.Kind kind, long originRow) {}
+
+    private record Erasure(Aim aim, long originRow) {
+        boolean hits(Statement statement) {
+            return aim.equals(Aim.at(statement))
+                    && !OriginRow.areRivals(originRow, statement.fact().row());
+        }
+    }
 
     private final Site site;
     private final Map<Aim, List<Marker>> markers = new HashMap<>();
 
-    /** For each aim, the latest source among the accepted erasures. */
-    private final Map<Aim, Stamp> accepted = new HashMap<>();
+    /** The latest source of each accepted erasure. */
+    private final Map<Erasure, Stamp> accepted = new HashMap<>();
 
     /** The own existence facts that have ever been here. */
-    private final Set<Aim> existences = new HashSet<>();
+    private final Set<Statement> existences = new HashSet<>();
 
     /** For each row whose own existence was erased, the stamp before which all its own facts are cut. */
     private final Map<RowId, Stamp> erasedRows = new HashMap<>();
@@ -59,7 +67,7 @@ final class Cuts {
     void log(Stamp transaction, RowId row, Entry marker) {
         markers.merge(
                 new Aim(row, marker.column(), marker.reference()),
-                List.of(new Marker(transaction, marker.kind())),
+                List.of(new Marker(transaction, marker.kind(), marker.row())),
                 (earlier, added) ->
                         Stream.concat(earlier.stream(), added.stream()).toList());
     }
@@ -70,17 +78,17 @@ final class Cuts {
         for (Statement statement : facts.statements()) {
             Fact fact = statement.fact();
             if (statement.isExistence() && logged.contains(statement)) {
-                existences.add(Aim.at(statement));
+                existences.add(statement);
             } else if (isAcceptable(statement)) {
                 for (Placement placement : facts.of(statement)) {
-                    cutsMore |=
-                            raise(accepted, new Aim(placement.row(), fact.column(), fact.reference()), fact.source());
+                    Aim aim = new Aim(placement.row(), fact.column(), fact.reference());
+                    cutsMore |= raise(accepted, new Erasure(aim, fact.row()), fact.source());
                 }
             }
         }
-        for (Map.Entry<Aim, Stamp> erasure : accepted.entrySet()) {
-            if (existences.contains(erasure.getKey())) {
-                cutsMore |= raise(erasedRows, erasure.getKey().row(), erasure.getValue());
+        for (Map.Entry<Erasure, Stamp> erasure : accepted.entrySet()) {
+            if (existences.stream().anyMatch(erasure.getKey()::hits)) {
+                cutsMore |= raise(erasedRows, erasure.getKey().aim().row(), erasure.getValue());
             }
         }
         return cutsMore;
@@ -100,6 +108,7 @@ final class Cuts {
         List<Stamp> cutting = new ArrayList<>();
         for (Marker marker : aimed) {
             if ((marker.kind() == Entry.Kind.UNDO || !fact.is(Fact.ERASURE))
+                    && !OriginRow.areRivals(marker.originRow(), fact.row())
                     && !isUndone(new Aim(statement.row(), fact.column(), marker.transaction()))) {
                 cutting.add(marker.transaction());
             }
@@ -122,7 +131,7 @@ final class Cuts {
                 && logged.contains(statement)
                 && !fact.is(Fact.ERASURE)
                 && !(fact.value() instanceof Value.Null)
-                && (accepted.containsKey(Aim.at(statement))
+                && (accepted.keySet().stream().anyMatch(erasure -> erasure.hits(statement))
                         || fact.source().isBefore(erasedRows.getOrDefault(statement.row(), Stamp.FIRST)));
     }
 

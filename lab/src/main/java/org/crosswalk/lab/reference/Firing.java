@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
@@ -97,7 +98,8 @@ final class Firing {
             }
         }
         boolean gathers = cell.sharing() == Rule.Sharing.ANY_SOURCE;
-        Stamp source = gathers && !carrier.is(Fact.PATCH) ? carrier.reference() : carrier.source();
+        boolean restates = gathers && !carrier.is(Fact.PATCH);
+        Stamp source = restates ? carrier.reference() : carrier.source();
         int flags = (Statement.kindOf(carrier) & ~Fact.STOPGAP)
                 | (cell.isDefault() ? Fact.DEFAULT : 0)
                 | (cell.isStopgap() ? Fact.STOPGAP : 0)
@@ -111,10 +113,11 @@ final class Firing {
                 cell.column(),
                 value,
                 source,
-                carrier.reference(),
+                match.joinsPatch() ? Stamp.LAST : carrier.reference(),
                 flags,
                 carrier.conversions() + (converts ? 1 : 0),
-                0);
+                0,
+                restates || match.joinsPatch() ? OriginRow.NONE : carrier.row());
     }
 
     private boolean isWanted() {

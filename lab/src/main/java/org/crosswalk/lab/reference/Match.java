@@ -58,6 +58,11 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
         return Objects.requireNonNull(met.getFirst()).fact();
     }
 
+    /** Whether it carries a patch from a row that the head row does not stand for. */
+    boolean joinsPatch() {
+        return carrier().is(Fact.PATCH) && !carrier().is(Fact.ERASURE) && rule.isJoinedIn(cell);
+    }
+
     Stream<Reading> readings() {
         return met.stream().filter(Objects::nonNull);
     }
@@ -112,6 +117,7 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
         Rule.Read read = cell.reads().get(met.size());
         if (!met.isEmpty()
                 && carrier().is(Fact.PATCH)
+                && !joinsPatch()
                 && read.column() == Relation.EXISTS
                 && read.atom() == cell.carrier().atom()) {
             with(null, slots).complete(rows, budget, found);
@@ -137,7 +143,9 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
                     ? !isOfExistence || (cell.column() == Relation.EXISTS && rule.erases())
                     : isOfExistence && carrier().is(Fact.ERASURE);
         } else if (isOfExistence) {
-            return isCarrier || !fact.is(Fact.FAILED);
+            boolean isOfPatchedRow =
+                    !isCarrier && joinsPatch() && read.atom() == cell.carrier().atom();
+            return isCarrier || (!fact.is(Fact.FAILED) && (!isOfPatchedRow || Winners.belongs(carrier(), fact)));
         }
         return reading.passes() || !(tests(rule, cell, read) || fact.is(Fact.STOPGAP));
     }

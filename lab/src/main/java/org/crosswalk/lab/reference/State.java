@@ -85,13 +85,14 @@ final class State {
     }
 
     void log(Transaction transaction) {
-        for (Transaction.Write write : transaction.writes()) {
+        for (int position = 0; position < transaction.writes().size(); position++) {
+            Transaction.Write write = transaction.writes().get(position);
             for (Entry entry : write.entries()) {
                 if (entry.isMarker()) {
                     cuts.log(transaction.stamp(), write.row(), entry);
                 }
                 if (entry.travels()) {
-                    logged.add(new Statement(write.row(), entry.fact(transaction.stamp())));
+                    logged.add(new Statement(write.row(), entry.fact(transaction, position)));
                     cuts.log(logged.getLast());
                 }
             }

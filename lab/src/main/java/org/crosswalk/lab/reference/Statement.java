@@ -50,7 +50,10 @@ final class Statement {
 
     /** Whether it is of the other's family, if they are in one row, and has fewer conversions. */
     boolean isBetterCopyOf(Statement other) {
-        return fact.column() == other.fact.column() && kindOf(fact) == kindOf(other.fact) && isCloserThan(other);
+        return fact.column() == other.fact.column()
+                && kindOf(fact) == kindOf(other.fact)
+                && fact.row() == other.fact.row()
+                && isCloserThan(other);
     }
 
     /** Whether it has the other's source and reference, and fewer conversions. */

@@ -5,6 +5,7 @@ import com.google.common.collect.ComparisonChain;
 import java.util.Comparator;
 import java.util.List;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
@@ -111,11 +112,16 @@ record Winners(Site site) {
         if (!fact.is(Fact.PATCH)) {
             return false;
         }
-        List<Stamp> existences = row.stream()
+        List<Fact> existences = row.stream()
                 .filter(placement -> placement.statement().isExistence())
-                .map(placement -> placement.fact().source())
+                .map(Placement::fact)
                 .toList();
-        return !existences.isEmpty() && existences.stream().allMatch(fact.reference()::isBefore);
+        return !existences.isEmpty() && existences.stream().noneMatch(existence -> belongs(fact, existence));
+    }
+
+    static boolean belongs(Fact patch, Fact existence) {
+        return existence.source().compareTo(patch.reference()) <= 0
+                && !OriginRow.areRivals(patch.row(), existence.row());
     }
 
     private static Tier tier(Placement placement) {
