@@ -59,6 +59,10 @@ final class Decision {
                 : context.outcome(transaction);
     }
 
+    boolean shows(Stamp transaction) {
+        return of(transaction) == Outcome.SHOWS;
+    }
+
     @Nullable
     Stamp blocker(Stamp transaction) {
         return blockers.get(transaction);
@@ -66,7 +70,7 @@ final class Decision {
 
     /** Whether one that is set aside could show by itself, once those have that show now. */
     boolean standsAlone(Pending large) {
-        return large.after.stream().allMatch(other -> of(other) == Outcome.SHOWS)
+        return large.after.stream().allMatch(this::shows)
                 && members.headMap(large.stamp).keySet().stream()
                         .noneMatch(other -> other.origin() == large.stamp.origin() && of(other) == Outcome.KEPT_BACK);
     }

@@ -9,6 +9,8 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Losses;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Batch;
@@ -74,6 +76,7 @@ final class Pending {
 
     private final List<RowId> unsaved = new ArrayList<>();
 
+    private @Nullable List<Losses.Loss> losses;
     private int records;
     private boolean isDirty;
 
@@ -110,6 +113,7 @@ final class Pending {
             unsaved.add(more.iterator().next());
         }
         isJudged = false;
+        losses = null;
         harmless.clear();
         boolean wasClean = !isDirty;
         isDirty = true;
@@ -125,6 +129,11 @@ final class Pending {
             all.addAll(rowsIn(requireNonNull(batch.get(key(record)))));
         }
         return all;
+    }
+
+    List<Losses.Loss> losses(Exchange.Parts parts) {
+        losses = losses == null ? Losses.of(stamp, rows(parts.batch()), parts) : losses;
+        return losses;
     }
 
     void save(Batch batch) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.crosswalk.exchange.Losses;
 import org.crosswalk.exchange.Parents;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
@@ -96,6 +97,27 @@ final class Relevance {
             for (Relation target : targets(claim.carrier(), claim.sender, part, isOutrun)) {
                 if (!part.effects().stream().allMatch(effect -> isExcused(part, effect, target, excuses))) {
                     return new Obstacle(claim, target);
+                }
+            }
+        }
+        return null;
+    }
+
+    /**
+     * What a stuck message may bring back of all that its transaction ends here; null if nothing. That is so if the same edit is
+     * on its way to the only peer that has supplied it, or if it is about another subject, whose row has only lent it a parent.
+     */
+    @Nullable
+    Obstacle restorer(Claim claim, Supplier<List<Losses.Loss>> losses) {
+        for (Part part : claim.parts) {
+            List<Way> ways = catalogue.hasRelation(part.table()) ? waysOf(claim.sender, part.table()) : List.of();
+            for (Losses.Loss loss : ways.isEmpty() ? List.<Losses.Loss>of() : losses.get()) {
+                if (ways.stream().anyMatch(way -> way.target().equals(loss.table()))
+                        && part.effects().stream().anyMatch(effect -> loss.mayBeBy(effect.edit()))
+                        && ((!loss.isByDelete() && loss.cameOnlyThrough(catalogue.peer(claim.addressee)))
+                                || !targets(claim.carrier(), claim.sender, part, _ -> false)
+                                        .contains(loss.table()))) {
+                    return new Obstacle(claim, loss.table());
                 }
             }
         }

@@ -42,6 +42,7 @@ public final class Visibility implements Opening.Shown {
     private final Board board;
     private final Relevance relevance;
     private final Waiting waiting;
+    private final LateParts late;
     private final Function<Stamp, List<RowId>> shownRows;
     private final Consumer<Board.Page> ask;
     private final List<NavigableMap<Long, Pending>> pending = new ArrayList<>();
@@ -77,10 +78,12 @@ public final class Visibility implements Opening.Shown {
         this.ask = ask;
         batch = parts.batch();
         waiting = new Waiting(parts, holds);
+        late = new LateParts(parts);
         board.pages().forEach(_ -> pending.add(new TreeMap<>()));
         waiting.forEach(stamp -> {
             Pending found = pending(stamp);
             found.state = Pending.State.WAITING;
+            late.remove(stamp);
             reopened.add(found);
         });
         List<RowId> ofRetired = new ArrayList<>();
@@ -221,7 +224,7 @@ public final class Visibility implements Opening.Shown {
         hasNews = false;
         wakeAtMs = Long.MAX_VALUE;
         NavigableMap<Stamp, Pending> members = members(nowMs);
-        Decision decision = setLargeAside(members, new Decision(members, new Outside(), nowMs), nowMs);
+        Decision decision = setLargeAside(members, decide(members, nowMs), nowMs);
         Map<Stamp, Set<RowId>> shown = new LinkedHashMap<>();
         Map<Integer, Long> keptBack = new HashMap<>();
         for (Pending next : members.values()) {
@@ -253,6 +256,14 @@ public final class Visibility implements Opening.Shown {
         unsaved.clear();
     }
 
+    private Decision decide(NavigableMap<Stamp, Pending> members, long nowMs) {
+        Decision decision;
+        do {
+            decision = new Decision(members, new Outside(), nowMs);
+        } while (late.keepBack(members.values(), decision));
+        return decision;
+    }
+
     /** Keeps back the large transactions that would show, if one of them can be admitted without the others. */
     private Decision setLargeAside(NavigableMap<Stamp, Pending> members, Decision plain, long nowMs) {
         Stamp last = nextLarge;
@@ -276,7 +287,7 @@ public final class Visibility implements Opening.Shown {
             return plain;
         }
         large.forEach(next -> next.isSetAside = true);
-        Decision without = new Decision(members, new Outside(), nowMs);
+        Decision without = decide(members, nowMs);
         for (Pending next : large) {
             next.isSetAside = false;
             if (without.standsAlone(next) && (nextLarge == null || next.stamp.equals(last))) {
@@ -391,7 +402,11 @@ public final class Visibility implements Opening.Shown {
                         }
                     }
                 }
-                case Claim claim when next.state == Pending.State.LATE -> next.isArriving |= claim.isTaken();
+                case Claim claim
+                when next.state == Pending.State.LATE -> {
+                    next.isArriving |= claim.isTaken();
+                    awaitRestorer(next, claim);
+                }
                 case Claim claim -> {
                     if (claim.isOpen() && next.obstacle == null) {
                         // A peer that is back may add to what has come by other routes, so nothing is excused
@@ -400,6 +415,7 @@ public final class Visibility implements Opening.Shown {
                                 claim,
                                 isOutrun,
                                 claim.isTaken() ? () -> new Excuses(next.stamp, Stream.of()) : excuses);
+                        awaitRestorer(next, claim);
                         if (next.obstacle == null) {
                             next.harmless.add(claim);
                         }
@@ -408,6 +424,12 @@ public final class Visibility implements Opening.Shown {
             }
         }
         return List.copyOf(after);
+    }
+
+    private void awaitRestorer(Pending next, Claim claim) {
+        if (next.obstacle == null) {
+            next.obstacle = relevance.restorer(claim, () -> next.losses(parts));
+        }
     }
 
     private void putOff(Pending next, Decision decision) {
@@ -462,6 +484,7 @@ public final class Visibility implements Opening.Shown {
     private void remove(Pending done) {
         pending.get(board.marks.indexOf(done.stamp.origin())).remove(done.stamp.clock());
         done.delete(batch);
+        late.remove(done.stamp);
         closeOwnClaim(done.stamp);
         if (done.isAdmitted) {
             waiting.forget(done.stamp);
@@ -493,6 +516,7 @@ public final class Visibility implements Opening.Shown {
                     transaction, transaction.clock() <= page.decided ? Pending.State.LATE : Pending.State.IN_FLIGHT);
             pending.get(page.index).put(transaction.clock(), found);
             if (found.state == Pending.State.LATE) {
+                late.add(transaction);
                 reopened.add(found);
             }
         }

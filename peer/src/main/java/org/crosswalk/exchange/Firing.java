@@ -66,6 +66,9 @@ final class Firing implements Matcher.Sink {
     /** Whether the last shadow that was found is cast by a premise that is not fresh. */
     private boolean isOldShadow;
 
+    /** Whether the last cover lasts as long as its premise only since a fresh end has shortened that. */
+    private boolean isCastByFreshEnd;
+
     /**
      * One pass over changed rows.
      *
@@ -450,10 +453,11 @@ final class Firing implements Matcher.Sink {
                         && !isShadowed(deepest)
                         && !run.work().avoidsReliance;
                 Shadow shadow = shadow(other, premise, born, needs, count, mayRely);
-                // A later one covers only if it is better, or each could be left out for the other.
-                shadow =
-                        j < k || shadow == Shadow.LIFTED || (shadow == Shadow.STRONG && !isFree) ? shadow : Shadow.NONE;
-                isOldShadow |= isShadowed(shadow) && !other.isFresh;
+                // A later one covers only if it is better, and an earlier unless it is worse. Else each would cover the
+                // other.
+                boolean counts = shadow == Shadow.WEAK ? j < k && !isFree : j < k || !isFree;
+                shadow = counts || shadow == Shadow.LIFTED ? shadow : Shadow.NONE;
+                isOldShadow |= isShadowed(shadow) && !other.isFresh && !isCastByFreshEnd;
                 deepest = shadow.compareTo(deepest) > 0 ? shadow : deepest;
             }
         }
@@ -494,6 +498,7 @@ final class Firing implements Matcher.Sink {
     /** How one premise covers another, beside chosen ones with this birth and these needs. */
     private Shadow shadow(Premise cover, Premise premise, Time born, Stamp[] needs, int count, boolean mayRely) {
         Marks marks = run.work().marks;
+        isCastByFreshEnd = false;
         Stamp[] more = cover.addNeeds(needs, marks);
         Shadow shadow = more.length == needs.length && !born.isBefore(cover.born) ? Shadow.STRONG : Shadow.WEAK;
         if (shadow == Shadow.WEAK && born.max(premise.born).isBefore(cover.born)) {
@@ -508,9 +513,11 @@ final class Firing implements Matcher.Sink {
             }
             if (premise.restsOn(end.token) || end.isMatchedAmong(premise.ends, marks)) {
                 shadow = Shadow.WEAK;
+                isCastByFreshEnd |= premise.hasFreshEnd && !premise.restsOn(end.token);
             } else if (killer != null && !end.time.isBefore(killer.time)) {
                 shadow = Shadow.WEAK;
                 doubted = marks.union(doubted, killer.needs);
+                isCastByFreshEnd |= killer.addedAt > run.since();
             } else if (end.addedAt <= run.since()
                     && hasFreshEnd
                     && !cover.isFresh

@@ -1,8 +1,13 @@
 package org.crosswalk.exchange;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -119,6 +124,16 @@ public final class Row {
                         .filter(end -> Marks.contains(end.needs, transaction) && Marks.contains(end.needs, repair))
                         .anyMatch(end -> ends.stream()
                                 .noneMatch(other -> other.saysSame(end) && !Marks.contains(other.needs, repair)));
+    }
+
+    /** What else is needed by the hidden items that need a transaction. */
+    public Set<Stamp> neededWith(Stamp transaction) {
+        return Stream.concat(
+                        derivations.stream().filter(next -> !next.isVisible()).map(next -> next.needs),
+                        ends.stream().filter(end -> end.state != End.VISIBLE).map(end -> end.needs))
+                .filter(needs -> Marks.contains(needs, transaction))
+                .flatMap(Arrays::stream)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     public boolean isEndedBy(Derivation derivation, End end) {

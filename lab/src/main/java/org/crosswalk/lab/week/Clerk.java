@@ -29,7 +29,7 @@ final class Clerk {
         this.second = second;
         rows = new Rows(registers, campus);
         transaction = new Transaction(campus);
-        course = Registers.POPULARITY.draw(random);
+        course = registers.habits.popularity().draw(random);
     }
 
     Transaction write(int size, Mix mix) {
@@ -71,7 +71,7 @@ final class Clerk {
     /** A sheet stays with one course until it gets hard to find students who have not taken it. */
     private void enterGrade(Student student, int attempt) {
         if (attempt >= TRIES / 4) {
-            course = Registers.POPULARITY.draw(random);
+            course = registers.habits.popularity().draw(random);
         }
         Grade earlier = student.grade(course);
         if (earlier != null && !(earlier.deleted && earlier.restsUntil <= second)) {

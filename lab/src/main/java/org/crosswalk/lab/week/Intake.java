@@ -9,13 +9,16 @@ final class Intake {
     private static final double SKEW = 1.2;
 
     private static final int FEWEST_STUDENTS = 3;
-    private static final int MOST_GRADES = 24;
 
     private Intake() {}
 
-    /** Admits students until the registries show the planned number of rows. */
     static Registers generate(Plan plan) {
-        Registers registers = new Registers(plan);
+        return generate(plan, Habits.STANDARD);
+    }
+
+    /** Admits students until the registries show the planned number of rows. */
+    static Registers generate(Plan plan, Habits habits) {
+        Registers registers = new Registers(plan, habits);
         RandomGenerator random = new SplittableRandom(plan.seed()).split();
         Zipf homes = new Zipf(plan.peers(), SKEW);
         Census census = new Census(registers);
@@ -23,9 +26,9 @@ final class Intake {
         for (int id = 0; id < dealtInTurn || census.visibleRows < plan.rows(); id++) {
             int home = id < dealtInTurn ? id % plan.peers() : homes.draw(random);
             Student student = registers.register(registers.routes.draw(home, random));
-            int grades = random.nextInt(MOST_GRADES + 1);
+            int grades = random.nextInt(habits.mostGrades() + 1);
             while (student.grades.size() < grades) {
-                int course = Registers.POPULARITY.draw(random);
+                int course = habits.popularity().draw(random);
                 if (student.grade(course) == null) {
                     int score = score(student.route, Route.HOME, random.nextInt(Scale.BANDS), random);
                     student.grades.add(new Grade(course, score, Route.HOME));

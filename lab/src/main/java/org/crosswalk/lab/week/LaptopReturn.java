@@ -35,7 +35,7 @@ final class LaptopReturn implements Trouble {
         conflicts = rivals.size();
         send(rivals.stream().map(List::getFirst).toList());
 
-        Mix mix = new Mix();
+        Mix mix = new Mix(stage.registers().habits);
         AtomicLong made = new AtomicLong();
         try (var _ = stage.report().progress(() -> Report.count(made.get()) + " edits made on the laptop")) {
             while (mix.total() < edits) {
@@ -65,7 +65,7 @@ final class LaptopReturn implements Trouble {
         long grades = stage.registers().own(laptop).stream()
                 .mapToLong(student -> student.grades.size())
                 .sum();
-        long wanted = Math.min((long) (edits * Schedule.CONFLICTS), grades / 2);
+        long wanted = Math.min((long) (edits * stage.registers().habits.conflicts()), grades / 2);
         Corrections corrections = new Corrections(stage.registers(), stage.random());
         List<List<Transaction>> pairs = new ArrayList<>();
         for (long attempt = 0; attempt < Clerk.TRIES * wanted && pairs.size() < wanted; attempt++) {

@@ -97,7 +97,7 @@ final class LiveRun {
         if (audit != null) {
             audit.start();
         }
-        Schedule schedule = new Schedule(options.rate, random);
+        Schedule schedule = new Schedule(Habits.STANDARD, options.rate, random);
         long start = System.nanoTime();
         for (int second = 0; second < options.seconds; second++) {
             for (Trouble trouble : troubles) {

@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
 /** Counts edits by kind, and keeps their shares: a kind that one campus cannot make is made up for by the next. */
 final class Mix {
     private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
+    private final Habits habits;
     private long total;
+
+    Mix(Habits habits) {
+        this.habits = habits;
+    }
 
     void count(Kind kind, long edits) {
         counts.merge(kind, edits, Long::sum);
@@ -27,7 +32,7 @@ final class Mix {
     }
 
     private double behind(Kind kind) {
-        return kind.share * (total + 1) - of(kind);
+        return habits.shares().applyAsDouble(kind) * (total + 1) - of(kind);
     }
 
     long of(Kind kind) {

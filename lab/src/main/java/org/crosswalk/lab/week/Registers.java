@@ -9,10 +9,8 @@ final class Registers {
     static final int COURSES = 400;
     static final int PROGRAMMES = 50;
 
-    /** No student takes a course twice, which flattens the top, so courses are drawn more steeply than 0.8. */
-    static final Zipf POPULARITY = new Zipf(COURSES, 1.0);
-
     final Plan plan;
+    final Habits habits;
     final Consortium consortium;
     final Routes routes;
     final int[] programmeEditions = new int[PROGRAMMES];
@@ -29,7 +27,12 @@ final class Registers {
     private final List<BitSet> numberedCourses = new ArrayList<>();
 
     Registers(Plan plan) {
+        this(plan, Habits.STANDARD);
+    }
+
+    Registers(Plan plan, Habits habits) {
         this.plan = plan;
+        this.habits = habits;
         consortium = new Consortium(plan.peers(), plan.seed());
         routes = new Routes(consortium);
         creditChanges = new int[plan.peers() * COURSES];

@@ -26,20 +26,17 @@ final class Schedule {
         }
     }
 
-    static final double CONFLICTS = 0.01;
-
-    private static final int SMALLEST_SHEET = 20;
-    private static final int LARGEST_SHEET = 200;
-    private static final double IN_SINGLES = 0.2;
     private static final double HELD_TRANSACTIONS = 0.001;
     private static final int FIRST_LIFT_SECOND = 5;
     private static final int FAN_OUT_EVERY_SECONDS = 10;
 
+    private final Habits habits;
     private final int rate;
     private final RandomGenerator random;
     private final Map<Job, Double> owed = new EnumMap<>(Job.class);
 
-    Schedule(int rate, RandomGenerator random) {
+    Schedule(Habits habits, int rate, RandomGenerator random) {
+        this.habits = habits;
         this.rate = rate;
         this.random = random;
     }
@@ -47,16 +44,18 @@ final class Schedule {
     /** The slots of one second, in order. Seconds must be asked for in turn. */
     List<Slot> second(int second) {
         List<Slot> slots = new ArrayList<>();
-        fill(slots, second, Job.CONFLICT, 2 * CONFLICTS * rate);
+        fill(slots, second, Job.CONFLICT, 2 * habits.conflicts() * rate);
         fill(slots, second, Job.CATALOGUE, 1);
         fill(slots, second, Job.FAN_OUT, second % FAN_OUT_EVERY_SECONDS == 0 ? 1 : 0);
-        double transactions = rate * (IN_SINGLES + (1 - IN_SINGLES) * 2 / (SMALLEST_SHEET + LARGEST_SHEET));
+        double transactions = rate
+                * (habits.inSingles()
+                        + (1 - habits.inSingles()) * 2 / (habits.smallestSheet() + habits.largestSheet()));
         fill(slots, second, Job.HOLD, HELD_TRANSACTIONS * transactions);
         // Half of the holds lift, and half stand at the end.
         fill(slots, second, Job.LIFT, second < FIRST_LIFT_SECOND ? 0 : HELD_TRANSACTIONS * transactions / 2);
         int singlesSoFar = slots.stream().mapToInt(Slot::size).sum();
-        fill(slots, second, Job.SINGLE, IN_SINGLES * rate - singlesSoFar);
-        fill(slots, second, Job.SHEET, (1 - IN_SINGLES) * rate);
+        fill(slots, second, Job.SINGLE, habits.inSingles() * rate - singlesSoFar);
+        fill(slots, second, Job.SHEET, (1 - habits.inSingles()) * rate);
         slots.sort(Comparator.comparingLong(Slot::dueNanos));
         return slots;
     }
@@ -65,7 +64,7 @@ final class Schedule {
         double left = owed.getOrDefault(job, 0.0) + edits;
         while (left > 0) {
             int size = switch (job) {
-                case SHEET -> random.nextInt(SMALLEST_SHEET, LARGEST_SHEET + 1);
+                case SHEET -> random.nextInt(habits.smallestSheet(), habits.largestSheet() + 1);
                 case CONFLICT -> 2;
                 default -> 1;
             };

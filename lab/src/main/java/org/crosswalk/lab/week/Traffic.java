@@ -12,7 +12,7 @@ final class Traffic {
     /** The campuses at which no clerk works just now. */
     final BitSet closed = new BitSet();
 
-    final Mix mix = new Mix();
+    final Mix mix;
     final FanOuts fanOuts;
     final long[] editsAt;
     final IntSummaryStatistics sheets = new IntSummaryStatistics();
@@ -28,6 +28,7 @@ final class Traffic {
     Traffic(Registers registers, int fanOutRows, RandomGenerator random) {
         this.registers = registers;
         this.random = random;
+        mix = new Mix(registers.habits);
         origins = new Zipf(registers.consortium.size(), Consortium.SKEW);
         corrections = new Corrections(registers, random);
         fanOuts = new FanOuts(registers, fanOutRows);

@@ -60,7 +60,12 @@ final class VirtualWeek implements Observer {
     }
 
     VirtualWeek(Path folder, int peers, int rows, int rate, long seed, Timing timing) throws IOException {
-        registers = Intake.generate(new Plan(peers, rows, seed, List.of("127.0.0.1"), 10_000));
+        this(folder, peers, rows, rate, seed, timing, Habits.STANDARD);
+    }
+
+    VirtualWeek(Path folder, int peers, int rows, int rate, long seed, Timing timing, Habits habits)
+            throws IOException {
+        registers = Intake.generate(new Plan(peers, rows, seed, List.of("127.0.0.1"), 10_000), habits);
         NetworkFolder.write(registers.plan, registers.consortium, folder.resolve("network"));
         cluster = new Cluster(NetworkReader.read(folder.resolve("network")), seed, timing, this);
         cluster.startAll();
@@ -73,7 +78,7 @@ final class VirtualWeek implements Observer {
         }
         SplittableRandom random = new SplittableRandom(seed);
         traffic = new Traffic(registers, 100, random);
-        schedule = new Schedule(rate, random);
+        schedule = new Schedule(habits, rate, random);
     }
 
     private void load() {

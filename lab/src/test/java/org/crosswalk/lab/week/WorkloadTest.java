@@ -21,7 +21,7 @@ class WorkloadTest {
     }
 
     private static List<Transaction> play(Traffic traffic, int rate, int seconds) {
-        Schedule schedule = new Schedule(rate, new SplittableRandom(3));
+        Schedule schedule = new Schedule(Habits.STANDARD, rate, new SplittableRandom(3));
         List<Transaction> all = new ArrayList<>();
         for (int second = 0; second < seconds; second++) {
             schedule.second(second).forEach(slot -> all.addAll(traffic.write(slot)));

@@ -1,0 +1,142 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a transaction would take from this peer's rows although the entry lasts: it only ends something that the entry was joined
+ * with. An end stops a derivation whoever sent that, so it can be here while the peer that would derive the fact anew is away.
+ */
+public final class Losses {
+    /**
+     * One value or row that nothing here replaces.
+     *
+     * @param edit the write that has ended it, or null if a verdict has
+     * @param isByDelete whether a row that it rests on has gone, and not just a value
+     * @param routes for each of its derivations, the peers that it has passed
+     */
+    public record Loss(Relation table, @Nullable Long edit, boolean isByDelete, List<Set<String>> routes) {
+        public boolean mayBeBy(long other) {
+            return edit == null || edit == Tokens.writeOf(other);
+        }
+
+        public boolean cameOnlyThrough(String peer) {
+            return routes.stream().allMatch(route -> route.contains(peer));
+        }
+    }
+
+    private record Held(Fact fact, Value value, RowId spelt) implements Contender {}
+
+    /** An entry in a column, in whichever row. */
+    private record Place(int table, int column, long root) {}
+
+    private final Catalogue catalogue;
+    private final Policy policy;
+    private final Stamp transaction;
+
+    private Losses(Exchange.Parts parts, Stamp transaction) {
+        catalogue = parts.catalogue();
+        policy = parts.policy();
+        this.transaction = transaction;
+    }
+
+    /** Takes the rows in which the transaction has hidden items. */
+    public static List<Loss> of(Stamp transaction, Set<RowId> hidden, Exchange.Parts parts) {
+        return new Losses(parts, transaction)
+                .among(hidden.stream()
+                        .filter(id -> id.isOfTable() && parts.catalogue().hasRelation(id.owner()))
+                        .map(parts.rows()::get)
+                        .toList());
+    }
+
+    private List<Loss> among(List<Row> rows) {
+        List<Loss> losses = new ArrayList<>();
+        Set<Place> living = null;
+        for (Row row : rows) {
+            for (Derivation next : row.ends.isEmpty() ? List.<Derivation>of() : row.derivations) {
+                End killer = killer(row, next);
+                if (killer != null && !isReplaced(row, next, killer)) {
+                    living = living == null ? living(rows) : living;
+                    if (!living.contains(place(row, next))) {
+                        losses.add(loss(row, next, killer));
+                    }
+                }
+            }
+        }
+        return losses;
+    }
+
+    /** The transaction's end that takes a derivation from the reader, unless its entry or this peer's own edit ends it too. */
+    private @Nullable End killer(Row row, Derivation next) {
+        List<End> ends = row.endsOf(next);
+        End killer = End.deciding(ends, Long.MAX_VALUE);
+        boolean isTaken = killer != null
+                && !killer.time.equals(Time.NEVER)
+                && Marks.contains(killer.needs, transaction)
+                && next.parent == null
+                && (next.fact.column() == Relation.EXISTS ? !next.fact.is(Fact.ERASURE) : next.fact.statesValue())
+                && (next.isVisible() || !Marks.contains(next.needs, transaction))
+                && row.visibleEnd(next).equals(Stamp.LAST)
+                && ends.stream().noneMatch(end -> end.token == next.root() || end.token == next.token);
+        return isTaken ? killer : null;
+    }
+
+    private boolean isReplaced(Row row, Derivation lost, End killer) {
+        Stamp from = lost.bornIn().max(killer.time.stamp());
+        return row.derivations.stream()
+                .anyMatch(other -> other.parent == null
+                        && other.fact.column() == lost.fact.column()
+                        && !other.fact.is(Fact.ERASURE)
+                        && !from.isBefore(other.bornIn())
+                        && from.isBefore(row.death(other).stamp())
+                        && (lost.fact.column() == Relation.EXISTS
+                                || other.value.equals(lost.value)
+                                || policy.compare(row.id, held(row, other), held(row, lost)) <= 0));
+    }
+
+    /** A row that a new value has moved to another key is not lost. */
+    private static Set<Place> living(List<Row> rows) {
+        Set<Place> places = new HashSet<>();
+        for (Row row : rows) {
+            row.derivations.stream()
+                    .filter(next -> next.parent == null && row.isLiving(next))
+                    .forEach(next -> places.add(place(row, next)));
+        }
+        return places;
+    }
+
+    private Loss loss(Row row, Derivation lost, End killer) {
+        return new Loss(
+                catalogue.relation(row.id.owner()),
+                killer.version == 0 ? Tokens.writeOf(killer.edit) : null,
+                row.endsOf(lost).stream().anyMatch(end -> Tokens.isOfExistence(end.token)),
+                row.derivations.stream()
+                        .filter(other -> other.parent == null && other.fact.isOfFamily(lost.fact))
+                        .filter(other ->
+                                other.isVisible() && row.visibleEnd(other).equals(Stamp.LAST))
+                        .map(this::peersOn)
+                        .toList());
+    }
+
+    private Set<String> peersOn(Derivation derivation) {
+        Set<String> peers = new HashSet<>();
+        derivation
+                .route()
+                .forEach(mapping -> peers.add(catalogue.mapping(mapping).source()));
+        return peers;
+    }
+
+    private static Place place(Row row, Derivation derivation) {
+        return new Place(row.id.owner(), derivation.fact.column(), derivation.root());
+    }
+
+    private static Held held(Row row, Derivation derivation) {
+        return new Held(derivation.fact, derivation.value, row.id);
+    }
+}
