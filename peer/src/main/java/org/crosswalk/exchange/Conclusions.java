@@ -250,7 +250,10 @@ final class Conclusions {
                 && (column == Relation.EXISTS || cell.rule.isStopgap())
                 && rule.echoes().contains(source.origin());
         if (isEcho || depth > Rule.MAX_DEPTH || conversions > Fact.MAX_CONVERSIONS) {
-            context.stops().add(program.mapping);
+            // The parent mostly comes by its own rule. If it does not, its child is held, and says what it lacks.
+            if (!program.isFallback(rule)) {
+                context.stops().add(program.mapping);
+            }
             return null;
         }
         int flags =

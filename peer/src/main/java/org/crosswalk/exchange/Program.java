@@ -125,9 +125,13 @@ final class Program {
     /** The slots that the target is told anyway. */
     final BitSet told = new BitSet();
 
+    /** The tables to which this peer's mappings give rows, other than placeholder parents. */
+    private final Set<Relation> supplied;
+
     private final Map<List<Object>, Integer> lists = new HashMap<>();
 
-    private Program(List<Rule> rules, int self, Set<List<Integer>> written) {
+    private Program(List<Rule> rules, int self, Set<List<Integer>> written, Set<Relation> supplied) {
+        this.supplied = supplied;
         Rule first = rules.getFirst();
         Relation table = first.target();
         mapping = first.mapping();
@@ -177,7 +181,11 @@ final class Program {
             }
         }
         List<List<Rule>> groups = new ArrayList<>();
+        Set<Relation> supplied = new HashSet<>();
         for (Rule rule : plan.rules()) {
+            if (rule.target() != null && rule.ifPlaceholder().isEmpty()) {
+                supplied.add(rule.target());
+            }
             if (rule.target() == null
                     || groups.isEmpty()
                     || groups.getLast().getFirst().mapping() != rule.mapping()) {
@@ -186,8 +194,13 @@ final class Program {
             groups.getLast().add(rule);
         }
         return groups.stream()
-                .map(rules -> new Program(rules, Ids.of(self), written))
+                .map(rules -> new Program(rules, Ids.of(self), written, supplied))
                 .toList();
+    }
+
+    /** Whether it only makes a placeholder parent in case the rule that copies the parents themselves leaves one out. */
+    boolean isFallback(Rule rule) {
+        return !rule.ifPlaceholder().isEmpty() && supplied.contains(rule.target());
     }
 
     int listCount() {
