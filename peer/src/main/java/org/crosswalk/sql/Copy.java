@@ -53,8 +53,8 @@ final class Copy implements AutoCloseable {
         config.setSynchronous(SQLiteConfig.SynchronousMode.NORMAL);
         config.setJournalSizeLimit((int) LOG_BYTES);
         config.setGetGeneratedKeys(false);
-        // The checksums must follow each checkpoint, so SQLite makes none by itself.
-        connection = Sqlite.open(file, config, "wal_autocheckpoint = 0", "cache_size = -2048");
+        // The checksums must be saved after each checkpoint, so SQLite makes none by itself.
+        connection = Sqlite.open(file, checksums, config, "wal_autocheckpoint = 0", "cache_size = -2048");
     }
 
     /** Removes the file for good: one that came back after a power cut could pass for current. */
@@ -77,7 +77,8 @@ final class Copy implements AutoCloseable {
 
     /** Gives it what the schema has gained. Returns the step that it shows, or {@link #UNFINISHED} if it is a copy of something else. */
     long adapt(Peer peer, long series) throws SQLException, IOException {
-        List<String> layout = texts("SELECT layout FROM progress WHERE step >= 0 AND series = " + series);
+        List<String> layout = texts("SELECT layout FROM progress WHERE step >= " + Math.max(0, checksums.savedStep())
+                + " AND series = " + series);
         if (layout.isEmpty() || !Layout.canGrowInto(layout.getFirst(), peer)) {
             return UNFINISHED;
         }
@@ -155,9 +156,7 @@ final class Copy implements AutoCloseable {
         }
     }
 
-    void begin() throws SQLException, IOException {
-        // A damaged page that was changed would get a checksum with the damage in it.
-        checksums.requireSound();
+    void begin() throws SQLException {
         connection.setAutoCommit(false);
     }
 
@@ -189,9 +188,10 @@ final class Copy implements AutoCloseable {
 
     /** Whether every commit is now on the disk, which a query on an older snapshot can prevent. */
     boolean checkpoint() throws SQLException, IOException {
-        boolean isComplete = checksums.follow(() -> checkpoint("PASSIVE"));
+        boolean isComplete = checkpoint("PASSIVE");
         if (isComplete) {
-            // If a log that was moved stayed, damage to it would make SQLite lay its first half over the newer file.
+            checksums.save(step(connection));
+            // If a log that was moved stayed, damage to it would cost the whole copy.
             Sqlite.execute(connection, "PRAGMA busy_timeout = 0");
             checkpoint("TRUNCATE");
             Sqlite.execute(connection, "PRAGMA busy_timeout = 3000");

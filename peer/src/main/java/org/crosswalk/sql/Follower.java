@@ -52,6 +52,7 @@ final class Follower implements Runnable {
     void adopt(long lastStep) throws IOException {
         try {
             if (Files.exists(file)) {
+                readers.checksums.load();
                 applied = copy().adapt(peer, series);
             }
         } catch (SQLException e) {
@@ -204,10 +205,11 @@ final class Follower implements Runnable {
         closeCopy();
         applied = Copy.UNFINISHED;
         Copy.delete(file);
+        readers.checksums.load();
     }
 
     private void closeCopy() {
-        try (Checksums _ = readers.checksums) {
+        try {
             readers.closeIdle();
             if (copy != null) {
                 copy.close();

@@ -41,11 +41,11 @@ final class Reader implements AutoCloseable {
     private boolean overlaid;
     private BooleanSupplier mustGiveWay = () -> false;
 
-    Reader(Path file, Peer peer) throws SQLException {
+    Reader(Path file, Checksums checksums, Peer peer) throws SQLException {
         SQLiteConfig config = new SQLiteConfig();
         config.setReadOnly(true);
         this.peer = peer;
-        connection = Sqlite.open(file, config, "cache_size = -1024", "temp_store = FILE");
+        connection = Sqlite.open(file, checksums, config, "cache_size = -1024", "temp_store = FILE");
         connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
         connection.setLimit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH, 8 << 20);
         callbacks = new Callbacks(connection);

@@ -50,8 +50,7 @@ final class Readers {
         boolean isEstablished = establish();
         Reader reader = idle.getAndSet(null);
         try {
-            checksums.requireSound();
-            reader = reader == null ? new Reader(file, peer) : reader;
+            reader = reader == null ? new Reader(file, checksums, peer) : reader;
             reader.begin(step, () -> !isEstablished && pausing);
             request.run(reader, deadline);
             reader.end();

@@ -17,14 +17,21 @@ import org.sqlite.jdbc4.JDBC4Connection;
 final class Sqlite {
     private Sqlite() {}
 
-    static SQLiteConnection open(Path file, SQLiteConfig config, String... pragmas) throws SQLException {
+    /** A page that fails its checksum makes a statement of this connection throw, as SQLite does for a corrupt file. */
+    static SQLiteConnection open(Path file, Checksums checksums, SQLiteConfig config, String... pragmas)
+            throws SQLException {
         // As a URI, a folder with a question mark in its name is not taken for a list of options.
         String uri = file.toUri().toASCIIString();
+        return Vfs.connect(checksums, fileSystem -> open(uri + "?vfs=" + fileSystem, config, pragmas));
+    }
+
+    private static SQLiteConnection open(String uri, SQLiteConfig config, String... pragmas) throws SQLException {
         SQLiteConnection connection = new JDBC4Connection("jdbc:sqlite:" + uri, uri, config.toProperties());
         try {
             for (String pragma : pragmas) {
                 execute(connection, "PRAGMA " + pragma);
             }
+            execute(connection, "PRAGMA schema_version");
             return connection;
         } catch (SQLException e) {
             connection.close();

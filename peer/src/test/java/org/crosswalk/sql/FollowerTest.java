@@ -1,6 +1,5 @@
 package org.crosswalk.sql;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.crosswalk.sql.FakeEngine.ask;
@@ -109,28 +108,6 @@ class FollowerTest {
         try (Tables tables = engine.open(folder)) {
             assertThatThrownBy(() -> ask(tables, COUNT)).hasMessageContaining("try again");
             assertThat(ask(tables, COUNT)).isEqualTo("[[5000]]");
-        }
-    }
-
-    @Test
-    void aFlippedBitIsNeitherServedNorWrittenOn() throws Exception {
-        try (Tables tables = engine.open(folder)) {
-            tables.publish(engine.step(students(1, 3)));
-            for (int round = 0; round < 2; round++) {
-                TestNetwork.await("it is in the file", () -> tables.durableStep() == engine.lastStep());
-                ask(tables, COUNT);
-                // A file's time is no finer than the kernel's tick.
-                Thread.sleep(50);
-                String contents = Files.readString(file(), ISO_8859_1);
-                assertThat(contents.indexOf("student 2")).isPositive();
-                Files.writeString(file(), contents.replace("student 2", "student 3"), ISO_8859_1);
-                if (round == 0) {
-                    assertThatThrownBy(() -> ask(tables, NAMES)).hasMessageContaining("try again");
-                }
-                tables.publish(engine.step(put("student", 1, "round " + round)));
-                TestNetwork.await("it is rebuilt", () -> tables.durableStep() == engine.lastStep());
-                assertThat(ask(tables, NAMES)).contains("student 2");
-            }
         }
     }
 

@@ -89,7 +89,7 @@ class QueryTest {
                 "SELECT * FROM student JOIN exam ON student = id JOIN account ON number = id WHERE name = 'Ada'"
             })
     void lookUpsAndJoinsUseIndexes(String query) throws SQLException {
-        try (Connection connection = Sqlite.open(folder.resolve("tables.db"), new SQLiteConfig());
+        try (Connection connection = new SQLiteConfig().createConnection("jdbc:sqlite:" + folder.resolve("tables.db"));
                 Statement statement = connection.createStatement()) {
             Translation translation = new Translation(query, FakeEngine.NORTH);
             new Callbacks(connection).serve(translation, () -> false);
