@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.lab.sim.MemoryStore;
@@ -37,7 +38,7 @@ class IntakeTest {
         List<String> peers = IntStream.range(0, 400).mapToObj(i -> "peer_" + i).toList();
         List<Long> ids = new ArrayList<>();
         for (String peer : peers) {
-            ids.addAll(make(new IdMaker(peer, peers, new byte[32], 1), 2001, new Batch(new MemoryStore())));
+            ids.addAll(make(maker(peer, peers), 2001, new Batch(new MemoryStore())));
         }
         assertThat(ids.stream().map(id -> id / 100_000_000_000L).distinct().count())
                 .isLessThan(peers.size());
@@ -75,7 +76,11 @@ class IntakeTest {
     }
 
     private static IdMaker maker() {
-        return new IdMaker("a", List.of("a"), new byte[32], 1);
+        return maker("a", List.of("a"));
+    }
+
+    private static IdMaker maker(String self, List<String> peers) {
+        return new IdMaker(new IdBlocks(OptionalInt.empty(), self, peers, false, 1), new byte[32], 1);
     }
 
     private static List<Long> make(IdMaker maker, int count, Batch batch) {

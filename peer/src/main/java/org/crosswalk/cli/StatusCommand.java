@@ -79,7 +79,7 @@ final class StatusCommand implements Callable<Integer> {
         if (status.changing()) {
             notes.add("following a change");
         }
-        note("a value lost where two peers inserted ", status.collisions(), notes);
+        note("a value lost where two rows were inserted as ", status.collisions(), notes);
         note("a rename has orphaned an edit of ", status.orphans(), notes);
         note(notes, "waits for", status.waitingFor());
         note(notes, "older definition at", behind(status, sweep));

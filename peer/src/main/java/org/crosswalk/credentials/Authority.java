@@ -28,6 +28,8 @@ final class Authority {
     private static final String KEY = "ca.key";
     private static final SecureRandom RANDOM = new SecureRandom();
 
+    final IdRanges idRanges;
+
     private final Path folder;
     private final Signer signer;
     private final Register register;
@@ -40,6 +42,7 @@ final class Authority {
         signer = new Signer(new KeyPair(certificate.getPublicKey(), Pem.privateKey(folder.resolve(KEY), "RSA")), now);
         register = new Register(folder.resolve("issued"));
         revoked = Revoked.in(folder);
+        idRanges = new IdRanges(folder.resolve("id-ranges"));
     }
 
     static void create(Path folder, Network network, Instant now) throws IOException, GeneralSecurityException {

@@ -16,6 +16,7 @@ import java.security.cert.X509Certificate;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 
 /** One peer's own folder under {@code NETWORK/secrets}. It holds all that the peer needs, and nothing of another's. */
 public record Credentials(Path folder) {
@@ -30,6 +31,7 @@ public record Credentials(Path folder) {
     static final String NETWORK_KEY = "network.key";
     static final String PEER_KEY = "peer.key";
     static final String TIES_STORES = "ties-stores";
+    static final String ID_RANGE = "id-range";
     private static final String HAS_RUN = "has-run";
 
     public static Credentials of(Path network, String peer) {
@@ -56,6 +58,19 @@ public record Credentials(Path folder) {
 
     public byte[] peerKey() throws IOException {
         return key(PEER_KEY);
+    }
+
+    /** The first digits of this peer's generated ids. Credentials of format 4 have none. */
+    public OptionalInt idRange() throws IOException {
+        if (!Files.exists(folder.resolve(ID_RANGE))) {
+            return OptionalInt.empty();
+        }
+        String digits = line(ID_RANGE);
+        if (!digits.matches("[1-8][0-9]{3}")) {
+            throw new IOException(folder.resolve(ID_RANGE)
+                    + " is damaged: it must hold the peer's number in the authority's id-ranges");
+        }
+        return OptionalInt.of(Integer.parseInt(digits));
     }
 
     /** Tells one pair of network key and peer key from another, and gives neither away. */

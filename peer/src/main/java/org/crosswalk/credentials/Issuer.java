@@ -149,6 +149,7 @@ public final class Issuer {
     private void create(Authority authority, Peer peer, Roster roster) throws IOException, GeneralSecurityException {
         Map<String, String> files = new HashMap<>(authority.issue(peer));
         files.putAll(Credentials.filesOf(roster));
+        files.putAll(authority.idRanges.fileFor(peer.name()));
         files.put(Credentials.PEER_KEY, Authority.newSecret());
         files.put(Credentials.TIES_STORES, "A store that does not name these keys is not theirs.\n");
         for (String file : List.of(Credentials.NETWORK_KEY, Credentials.REVOKED)) {
@@ -177,6 +178,7 @@ public final class Issuer {
         for (String holder : issued()) {
             try {
                 credentials(holder).take(roster);
+                credentials(holder).write(authority.idRanges.fileFor(holder));
             } catch (IOException e) {
                 // One peer's damaged file must not keep a revocation from the others.
                 failure = e;

@@ -158,6 +158,7 @@ public final class Keeper {
                     name,
                     credentials.networkKey(),
                     credentials.peerKey(),
+                    credentials.idRange(),
                     credentials.hasRunBefore(),
                     new SecureRandom().nextLong());
             opened = new Instance(

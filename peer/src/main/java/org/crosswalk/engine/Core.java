@@ -26,7 +26,9 @@ import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.recovery.Recheck;
 import org.crosswalk.recovery.Recovery;
+import org.crosswalk.recovery.Reset;
 import org.crosswalk.recovery.Resumption;
+import org.crosswalk.request.IdBlocks;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Store;
 import org.crosswalk.store.Trunk;
@@ -52,13 +54,16 @@ final class Core {
 
     private final List<Step> shown = new ArrayList<>();
 
-    Core(Catalogue catalogue, byte[] networkKey, Recovery.Start start, Store store, Limits limits) {
+    Core(Catalogue catalogue, Identity identity, Recovery.Start start, Store store, Limits limits) {
         String self = start.name();
         trunk = new Trunk(store);
         batch = new Batch(trunk);
         Plan plan = Plan.of(catalogue, self);
         Supplier<CellFlows> flows = Suppliers.memoize(() -> new CellFlows(catalogue));
-        setup = new Workspace.Setup(catalogue, plan, flows, new Names(networkKey), start, limits.rowsPerSlice());
+        IdBlocks ids = new IdBlocks(
+                identity.idRange(), self, catalogue.network().peers().keySet(), Reset.isRestored(batch), start.nonce());
+        setup = new Workspace.Setup(
+                catalogue, plan, flows, new Names(identity.networkKey()), ids, start, limits.rowsPerSlice());
         workspace = new Workspace(setup, batch, new Marks(catalogue.connectedWith(self)), start.nonce());
         Exchange.Parts parts = workspace.parts;
         rows = parts.rows();
@@ -68,7 +73,7 @@ final class Core {
         admission = workspace.admission;
         completion = new Completion(self, parts, exchange, holds, admission::rowsOf, flows, limits);
         visibility = completion.visibility();
-        log = new Log(parts, start.nonce());
+        log = new Log(parts, ids, start.nonce());
         steps = new Steps(batch, catalogue, self, start.nonce());
         Recovery.Parts all = new Recovery.Parts(parts, plan, exchange, completion, log, admission);
         recovery = new Recovery(start, all);

@@ -334,6 +334,6 @@ public final class Engine {
         long nonce = new SplittableRandom(identity.nonce() + session).nextLong();
         Recovery.Start start = new Recovery.Start(self, identity.peerKey(), identity.hasRunBefore(), nonce, session);
         Reset.prepare(store, catalogue, start, isOldCopy);
-        return new Core(catalogue, identity.networkKey(), start, store, limits);
+        return new Core(catalogue, identity, start, store, limits);
     }
 }

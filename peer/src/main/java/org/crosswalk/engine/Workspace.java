@@ -28,6 +28,7 @@ import org.crosswalk.plan.Plan;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.recovery.Recovery;
+import org.crosswalk.request.IdBlocks;
 import org.crosswalk.request.IdMaker;
 import org.crosswalk.request.Intake;
 import org.crosswalk.store.Batch;
@@ -42,6 +43,7 @@ final class Workspace {
             Plan plan,
             Supplier<CellFlows> flows,
             Names names,
+            IdBlocks idBlocks,
             Recovery.Start start,
             int rowsPerSlice) {}
 
@@ -91,7 +93,7 @@ final class Workspace {
                 admission,
                 new Runs(batch, admission, setup.flows(), self),
                 new Companions(catalogue));
-        ids = new IdMaker(self, catalogue.network().peers().keySet(), peerKey, nonce);
+        ids = new IdMaker(setup.idBlocks(), peerKey, nonce);
     }
 
     Attempt apply(@Nullable String id, List<Edit> edits, Supplier<Stamp> stamp, Opening.Shown shown) {

@@ -13,6 +13,7 @@ import org.crosswalk.exchange.Transaction;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.request.IdBlocks;
 import org.crosswalk.request.Intake;
 import org.crosswalk.request.Memo;
 import org.crosswalk.store.Batch;
@@ -38,6 +39,7 @@ public final class Log {
 
     private final Exchange.Parts parts;
     private final Batch batch;
+    private final IdBlocks ids;
 
     private final long nonce;
     /** The end of the log, which is deposited at once. It holds every page after {@code recentAfter}. */
@@ -49,7 +51,8 @@ public final class Log {
     /** No stamp of this start is earlier. It is kept apart from the clock, which goes back with work that is taken back. */
     private long earliest;
 
-    public Log(Exchange.Parts parts, long nonce) {
+    public Log(Exchange.Parts parts, IdBlocks ids, long nonce) {
+        this.ids = ids;
         this.nonce = nonce;
         this.parts = parts;
         batch = parts.batch();
@@ -119,6 +122,10 @@ public final class Log {
             return null;
         }
         observe(transaction.stamp().clock());
+        for (Transaction.Write write : transaction.writes()) {
+            write.row().key().forEach(value -> ids.noteEntered(value, batch));
+            write.entries().forEach(entry -> ids.noteEntered(entry.value(), batch));
+        }
         add(transaction.stamp(), in.hasMore() ? Memo.read(in.text(), in) : null, page);
         return transaction;
     }

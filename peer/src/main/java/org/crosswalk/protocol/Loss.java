@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A value that does not show, because another transaction's has won its cell, or has taken its row to another key.
  *
  * @param winner null for an orphan
- * @param isCollision whether two origins have inserted rows under this key, and the winner is still the one that was inserted.
+ * @param isCollision whether two origins, or two copies of this peer, have inserted rows under this key, and the winner is still the one that was inserted.
  *     Nobody has then chosen between them, and they may well be about different things.
  */
 public record Loss(
@@ -43,10 +43,10 @@ public record Loss(
                             .filter(source -> source.fate().state() == State.SHOWN)
                             .findFirst()
                             .orElse(shown.getFirst());
-                    boolean isCollision = !winner.origin().equals(loser.origin())
-                            && inserts.stream().anyMatch(isOf(winner.transaction()))
-                            && inserts.stream()
-                                    .anyMatch(insert -> insert.origin().equals(loser.origin()));
+                    boolean isCollision = inserts.stream()
+                            .filter(isOf(winner.transaction()))
+                            .anyMatch(won -> inserts.stream()
+                                    .anyMatch(lost -> lost.origin().equals(loser.origin()) && areRivals(won, lost)));
                     losses.add(new Loss(row.table(), row.key(), cell.column(), loser, winner, isCollision));
                 }
             }
@@ -83,8 +83,21 @@ public record Loss(
                         Values.text(winner.value()),
                         winner.transaction());
         return isCollision
-                ? "%s and %s both inserted %s: %s".formatted(loser.origin(), winner.origin(), row, loss)
+                ? "%s both inserted %s: %s".formatted(inserters(winner), row, loss)
                 : "in %s, %s: %s".formatted(row, loss, loser.fate().because());
+    }
+
+    private String inserters(Source won) {
+        return loser.origin() + " and "
+                + (won.origin().equals(loser.origin()) ? "a restored copy of it" : won.origin());
+    }
+
+    /** Several rows of one origin may give one row through a mapping, but a peer that knows of its own insert refuses another. */
+    private static boolean areRivals(Source insert, Source other) {
+        return !insert.origin().equals(other.origin())
+                || (insert.route().isEmpty()
+                        && other.route().isEmpty()
+                        && !insert.transaction().equals(other.transaction()));
     }
 
     private static boolean shows(Source source) {

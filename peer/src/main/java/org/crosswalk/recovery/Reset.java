@@ -42,7 +42,7 @@ public final class Reset {
         store.sync();
     }
 
-    static boolean isRestored(Batch batch) {
+    public static boolean isRestored(Batch batch) {
         return batch.counter(RESTORED) != 0;
     }
 

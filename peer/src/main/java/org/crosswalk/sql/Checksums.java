@@ -101,7 +101,7 @@ final class Checksums {
 
     private static int crc(ByteBuffer page) {
         CRC32C crc = new CRC32C();
-        crc.update(page.duplicate());
+        crc.update(page.rewind());
         return (int) crc.getValue();
     }
 }

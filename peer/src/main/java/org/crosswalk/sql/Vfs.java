@@ -56,6 +56,7 @@ final class Vfs {
     private static final MethodHandle CALL_CLOSE = Linker.nativeLinker().downcallHandle(CLOSE);
     private static final MethodHandle CALL_TRANSFER = Linker.nativeLinker().downcallHandle(TRANSFER);
 
+    private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     private static final String NAME = "checked";
     private static final ScopedValue<Checksums> OPENING = ScopedValue.newInstance();
     private static final Map<Long, OpenFile> FILES = new ConcurrentHashMap<>();
@@ -200,10 +201,10 @@ final class Vfs {
     }
 
     private static long pointer(long struct, int offset) {
-        return memory(struct + offset, Long.BYTES).get(JAVA_LONG, 0);
+        return MEMORY.get(JAVA_LONG, struct + offset);
     }
 
     private static MemorySegment memory(long address, int bytes) {
-        return MemorySegment.ofAddress(address).reinterpret(bytes);
+        return MEMORY.asSlice(address, bytes);
     }
 }

@@ -6,7 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class CollisionsTest extends WithNumberedRows {
-    private static final String NOTE = "a value lost where two peers inserted tally(id = 3)";
+    private static final String NOTE = "a value lost where two rows were inserted as tally(id = 3)";
 
     private String loser = "";
     private String winner = "";

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.crosswalk.credentials.Credentials;
 import org.crosswalk.rocks.Backups;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +85,39 @@ class GeneratedIdsTest extends WithNumberedRows {
         for (String peer : registry.network.peers().keySet()) {
             assertThat(registry.rows(peer, "SELECT count(*), count(DISTINCT token) FROM student"))
                     .containsExactly("4510,4510");
+        }
+    }
+
+    @Test
+    void aKeyThatIsTypedInAgainAfterARestoreIsACollision() throws Exception {
+        Path backup = scratch.resolve("laptop.zip");
+        registry.ok("offline", "laptop");
+        registry.ok("backup", "laptop", backup);
+        registry.ok("online", "laptop");
+        String lost = registry.commit("laptop", "INSERT INTO tally VALUES (3, 400, NULL)");
+        registry.stop("laptop");
+        Backups.restore(backup, scratch.resolve("restored"));
+        registry.restart("laptop", scratch.resolve("restored"));
+        String won = registry.commit("laptop", "INSERT INTO tally VALUES (3, 500, NULL)");
+        registry.ok("online", "laptop");
+        registry.ok("wait");
+
+        assertThat(registry.ok("status")).contains("two rows were inserted as tally(id = 3)");
+        Registry.Outcome arrival = registry.run("arrived", won);
+        assertThat(arrival.exitCode()).isEqualTo(1);
+        assertThat(arrival.out())
+                .contains("laptop and a restored copy of it both inserted tally(id = 3): n = 400 of " + lost);
+        registry.ok("undo", won);
+        registry.ok("wait");
+        assertThat(registry.ok("status")).doesNotContain("lost");
+        assertThat(registry.rows("campus", "SELECT n FROM tally")).containsExactly("400");
+    }
+
+    @Test
+    void aPeersIdsStartWithTheRangeThatTheAuthorityGaveIt() throws IOException {
+        for (String peer : registry.network.peers().keySet()) {
+            assertThat(send(peer, students(peer, 1)).at("/generated/0/row/id").asLong() / 100_000_000_000L)
+                    .isEqualTo(Credentials.of(registry.folder, peer).idRange().orElseThrow());
         }
     }
 

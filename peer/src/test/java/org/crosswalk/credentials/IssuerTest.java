@@ -14,8 +14,11 @@ import java.security.cert.X509Certificate;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.crosswalk.credentials.Keyring.Access;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +54,32 @@ class IssuerTest {
         assertThat(keyring.access(south.token())).isEqualTo(Access.NONE);
         assertThat(keyring.access("")).isEqualTo(Access.NONE);
         assertPrivate(north);
+    }
+
+    @Test
+    void noRangeOfIdsIsGivenTwiceNotEvenOnceItsPeerIsGone() throws IOException {
+        Path file = folder.resolve("id-ranges");
+        Files.write(
+                file,
+                IntStream.range(1000, 8990)
+                        .mapToObj(range -> "retired_" + range + " " + range)
+                        .toList());
+        List<String> given = new ArrayList<>();
+        for (int i = 0; i < 11; i++) {
+            given.addAll(new IdRanges(file).fileFor("laptop_" + i).values());
+        }
+        assertThat(given).hasSize(10).doesNotHaveDuplicates().allMatch(range -> range.startsWith("899"));
+    }
+
+    @Test
+    void aPeerKeepsItsRangeOfIdsAndOneWithoutGetsOneAtTheRenewal() throws IOException {
+        OptionalInt range = north.idRange();
+        assertThat(range).isPresent().isNotEqualTo(south.idRange());
+        Files.delete(south.folder().resolve(Credentials.ID_RANGE));
+        assertThat(south.idRange()).isEmpty();
+        issuer(network).replace("north");
+        assertThat(north.idRange()).isEqualTo(range);
+        assertThat(south.idRange()).isPresent().isNotEqualTo(range);
     }
 
     @Test
