@@ -138,7 +138,7 @@ paths:
         - {name: Last-Event-ID, in: header, schema: {type: string}}
       responses:
         "200":
-          description: Server-sent events. The schema is that of each event's data. An id may also come without data.
+          description: Server-sent events. The schema is that of each event's data. An id may also come without data, or in an empty event named `place`.
           headers:
             Last-Event-ID: {description: The event after which the stream starts., schema: {type: string}}
           content:

@@ -57,5 +57,13 @@ of what it takes for a cell. With an apostrophe after each semicolon, tab or lin
 ## A stream's place
 
 An id without data moves an `EventSource` on without firing an event. We first tested with version 3 of npm's `eventsource`, which drops
-such ids and still failed; version 5 follows the standard and passes. A named event with data would reach both, but every client that reads all
-`data:` lines would take it for a step.
+such ids and still failed; version 5 follows the standard and passes. A named event with data reaches both, but a client that parses by hand
+would take it for a step. So only a request with the headers that the HTML standard gives an `EventSource` gets one, and its `data` field has no colon, which
+hides it from a search for `data:` too.
+
+Each client below had its connection cut before its first event, and again after 1,300 steps of another table, with an edit in each gap and one between.
+
+| edits received, of 3 | id alone | named event |
+|---|---|---|
+| npm's `eventsource` 2 and 5; Chromium, through a proxy that adds the token | 3 | 3 |
+| npm's `eventsource` 3 and 4 | 1 | 3 |

@@ -9,6 +9,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,12 +25,15 @@ import org.crosswalk.protocol.Step;
  *
  * <p>A client resumes from the last id that it was sent. So wherever the stream has come to a step without an event, at
  * its start or after other tables' steps, it sends that id alone, which an EventSource keeps without firing an event.
+ * Some drop it, against the standard, so they are sent it in an empty event with a name that they do not listen for. Other
+ * clients are not, since one that parses by hand may take any event for a step.
  */
 final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.Follower {
     static final String TYPE = "text/event-stream";
 
     private static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(256 << 10, 1 << 20);
     private static final byte[] DATA = "\ndata: ".getBytes(US_ASCII);
+    private static final byte[] EMPTY_EVENT = "\nevent: place\ndata".getBytes(US_ASCII);
     private static final byte[] END_OF_EVENT = "\n\n".getBytes(US_ASCII);
     private static final int CHANGES_A_FETCH = 5000;
     private static final int MAX_STEPS_A_FETCH = 256;
@@ -36,12 +41,14 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
     private final Instance instance;
     private final Set<String> tables;
     private final Channel channel;
+    private final boolean isEventSource;
     private long lastSent;
     private long lastNamed = -1;
     private boolean fetching;
     private int stepsAFetch = 1;
 
-    private ChangeStream(Channel channel, Instance instance, long after, Set<String> tables) {
+    private ChangeStream(Channel channel, Instance instance, long after, Set<String> tables, boolean isEventSource) {
+        this.isEventSource = isEventSource;
         this.channel = channel;
         this.instance = instance;
         this.lastSent = after;
@@ -53,11 +60,14 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
     }
 
     /** The stream of the steps after this one. */
-    static Reply reply(Instance instance, long after, Set<String> tables) {
+    static Reply reply(Request request, Instance instance, long after, Set<String> tables) {
+        // The HTML standard has an EventSource fetch in the cache mode "no-store", which adds the pragma.
+        boolean isEventSource = request.headers().containsValue(HttpHeaderNames.ACCEPT, TYPE, true)
+                && request.headers().containsValue(HttpHeaderNames.PRAGMA, HttpHeaderValues.NO_CACHE, true);
         return new Reply.Stream(
                 TYPE,
                 Map.of("Last-Event-ID", eventId(instance, after)),
-                channel -> new ChangeStream(channel, instance, after, tables).start());
+                channel -> new ChangeStream(channel, instance, after, tables, isEventSource).start());
     }
 
     private void start() {
@@ -111,7 +121,7 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
 
     private void flush() {
         if (lastNamed < lastSent) {
-            write(lastSent, Unpooled.EMPTY_BUFFER);
+            write(lastSent, isEventSource ? Unpooled.wrappedBuffer(EMPTY_EVENT) : Unpooled.EMPTY_BUFFER);
         }
         channel.flush();
     }

@@ -35,7 +35,7 @@ record ChangesEndpoint(Peer peer, Keeper keeper) implements Route.Endpoint {
         String lastId = request.headers().get("Last-Event-ID", "");
         if (lastId.isEmpty()) {
             return CompletableFuture.completedFuture(
-                    ChangeStream.reply(instance, instance.steps().last(), tables));
+                    ChangeStream.reply(request, instance, instance.steps().last(), tables));
         }
         Matcher id = EVENT_ID.matcher(lastId);
         long after = id.matches() ? Long.parseLong(id.group(1)) : -1;
@@ -44,7 +44,7 @@ record ChangesEndpoint(Peer peer, Keeper keeper) implements Route.Endpoint {
         }
         return instance.read(engine -> after == engine.lastStep()
                         || (after < engine.lastStep() && engine.steps(after, 1).isPresent()))
-                .thenApply(kept -> kept ? ChangeStream.reply(instance, after, tables) : gone().reply());
+                .thenApply(kept -> kept ? ChangeStream.reply(request, instance, after, tables) : gone().reply());
     }
 
     private static ApiError gone() {

@@ -58,6 +58,26 @@ class HttpClientsTest {
         assertThat(firstEvent("/v1/changes", id)).contains(missed);
     }
 
+    /** These are the headers of versions 3 and 4 of npm's eventsource, which keep an id only if its event has a data field. */
+    @Test
+    void anEventSourceGetsItsPlaceInAnEventThatIsNoMessage() throws Exception {
+        HttpRequest.Builder request = request("/v1/changes?table=quiet")
+                .headers("Accept", "text/event-stream", "Pragma", "no-cache", "Cache-Control", "no-cache");
+        String id = "";
+        try (Stream<String> stream = lines(request)) {
+            Iterator<String> lines = stream.iterator();
+            for (int i = 0; i < 2; i++) {
+                id = lines.next().substring("id: ".length());
+                assertThat(lines.next()).isEqualTo("event: place");
+                assertThat(lines.next()).isEqualTo("data");
+                assertThat(lines.next()).isEmpty();
+                registry.ok("sql", "north", "INSERT INTO busy VALUES (" + i + ")");
+            }
+        }
+        String missed = registry.commit("north", "INSERT INTO quiet (id) VALUES (1)");
+        assertThat(firstEvent("/v1/changes?table=quiet", id)).contains(missed);
+    }
+
     @Test
     void aQuietStreamKeepsUpWithTheStepsThatItLeavesOut() throws Exception {
         String id = "";
