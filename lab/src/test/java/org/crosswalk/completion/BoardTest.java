@@ -155,6 +155,6 @@ class BoardTest {
 
     private Board open() {
         batch = new Batch(store);
-        return new Board(batch, new Marks(Set.of(NORTH, SOUTH, WEST)));
+        return new Board(batch, new Marks(Set.of(NORTH, SOUTH, WEST)), Limits.USUAL.fewClaims());
     }
 }

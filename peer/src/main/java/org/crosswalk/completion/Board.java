@@ -27,6 +27,11 @@ final class Board {
     interface Listener {
         void noticed(Notice notice, @Nullable Link from);
 
+        /** Nothing of a known claim has changed but its stage. */
+        default void restaged(Claim claim, @Nullable Link from) {
+            noticed(claim, from);
+        }
+
         default void sealed(Page page, @Nullable Link from) {}
 
         default void marked(Page page) {}
@@ -54,8 +59,12 @@ final class Board {
 
     private static final int RECORDS_BEFORE_SUMMARY = 500;
 
+    /** How many notices of any kind a small board may have, for each open claim that it may have. */
+    private static final int NOTICES_PER_CLAIM = 4;
+
     final Marks marks;
     private final Batch batch;
+    private final int fewClaims;
     private final Page[] pages;
     private final BitSet unsaved = new BitSet();
     private final List<Listener> listeners = new ArrayList<>();
@@ -63,8 +72,10 @@ final class Board {
     private long lastRecord;
     private long markCount = 1;
     private int openClaims;
+    private int size;
 
-    Board(Batch batch, Marks marks) {
+    Board(Batch batch, Marks marks, int fewClaims) {
+        this.fewClaims = fewClaims;
         this.batch = batch;
         this.marks = marks;
         pages = new Page[marks.size()];
@@ -83,6 +94,7 @@ final class Board {
                 page.notices
                         .computeIfAbsent(notice.carrier().clock(), _ -> new ArrayList<>(1))
                         .add(notice);
+                size++;
                 openClaims += notice instanceof Claim claim && claim.isOpen() ? 1 : 0;
             }
         });
@@ -113,6 +125,11 @@ final class Board {
 
     int openClaims() {
         return openClaims;
+    }
+
+    /** While it is, everybody is told of each claim at once. */
+    boolean isSmall() {
+        return openClaims <= fewClaims && size <= NOTICES_PER_CLAIM * fewClaims;
     }
 
     boolean isSealed(Stamp transaction) {
@@ -154,26 +171,19 @@ final class Board {
         if (page == null || marks.isStable(carrier)) {
             return;
         }
-        Notice notice = news;
         Claim known = news instanceof Claim claim ? claim(carrier, claim.sender, claim.addressee, claim.number) : null;
         if (known != null) {
-            boolean wasOpen = known.isOpen();
-            if (!known.merge((Claim) news)) {
-                return;
-            }
-            openClaims -= wasOpen && !known.isOpen() ? 1 : 0;
-            notice = known;
-        } else if (news instanceof Notice.After after && after.isAmong(of(carrier))) {
-            return;
-        } else {
+            update(known, (Claim) news, from);
+        } else if (!(news instanceof Notice.After after && after.isAmong(of(carrier)))) {
             page.notices
                     .computeIfAbsent(carrier.clock(), _ -> new ArrayList<>(1))
                     .add(news);
+            size++;
             openClaims += news instanceof Claim claim && claim.isOpen() ? 1 : 0;
-        }
-        batch.put(key(notice), notice.write(new Encoder()));
-        for (Listener listener : listeners) {
-            listener.noticed(notice, from);
+            batch.put(key(news), news.write(new Encoder()));
+            for (Listener listener : listeners) {
+                listener.noticed(news, from);
+            }
         }
     }
 
@@ -199,6 +209,7 @@ final class Board {
         while (!page.notices.isEmpty() && page.notices.firstKey() <= last.clock()) {
             for (Notice notice : page.notices.pollFirstEntry().getValue()) {
                 batch.delete(key(notice));
+                size--;
                 openClaims -= notice instanceof Claim claim && claim.isOpen() ? 1 : 0;
             }
         }
@@ -255,6 +266,24 @@ final class Board {
         }
         batch.put(Space.PROGRESS.key().fixed64(++lastRecord), out);
         unsaved.clear();
+    }
+
+    private void update(Claim known, Claim news, @Nullable Link from) {
+        boolean wasOpen = known.isOpen();
+        boolean wasBare = known.parts.isEmpty();
+        if (!known.merge(news)) {
+            return;
+        }
+        openClaims -= wasOpen && !known.isOpen() ? 1 : 0;
+        batch.put(key(known), known.write(new Encoder()));
+        boolean hasGainedParts = wasBare && !known.parts.isEmpty();
+        for (Listener listener : listeners) {
+            if (hasGainedParts) {
+                listener.noticed(known, from);
+            } else {
+                listener.restaged(known, from);
+            }
+        }
     }
 
     private void load(@Nullable Page page, long sealed, long stableLag, long decidedLag) {

@@ -21,7 +21,7 @@ final class Claim implements Notice {
     int stage;
 
     /** Empty in a will, which says nothing of the message, and once it is closed. */
-    List<Part> parts;
+    Parts parts;
 
     Claim(Stamp carrier, int sender, int addressee, long number, int depth, int stage, List<Part> parts) {
         this.carrier = carrier;
@@ -30,7 +30,7 @@ final class Claim implements Notice {
         this.number = number;
         this.depth = depth;
         this.stage = stage;
-        this.parts = parts;
+        this.parts = Parts.of(parts);
     }
 
     /**
@@ -43,13 +43,7 @@ final class Claim implements Notice {
 
     static Claim read(Decoder in) {
         return new Claim(
-                Stamp.read(in),
-                in.fixed32(),
-                in.fixed32(),
-                in.number(),
-                in.integer(),
-                in.integer(),
-                in.list(() -> Part.read(in)));
+                Stamp.read(in), in.fixed32(), in.fixed32(), in.number(), in.integer(), in.integer(), Parts.read(in));
     }
 
     @Override
@@ -73,11 +67,16 @@ final class Claim implements Notice {
         return new Claim(carrier, sender, addressee, number, depth, otherStage, parts);
     }
 
+    /** The same for a peer that has its parts. */
+    Claim bare() {
+        return new Claim(carrier, sender, addressee, number, depth, stage, Parts.NONE);
+    }
+
     /** Takes over what another notice of the same message knows better, and returns whether there was any. */
     boolean merge(Claim other) {
         boolean isNews = other.stage > stage || (isOpen() && parts.isEmpty() && !other.parts.isEmpty());
         stage = Math.max(stage, other.stage);
-        parts = !isOpen() ? List.of() : parts.isEmpty() ? other.parts : parts;
+        parts = !isOpen() ? Parts.NONE : parts.isEmpty() ? other.parts : parts;
         return isNews;
     }
 
@@ -94,6 +93,6 @@ final class Claim implements Notice {
                 .number(number)
                 .number(depth)
                 .number(stage);
-        return out.list(isOpen() ? parts : List.of(), part -> part.write(out));
+        return (isOpen() ? parts : Parts.NONE).write(out);
     }
 }

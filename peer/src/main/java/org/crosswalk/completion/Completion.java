@@ -65,9 +65,9 @@ public final class Completion {
                     && network.neighbours(neighbour).size() == 1;
             links.put(Ids.of(neighbour), new Link(neighbour, isLaptop, parts.batch(), limits, debts));
         }
-        board = new Board(parts.batch(), parts.marks());
+        board = new Board(parts.batch(), parts.marks(), limits.fewClaims());
         marking = new Marking(board, self);
-        spreading = new Spreading(board, links, limits, marking, turn);
+        spreading = new Spreading(board, links, marking, turn);
         board.listen(spreading);
         finishing = new Finishing(board, self);
         claims = new Claims(self, board, debts, links, exchange.sightings(), finishing::mayFinish, this::isAhead);
@@ -125,7 +125,8 @@ public final class Completion {
     public void connected(String neighbour, boolean wantsAll) {
         link(neighbour)
                 .connect(
-                        new Link.Connection(spreading.begin(page -> wantsAll || visibility.awaits(page)), turn.nowMs),
+                        new Link.Connection(
+                                spreading.begin(link(neighbour), wantsAll, visibility::lastAwaited), turn.nowMs),
                         turn.nowMs);
     }
 

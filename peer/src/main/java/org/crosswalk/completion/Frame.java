@@ -24,8 +24,8 @@ final class Frame {
 
     boolean hasUnsent;
 
-    /** The origins whose pages it asks for. */
-    List<Integer> interests = new ArrayList<>(0);
+    /** How far it asks to be told each of some origins' pages. */
+    List<Stamp> interests = new ArrayList<>(0);
 
     List<Stamp> marks = new ArrayList<>(0);
     List<Notice> notices = new ArrayList<>(0);
@@ -40,7 +40,7 @@ final class Frame {
         frame.taken = in.number();
         frame.backlog = in.number();
         frame.hasUnsent = in.flag();
-        frame.interests = in.list(in::fixed32);
+        frame.interests = in.list(() -> Stamp.read(in));
         frame.marks = in.list(() -> Stamp.read(in));
         frame.notices = in.list(() -> Notice.read(in));
         frame.seals = in.list(() -> Stamp.read(in));
@@ -57,7 +57,7 @@ final class Frame {
         }
         Encoder out =
                 new Encoder(bytes).number(clock).number(taken).number(backlog).flag(hasUnsent);
-        out.list(interests, out::fixed32).list(marks, mark -> mark.write(out));
+        out.list(interests, interest -> interest.write(out)).list(marks, mark -> mark.write(out));
         out.list(notices, notice -> notice.write(out)).list(seals, seal -> seal.write(out));
         out.list(
                 wills,

@@ -51,6 +51,7 @@ final class Framer {
         long lastOwn = 0;
         for (Message message : frame.messages) {
             connection.gossip.await(message.carrier());
+            connection.gossip.follow(message.carrier().origin());
             message.needs().forEach(connection.gossip::await);
             if (message.carrier().origin() == self && !message.carrier().isRepair()) {
                 escort.accompany(link.name, message.carrier());

@@ -2,37 +2,47 @@ package org.crosswalk.completion;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.crosswalk.exchange.Stamp;
 
 /**
- * What one connection has been told of the board. It gets the pages of the origins that it <em>follows</em>: those whose
- * transactions have used it, and those that it has asked for. So an outage costs nothing where it is of no concern. Marks go everywhere.
+ * What one connection has been told of the board. It <em>follows</em> each origin's page up to some clock: it gets all notices
+ * up to there, and no later seal, so it draws no conclusion from what it lacks. It follows the whole page of an origin whose
+ * transactions have used it, and otherwise only as far as there is a reason. Marks go everywhere.
  */
 final class Gossip {
     private final Board board;
-    private final BitSet followed = new BitSet();
-    /** Those among them that it follows only while there are few claims. */
-    private final BitSet overheard = new BitSet();
+    private final long[] followed;
 
-    private final BitSet asked = new BitSet();
-    private final BitSet untoldSeals = new BitSet();
+    /** How far it follows for a reason. The rest it only overhears, while the board is small. */
+    private final long[] justified;
+
+    private final long[] asked;
     private final long[] told;
 
     /** For each origin, the latest transaction whose seal the neighbour waits for. */
     private final long[] awaited;
 
-    private final Set<Notice> untold = new LinkedHashSet<>();
-    private final List<Integer> interests = new ArrayList<>();
+    private final BitSet unasked = new BitSet();
+    private final BitSet untoldSeals = new BitSet();
+
+    private final List<Notice> untold = new ArrayList<>();
+
+    /** A claim changes, and is told once as it is then. With each, whether the neighbour lacks only its stage. */
+    private final Map<Claim, Boolean> untoldClaims = new LinkedHashMap<>();
+
     private long marksTold;
     private boolean isUrgent;
 
     Gossip(Board board) {
         this.board = board;
-        told = new long[board.marks.size()];
-        awaited = new long[told.length];
+        followed = new long[board.marks.size()];
+        justified = new long[followed.length];
+        asked = new long[followed.length];
+        told = new long[followed.length];
+        awaited = new long[followed.length];
     }
 
     /** Whether the neighbour waits for something that it has not been told. */
@@ -41,69 +51,77 @@ final class Gossip {
     }
 
     boolean hasNews() {
-        return marksTold < board.markCount() || !untoldSeals.isEmpty();
+        return marksTold < board.markCount() || !untoldSeals.isEmpty() || !untold.isEmpty() || !untoldClaims.isEmpty();
     }
 
+    /** A transaction of this origin has used the link. */
     void follow(int origin) {
-        Board.Page page = board.page(origin);
-        if (page != null) {
-            overheard.clear(page.index);
-            begin(page);
+        follow(new Stamp(Long.MAX_VALUE, origin));
+    }
+
+    void follow(Stamp upTo) {
+        int index = board.marks.indexOf(upTo.origin());
+        if (index >= 0) {
+            justified[index] = Math.max(justified[index], upTo.clock());
+            overhear(upTo);
         }
     }
 
-    /** Follows an origin that is of no known concern to the neighbour, until {@link #dropOverheard}. */
-    void overhear(int origin) {
-        Board.Page page = board.page(origin);
-        if (page != null && !followed.get(page.index)) {
-            overheard.set(page.index);
-            begin(page);
+    /** Follows what is of no known concern to the neighbour, until {@link #dropOverheard}. */
+    void overhear(Stamp upTo) {
+        Board.Page page = board.page(upTo.origin());
+        if (page == null || upTo.clock() <= followed[page.index]) {
+            return;
+        }
+        long before = followed[page.index];
+        followed[page.index] = upTo.clock();
+        if (page.sealed > Math.max(told[page.index], board.stable(page))) {
+            untoldSeals.set(page.index);
+        }
+        if (!page.notices.isEmpty()) {
+            for (List<Notice> ofCarrier :
+                    page.notices.subMap(before, false, upTo.clock(), true).values()) {
+                ofCarrier.forEach(notice -> tell(notice, false));
+            }
         }
     }
 
-    /** The neighbour gets no further seal of those origins, so it draws no conclusion from what it lacks. */
     void dropOverheard() {
-        followed.andNot(overheard);
-        untoldSeals.andNot(overheard);
-        overheard.clear();
+        System.arraycopy(justified, 0, followed, 0, followed.length);
     }
 
-    /** The neighbour has something that needs this transaction. */
+    /** The neighbour has something that needs this transaction, or has asked for it. */
     void await(Stamp transaction) {
         int index = board.marks.indexOf(transaction.origin());
         if (index >= 0) {
-            follow(transaction.origin());
             expect(index, transaction);
+            follow(transaction);
         }
     }
 
-    /** The neighbour waits for whatever there is of an origin. */
-    void answer(int origin) {
-        await(new Stamp(Long.MAX_VALUE, origin));
+    void answer(Stamp interest) {
+        await(interest);
         isUrgent = true;
     }
 
-    void ask(Board.Page page) {
-        if (!asked.get(page.index)) {
-            asked.set(page.index);
-            interests.add(page.origin);
-            isUrgent = true;
+    void ask(Board.Page page, long upTo) {
+        if (upTo > asked[page.index]) {
+            asked[page.index] = upTo;
+            unasked.set(page.index);
         }
     }
 
-    void noticed(Notice notice, boolean isFromHere) {
-        int index = board.marks.indexOf(notice.carrier().origin());
-        if (isFromHere) {
-            overhear(notice.carrier().origin());
-        } else if (followed.get(index)) {
-            tell(notice);
+    void noticed(Notice notice, boolean isOnlyStage) {
+        if (notice.carrier().clock()
+                <= followed[board.marks.indexOf(notice.carrier().origin())]) {
+            tell(notice, isOnlyStage);
         }
     }
 
     void sealed(Board.Page page, boolean isFromHere) {
         if (isFromHere) {
             told[page.index] = page.sealed;
-        } else if (followed.get(page.index)) {
+        } else if (told[page.index] < followed[page.index]) {
             untoldSeals.set(page.index);
             isUrgent |= told[page.index] < awaited[page.index];
         }
@@ -111,12 +129,14 @@ final class Gossip {
 
     /** What this peer asks for does not depend on the messages that it has yet to send. */
     void addInterests(Frame frame) {
-        frame.interests.addAll(interests);
-        interests.clear();
+        for (int index = unasked.nextSetBit(0); index >= 0; index = unasked.nextSetBit(index + 1)) {
+            frame.interests.add(new Stamp(asked[index], board.marks.origin(index)));
+        }
+        unasked.clear();
     }
 
     boolean hasInterests() {
-        return !interests.isEmpty();
+        return !unasked.isEmpty();
     }
 
     void addNews(Frame frame) {
@@ -127,25 +147,21 @@ final class Gossip {
             }
         }
         marksTold = board.markCount();
+        untoldClaims.forEach((claim, isOnlyStage) -> frame.notices.add(isOnlyStage ? claim.bare() : claim));
         frame.notices.addAll(untold);
+        frame.notices.removeIf(notice -> board.marks.isStable(notice.carrier()));
+        untoldClaims.clear();
         untold.clear();
         for (int index = untoldSeals.nextSetBit(0); index >= 0; index = untoldSeals.nextSetBit(index + 1)) {
             Board.Page page = board.pages().get(index);
-            if (page.sealed > told[index]) {
-                frame.seals.add(new Stamp(page.sealed, page.origin));
-                told[index] = page.sealed;
+            long sealed = Math.min(page.sealed, followed[index]);
+            if (sealed > told[index]) {
+                frame.seals.add(new Stamp(sealed, page.origin));
+                told[index] = sealed;
             }
         }
         untoldSeals.clear();
         isUrgent = false;
-    }
-
-    private void begin(Board.Page page) {
-        if (!followed.get(page.index)) {
-            followed.set(page.index);
-            untoldSeals.set(page.index, page.sealed > board.stable(page));
-            page.notices.values().forEach(notices -> notices.forEach(this::tell));
-        }
     }
 
     private void expect(int index, Stamp transaction) {
@@ -153,12 +169,29 @@ final class Gossip {
         isUrgent |= told[index] < transaction.clock() && board.isSealed(transaction);
     }
 
-    private void tell(Notice notice) {
-        untold.add(notice);
-        isUrgent = true;
-        expect(board.marks.indexOf(notice.carrier().origin()), notice.carrier());
+    /** In a large outage, what the neighbour is not known to wait for goes with the next frame. */
+    private void tell(Notice notice, boolean isOnlyStage) {
+        if (notice instanceof Claim claim) {
+            untoldClaims.merge(claim, isOnlyStage, Boolean::logicalAnd);
+        } else {
+            untold.add(notice);
+        }
+        int index = board.marks.indexOf(notice.carrier().origin());
+        boolean isHurried = board.isSmall() || notice.carrier().clock() <= awaited[index];
+        if (isHurried) {
+            isUrgent = true;
+            expect(index, notice.carrier());
+        }
         if (notice instanceof Notice.After after) {
-            await(after.on());
+            if (notice.carrier().clock() <= justified[index]) {
+                follow(after.on());
+            } else {
+                overhear(after.on());
+            }
+            int other = board.marks.indexOf(after.on().origin());
+            if (isHurried && other >= 0) {
+                expect(other, after.on());
+            }
         }
     }
 }

@@ -203,6 +203,10 @@ public final class Link {
         batch.setCounter(counter, Math.max(batch.counter(counter), message.number()));
     }
 
+    boolean hasBrought(int origin) {
+        return batch.counter(takenCounter(origin)) > 0;
+    }
+
     boolean hasTaken(int origin, long number) {
         return number >= firstNumber && number <= batch.counter(takenCounter(origin));
     }

@@ -21,7 +21,7 @@ sealed interface Notice permits Claim, Notice.After {
     static Notice read(Decoder in) {
         return in.octet() == CLAIM
                 ? Claim.read(in)
-                : new After(Stamp.read(in), Stamp.read(in), in.fixed32(), in.list(() -> Part.read(in)));
+                : new After(Stamp.read(in), Stamp.read(in), in.fixed32(), Parts.read(in));
     }
 
     /**
@@ -30,6 +30,10 @@ sealed interface Notice permits Claim, Notice.After {
      * @param parts the rows of that peer for which it did; empty for any
      */
     record After(Stamp carrier, Stamp on, int peer, List<Part> parts) implements Notice {
+        public After {
+            parts = Parts.of(parts);
+        }
+
         /** Few have the same transaction and peer, so the parts are seldom compared. */
         boolean isAmong(List<Notice> ofCarrier) {
             for (int i = 0; i < ofCarrier.size(); i++) {
@@ -52,7 +56,8 @@ sealed interface Notice permits Claim, Notice.After {
 
         @Override
         public Encoder write(Encoder out) {
-            return on.write(carrier.write(out.octet(AFTER))).fixed32(peer).list(parts, part -> part.write(out));
+            return Parts.of(parts)
+                    .write(on.write(carrier.write(out.octet(AFTER))).fixed32(peer));
         }
     }
 }

@@ -22,7 +22,7 @@ record Reliances(Board board, int self, Sightings tags) {
             open.computeIfAbsent(each.on(), _ -> new ArrayList<>())
                     .add(Part.of(each.row(), each.isRestated(), List.of(), tags));
         }
-        open.replaceAll((_, parts) -> parts.size() > MOST_PARTS ? List.of() : parts);
+        open.replaceAll((_, parts) -> parts.size() > MOST_PARTS ? Parts.NONE : Parts.of(parts));
         dropImplied(carrier, open);
         while (!open.isEmpty()) {
             Map.Entry<Stamp, List<Part>> latest = open.pollLastEntry();

@@ -1,62 +1,70 @@
 package org.crosswalk.completion;
 
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.crosswalk.exchange.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /** Passes what happens on the board to each connection's {@link Gossip}. */
 final class Spreading implements Board.Listener {
     private final Board board;
     private final Map<Integer, Link> links;
-    private final Limits limits;
     private final Marking marking;
     private final Turn turn;
+    private boolean isOverheard;
 
-    Spreading(Board board, Map<Integer, Link> links, Limits limits, Marking marking, Turn turn) {
+    Spreading(Board board, Map<Integer, Link> links, Marking marking, Turn turn) {
         this.board = board;
         this.links = links;
-        this.limits = limits;
         this.marking = marking;
         this.turn = turn;
     }
 
-    /** The gossip of a new connection, which asks for these pages. */
-    Gossip begin(Predicate<Board.Page> isWanted) {
+    /** The gossip of a new connection. It follows the origins that have used the link before, and asks for what this peer awaits. */
+    Gossip begin(Link link, boolean wantsAll, ToLongFunction<Board.Page> awaited) {
         Gossip gossip = new Gossip(board);
-        board.pages().stream().filter(isWanted).forEach(gossip::ask);
-        if (board.openClaims() <= limits.fewClaims()) {
-            board.allOpenClaims()
-                    .forEach(claim -> gossip.overhear(claim.carrier().origin()));
+        for (Board.Page page : board.pages()) {
+            boolean isUsed = link.hasBrought(page.origin);
+            if (isUsed) {
+                gossip.follow(page.origin);
+            }
+            long upTo = isUsed || wantsAll ? Long.MAX_VALUE : awaited.applyAsLong(page);
+            if (upTo == Long.MAX_VALUE || (upTo > 0 && asksAround(page))) {
+                gossip.ask(page, upTo);
+            }
+        }
+        if (board.isSmall()) {
+            board.allOpenClaims().forEach(claim -> gossip.overhear(claim.carrier()));
+            isOverheard = true;
         }
         return gossip;
     }
 
-    /** Asks every neighbour for a page. */
-    void ask(Board.Page page) {
-        for (Link link : links.values()) {
-            if (link.connection != null) {
-                link.connection.gossip.ask(page);
+    /** This peer waits to hear more of a transaction. */
+    void ask(Stamp transaction) {
+        Board.Page page = board.page(transaction.origin());
+        if (page != null && asksAround(page)) {
+            for (Link link : links.values()) {
+                if (link.connection != null) {
+                    link.connection.gossip.ask(page, transaction.clock());
+                }
             }
         }
     }
 
+    /** In a large outage, a peer makes do with the links that have brought it the origin's transactions, if there are any. */
+    private boolean asksAround(Board.Page page) {
+        return board.isSmall() || links.values().stream().noneMatch(link -> link.hasBrought(page.origin));
+    }
+
     @Override
-    @SuppressWarnings("ReferenceEquality")
     public void noticed(Notice notice, @Nullable Link from) {
-        turn.activity++;
-        turn.mustSync |= from == null;
-        boolean isForAll = notice instanceof Claim claim && claim.isOpen() && board.openClaims() <= limits.fewClaims();
-        for (Link link : links.values()) {
-            Link.Connection connection = link.connection;
-            if (connection != null) {
-                if (isForAll) {
-                    connection.gossip.overhear(notice.carrier().origin());
-                } else if (board.openClaims() > limits.fewClaims()) {
-                    connection.gossip.dropOverheard();
-                }
-                connection.gossip.noticed(notice, link == from);
-            }
-        }
+        spread(notice, from, false);
+    }
+
+    @Override
+    public void restaged(Claim claim, @Nullable Link from) {
+        spread(claim, from, true);
     }
 
     @Override
@@ -70,6 +78,27 @@ final class Spreading implements Board.Listener {
             }
             if (link.id == page.origin && !link.wills.isEmpty()) {
                 link.wills.headMap(page.sealed, true).clear();
+            }
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void spread(Notice notice, @Nullable Link from, boolean isOnlyStage) {
+        turn.activity++;
+        turn.mustSync |= from == null;
+        boolean isForAll = notice instanceof Claim claim && claim.isOpen() && board.isSmall();
+        boolean endsOverhearing = isOverheard && !board.isSmall();
+        isOverheard = isForAll || (isOverheard && !endsOverhearing);
+        for (Link link : links.values()) {
+            Link.Connection connection = link.connection;
+            if (connection != null && endsOverhearing) {
+                connection.gossip.dropOverheard();
+            }
+            if (connection != null && link != from) {
+                connection.gossip.noticed(notice, isOnlyStage);
+                if (isForAll) {
+                    connection.gossip.overhear(notice.carrier());
+                }
             }
         }
     }

@@ -44,7 +44,7 @@ public final class Visibility implements Opening.Shown {
     private final Waiting waiting;
     private final LateParts late;
     private final Function<Stamp, List<RowId>> shownRows;
-    private final Consumer<Board.Page> ask;
+    private final Consumer<Stamp> ask;
     private final List<NavigableMap<Long, Pending>> pending = new ArrayList<>();
     private final List<Pending> unsaved = new ArrayList<>();
 
@@ -70,7 +70,7 @@ public final class Visibility implements Opening.Shown {
             Relevance relevance,
             Holds holds,
             Function<Stamp, List<RowId>> shownRows,
-            Consumer<Board.Page> ask) {
+            Consumer<Stamp> ask) {
         this.parts = parts;
         this.board = board;
         this.relevance = relevance;
@@ -210,9 +210,12 @@ public final class Visibility implements Opening.Shown {
         return !isPaused && (hasNews || nowMs >= wakeAtMs);
     }
 
-    /** The origins of which it waits to hear. */
-    boolean awaits(Board.Page page) {
-        return !pending.get(page.index).isEmpty() || page.sealed > board.stable(page);
+    /** The clock of an origin's last transaction that has yet to show or to be completed here; 0 if there is none. */
+    long lastAwaited(Board.Page page) {
+        long last = board.isSmall() && page.sealed > board.stable(page) ? page.sealed : 0;
+        return pending.get(page.index).isEmpty()
+                ? last
+                : Math.max(last, pending.get(page.index).lastKey());
     }
 
     long wakeAtMs() {
@@ -453,9 +456,8 @@ public final class Visibility implements Opening.Shown {
             }
         }
         for (Stamp stamp : blocker == null ? List.of(next.stamp) : List.of(next.stamp, blocker)) {
-            Board.Page page = board.page(stamp.origin());
-            if (page != null && next.state == Pending.State.WAITING) {
-                ask.accept(page);
+            if (next.state == Pending.State.WAITING) {
+                ask.accept(stamp);
             }
         }
     }

@@ -45,7 +45,7 @@ class FrameTest {
         frame.taken = number();
         frame.backlog = number();
         frame.hasUnsent = random.nextBoolean();
-        frame.interests = samples.some(3, random::nextInt);
+        frame.interests = samples.some(3, samples::stamp);
         frame.marks = samples.some(3, samples::stamp);
         frame.notices = samples.some(4, this::notice);
         frame.seals = samples.some(3, samples::stamp);

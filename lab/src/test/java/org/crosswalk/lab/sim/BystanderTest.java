@@ -56,6 +56,23 @@ class BystanderTest implements Observer {
         assertThat(gradesAt("troubled")).isEqualTo(grades);
     }
 
+    @Test
+    void norDoesItWhenTheStrangerConnectsAgain() {
+        cluster.startAll();
+        cluster.host("troubled").setOffline(true);
+        enter(200);
+        cluster.runUntilQuiet();
+        long atFirst = toldStranger;
+        enter(1_000);
+        cluster.hangUp("stranger", "well");
+        enter(1_000);
+        cluster.host("troubled").setOffline(false);
+        cluster.runUntilQuiet();
+
+        assertThat(gradesAt("troubled")).isEqualTo(grades);
+        assertThat(toldStranger - atFirst).isLessThan(grades);
+    }
+
     private void enter(int count) {
         for (int i = 0; i < count; i++) {
             var grade = new Edit.Insert(network.peer("home").tables().get("grade"), Map.of(0, new Value.Int(++grades)));
