@@ -52,11 +52,24 @@ final class Archive {
         Encoder key = key(row);
         Row segment = new Reader(new Decoder(requireNonNull(batch.get(key)))).row(row.id);
         batch.delete(key);
-        row.derivations.addAll(0, segment.derivations);
         row.ends = joined(segment.ends, row.ends);
+        segment.passes.forEach(pass -> endBeforeReturn(row, pass));
+        row.derivations.addAll(0, segment.derivations);
         row.passes = joined(segment.passes, row.passes);
         row.markers = joined(segment.markers, row.markers);
         row.archived = segment.archived;
+    }
+
+    /** A pass needs no end once its fact has gone. If that has come again since, it was read and judged without this pass. */
+    private void endBeforeReturn(Row row, Pass pass) {
+        if (row.endsOf(pass.token).isEmpty() && hasDerivation(row, pass.fact)) {
+            Stamp horizon = row.archived.horizon();
+            Time time = new Time(horizon, 2 * Verdicts.MAX_PHASE);
+            End end = new End(
+                    pass.token, time, batch.count(Verdicts.VERSION, 1), horizon, pass.token, row.archived.needs());
+            end.state = End.VISIBLE;
+            row.ends = Row.plus(row.ends, end);
+        }
     }
 
     /** Moves out what has ended for this peer's reader, if that is worth it. */

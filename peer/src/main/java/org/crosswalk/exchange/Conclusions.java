@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -91,7 +92,13 @@ final class Conclusions {
             Value name = evaluate(head.rule.key().getFirst(), slots);
             Bindings.Pair pair = fact.is(Fact.FAILED | Fact.ERASURE) ? null : Bindings.unify(id, name);
             if (pair != null) {
-                bind(pair, fact.source(), null, due(combination, chosen, count, isFreed, isShadowed, about), run);
+                bind(
+                        pair,
+                        cell.rule.term(),
+                        fact.source(),
+                        null,
+                        due(combination, chosen, count, isFreed, isShadowed, about),
+                        run);
             }
             return;
         }
@@ -443,14 +450,19 @@ final class Conclusions {
             Term term = terms.get(i);
             Bindings.Pair pair = term.converts() ? Bindings.unify(evaluate(term, spelt), evaluate(term, slots)) : null;
             if (pair != null) {
-                bind(pair, source, carrier.derivation, due, run);
+                bind(pair, term, source, carrier.derivation, due, run);
             }
         }
     }
 
     /** With a carrier, it is one of many matches that may give the binding. */
     private void bind(
-            Bindings.Pair pair, Stamp source, @Nullable Derivation carrier, Combination.Due due, Firing.Run run) {
+            Bindings.Pair pair,
+            Term term,
+            Stamp source,
+            @Nullable Derivation carrier,
+            Combination.Due due,
+            Firing.Run run) {
         if (due == Combination.Due.NOTHING) {
             return;
         }
@@ -464,8 +476,10 @@ final class Conclusions {
             long step = Tokens.mix(
                     Tokens.mix(
                             Tokens.mix(program.mapping, alias.fingerprint()),
-                            // A token travels further than a real id may.
-                            pair.low().isReal() ? 0 : RowId.alias(pair.low()).fingerprint()),
+                            // A token travels further than a real id may, so it covers only how that was made.
+                            pair.low().isReal()
+                                    ? Hashing.komihash5_0().hashCharsToLong(term.toString())
+                                    : RowId.alias(pair.low()).fingerprint()),
                     source);
             Derivation next = run.combination().conclude(Fact.binding(pair.low(), source), step);
             next.parent = parent;

@@ -3,6 +3,7 @@ package org.crosswalk.exchange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -225,11 +226,13 @@ public final class Derivation {
         return death;
     }
 
-    /** Whether it can stand in for the other, for as long as it lives. */
+    /** Whether it can stand in for the other, for as long as it lives. A value's verdict goes by all of its own placements. */
     boolean dominates(Derivation other) {
         return fact.dominates(other.fact)
                 && Objects.equals(parent, other.parent)
                 && Objects.equals(spelt, other.spelt)
-                && (fact.conversions() < other.fact.conversions() || value.equals(other.value));
+                && (fact.conversions() < other.fact.conversions()
+                        ? spelt == null || fact.column() == Relation.EXISTS
+                        : value.equals(other.value));
     }
 }

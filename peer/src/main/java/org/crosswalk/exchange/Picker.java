@@ -175,9 +175,13 @@ final class Picker {
         return copy;
     }
 
+    /** One that had ended before says nothing of the matches that have come since. */
     private static boolean hasIdleTwin(Row row, Derivation copy, Work work) {
         for (Derivation other : row.derivations) {
-            if (other.is(Derivation.IDLE) && other.pickedAt <= work.startedAt && other.fact.equals(copy.fact)) {
+            if (other.is(Derivation.IDLE)
+                    && other.pickedAt <= work.startedAt
+                    && other.fact.equals(copy.fact)
+                    && End.deciding(row.endsOf(other), work.startedAt) == null) {
                 return true;
             }
         }

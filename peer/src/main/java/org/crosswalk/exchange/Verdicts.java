@@ -155,7 +155,10 @@ public final class Verdicts {
                     .forEach((cell, since) -> judge(cell, since, work).stream()
                             .filter(revision -> !first.getKey().isBefore(revision.time()))
                             .forEach(revision -> apply(cell, revision, work)));
-            dirty.putAll(first.getValue());
+            // A fact that had no verdict is judged from its birth, which may be before the change.
+            first.getValue()
+                    .forEach((cell, since) ->
+                            dirty.put(cell, since.min(first.getKey().stamp())));
         }
         return hasRevised || first != null;
     }
@@ -417,6 +420,11 @@ public final class Verdicts {
                 .filter(next -> next.isPickedFor(next.fact.column()) && next.fact.is(Fact.ERASURE))
                 .filter(next -> parts.policy().acceptsDeletes(row.id.owner(), next.fact.source()))
                 .toList();
+        // The insert that an erasure is aimed at may have ended long ago.
+        erasures.stream()
+                .filter(next ->
+                        next.fact.column() == Relation.EXISTS && parts.policy().isOwn(next.fact.reference()))
+                .forEach(next -> rows.thaw(row, next.fact.reference()));
         List<Derivation> own = row.derivations.stream()
                 .filter(next -> next.isLogged() && !next.fact.is(Fact.ERASURE))
                 .toList();

@@ -77,7 +77,7 @@ final class Draft {
         Stamp latest = Stamp.FIRST;
         for (Spell spell : seen) {
             latest = latest.max(spell.fact().source());
-            existence = spell.column() == Relation.EXISTS && spell.isEnteredHere() ? spell : existence;
+            existence = spell.column() == Relation.EXISTS && isBetterHome(spell, existence, id) ? spell : existence;
         }
         boolean isOwnRow = existence != null && existence.isEnteredHere();
         BitSet overridden = new BitSet();
@@ -135,6 +135,12 @@ final class Draft {
                 .anyMatch(spell -> spell.column() == Relation.EXISTS
                         && OriginRow.areRivals(row, spell.fact().row()));
         return isShared ? OriginRow.NONE : row;
+    }
+
+    /** What is logged under a placeholder leaves the row if the edit takes away what binds that. */
+    private static boolean isBetterHome(Spell spell, @Nullable Spell home, RowId id) {
+        return spell.isEnteredHere()
+                || (home != null && !home.isEnteredHere() && spell.spelt().equals(id));
     }
 
     private boolean overrides(Spell spell, @Nullable List<Value> row) {

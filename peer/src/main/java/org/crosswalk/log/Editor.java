@@ -65,6 +65,15 @@ final class Editor {
         return old != null && get(old) != null;
     }
 
+    /** The keys that rows are to have once their ids are bound, but for those that a further id may change. */
+    List<RowId> filled() {
+        return rekeyed.entrySet().stream()
+                .filter(row -> get(row.getValue()) != null)
+                .map(Map.Entry::getKey)
+                .filter(row -> row.key().stream().noneMatch(fills::mayReplace))
+                .toList();
+    }
+
     private void insert(Relation relation, Map<Integer, Value> cells) {
         List<Value> values = withDefaults(relation, cells);
         RowId row = claim(relation, relation.keyOf(values));

@@ -15,6 +15,7 @@ import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Outcome;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,11 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
                 }
             }
         });
+        editor.filled().forEach(row -> {
+            if (tables.get(row) == null && lifted.stream().noneMatch(admission.inspect(row)::isChangedBy)) {
+                throw gone(row, "would be gone, since the same transaction changes what its id stands for");
+            }
+        });
         if (markers.isEmpty()) {
             return null;
         }
@@ -78,14 +84,27 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
 
     private List<Spell> overridden(RowId row, Draft draft, List<Integer> columns, Inspection shown, Stamp stamp) {
         if (tables.get(row) == null) {
-            throw new RefusedException(
-                    "missing_row",
-                    Violation.describe(draft.relation, draft.relation.table().key(), row.key())
-                            + " would be gone, since the same transaction takes away what it is derived from");
+            throw gone(row, "would be gone, since the same transaction takes away what it is derived from");
+        }
+        for (int column : columns) {
+            if (column != Relation.EXISTS
+                    && !draft.clears(column)
+                    && shown.seen().stream()
+                            .noneMatch(spell -> spell.column() == column
+                                    && spell.isEnteredHere()
+                                    && spell.fact().source().equals(stamp))) {
+                throw gone(row, "would come apart, since the same transaction takes away what makes it one row");
+            }
         }
         return shown.seen().stream()
                 .filter(spell -> columns.contains(spell.column()))
                 .filter(spell -> !spell.fact().source().equals(stamp) || draft.clears(spell.column()))
                 .toList();
+    }
+
+    private RefusedException gone(RowId row, String why) {
+        Relation relation = tables.relation(row);
+        return new RefusedException(
+                "missing_row", Violation.describe(relation, relation.table().key(), row.key()) + " " + why);
     }
 }

@@ -119,10 +119,12 @@ final class OwnEditsShowAtOnce implements Checker {
                 .filter(change -> !mayMerge(change, before))
                 .toList();
         if (!liftsHold
-                && shown.stream().noneMatch(tables -> plain.stream().allMatch(change -> shows(tables, change)))) {
+                && shown.stream()
+                        .noneMatch(tables ->
+                                plain.stream().allMatch(change -> showsUnderEitherId(tables, change, attempt)))) {
             Tables last = shown.getLast();
             Change missing = plain.stream()
-                    .filter(change -> !shows(last, change))
+                    .filter(change -> !showsUnderEitherId(last, change, attempt))
                     .findFirst()
                     .orElseThrow();
             String row = Difference.text(last.rows(missing.table()).get(missing.key()));
@@ -144,8 +146,8 @@ final class OwnEditsShowAtOnce implements Checker {
         boolean isFilledHere = scene.network().mappings().stream()
                 .filter(mapping -> mapping.source().equals(attempt.peer())
                         && mapping.target().equals(attempt.peer()))
-                .anyMatch(mapping ->
-                        mapping.head().stream().anyMatch(atom -> atom.table().equals(table)));
+                .anyMatch(mapping -> mapping.head().stream()
+                        .anyMatch(atom -> isOrRefersTo(atom.table(), table, attempt.peer(), new HashSet<>())));
         return !mayCascade
                 && !isFilledHere
                 && attempt.changes().stream()
@@ -156,6 +158,37 @@ final class OwnEditsShowAtOnce implements Checker {
                         .skip(index + 1L)
                         .filter(later -> later.table().equals(change.table()))
                         .noneMatch(later -> later.key().equals(change.key()) || movesItsRow(table, later));
+    }
+
+    /** A mapping also makes the parents that its rows refer to. */
+    private boolean isOrRefersTo(Table head, Table table, String peer, Set<Table> seen) {
+        return head.equals(table)
+                || (seen.add(head)
+                        && head.foreignKeys().stream()
+                                .map(key -> Objects.requireNonNull(
+                                        scene.network().peer(peer).tables().get(key.parent())))
+                                .anyMatch(parent -> isOrRefersTo(parent, table, peer, seen)));
+    }
+
+    /** A transaction that corrects an id moves every row that has it, in any table. */
+    private static boolean showsUnderEitherId(Tables tables, Change change, Attempt attempt) {
+        Map<Value, Value> corrections = new HashMap<>();
+        for (Change other : attempt.changes()) {
+            Table table = table(tables.peer(), other);
+            other.cells().forEach((column, value) -> {
+                int position = table.key().indexOf(table.position(column));
+                if (position >= 0 && other.op() == Change.Op.UPDATE) {
+                    corrections.put(other.key().get(position), value);
+                }
+            });
+        }
+        List<Value> moved = change.key().stream()
+                .map(id -> corrections.getOrDefault(id, id))
+                .toList();
+        return shows(tables, change)
+                || (change.op() == Change.Op.UPDATE
+                        && !tables.rows(change.table()).containsKey(change.key())
+                        && shows(tables, new Change(change.op(), change.table(), moved, change.cells())));
     }
 
     /** A new row may turn out to be one that had a placeholder for its key, and then any value beats a NULL. */
