@@ -73,8 +73,8 @@ final class Bindings {
             hasNames |= Names.isBindable(row.id.key().get(i));
         }
         if (hasNames) {
-            // Once it has a place, each new binding leads it on.
-            if (row.places.isEmpty()) {
+            // Once it has a place, each new binding leads it on. That finds it by the index, which lists no empty row.
+            if (row.places.isEmpty() && !row.derivations.isEmpty()) {
                 lead(row, run.work());
             }
             place(row, change.since, run);

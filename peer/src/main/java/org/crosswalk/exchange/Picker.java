@@ -99,7 +99,8 @@ final class Picker {
 
     /** Adds a derivation to a row, and lists the row under what is new in it. */
     void add(Row row, Derivation next, Work work) {
-        if (!row.isKnown()) {
+        // An archive may hold nothing but ends.
+        if (row.derivations.isEmpty()) {
             index.addKey(row.id);
         }
         boolean isListed = false;

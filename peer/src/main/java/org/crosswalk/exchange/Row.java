@@ -201,8 +201,4 @@ public final class Row {
         fingerprint = fingerprint == 0 ? id.fingerprint() : fingerprint;
         return fingerprint;
     }
-
-    boolean isKnown() {
-        return !derivations.isEmpty() || archived.segments() > 0;
-    }
 }

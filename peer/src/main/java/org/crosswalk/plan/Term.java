@@ -18,6 +18,9 @@ public sealed interface Term {
 
     List<Integer> slots();
 
+    /** What the placeholders that it makes are named by, besides their arguments. */
+    long role();
+
     /** Whether it does more than copy a variable. */
     default boolean converts() {
         return !(this instanceof Computed computed && computed.expression() instanceof Expression.Variable);

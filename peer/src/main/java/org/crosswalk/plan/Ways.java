@@ -3,6 +3,7 @@ package org.crosswalk.plan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -34,17 +35,24 @@ public final class Ways {
     public Ways(Catalogue catalogue, String self) {
         this.catalogue = catalogue;
         this.self = self;
+        Map<Body, List<Head>> heads = new LinkedHashMap<>();
         for (Mapping mapping : catalogue.network().mappings()) {
-            steps(mapping)
-                    .forEach(step -> writers.computeIfAbsent(step.head().relation(), _ -> new ArrayList<>())
-                            .add(step));
+            for (Step step : steps(mapping)) {
+                writers.computeIfAbsent(step.head().relation(), _ -> new ArrayList<>())
+                        .add(step);
+                heads.computeIfAbsent(step.body(), _ -> new ArrayList<>()).add(step.head());
+            }
         }
+        Namesakes namesakes = new Namesakes(heads);
         catalogue.relationsOf(self).forEach(own -> add(own, new Way(own, Map.of(), null, Way.Manner.DIRECT)));
         for (Found found = untraced.poll(); found != null; found = untraced.poll()) {
             for (Step step : writers.getOrDefault(found.from(), List.of())) {
                 trace(step, found.way());
             }
             traceRekeying(found.from(), found.way());
+            for (Relation binder : namesakes.bindersOf(found.from())) {
+                add(binder, found.way().open());
+            }
         }
     }
 
@@ -87,11 +95,6 @@ public final class Ways {
                 .distinct()
                 .boxed()
                 .toList();
-    }
-
-    /** A parent with a UNIQUE rule may replace a placeholder in its children. */
-    private static boolean mayRekey(Relation parent) {
-        return !parent.table().uniques().isEmpty();
     }
 
     private static Way byKey(Step step, Way way) {
@@ -196,7 +199,7 @@ public final class Ways {
         Subject subject = way.subject();
         for (Table.ForeignKey key : child.table().foreignKeys()) {
             Relation parent = catalogue.relation(child.peer(), key.parent());
-            if (!mayRekey(parent)) {
+            if (!Namesakes.mayRekey(parent)) {
                 continue;
             }
             if (subject != null
