@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ public final class Completion {
     private final Marking marking;
     private final Spreading spreading;
     private final Visibility visibility;
+    private final Showings showings;
     private final Finishing finishing;
     private final Claims claims;
     private final Customs customs;
@@ -74,6 +76,7 @@ public final class Completion {
         board.listen(claims);
         Relevance relevance = new Relevance(parts.catalogue(), name, exchange.sightings(), exchange.parents(), flows);
         visibility = new Visibility(parts, board, relevance, holds, shownRows, spreading::ask);
+        showings = new Showings(board, visibility);
         customs = new Customs(parts, name);
         dispatch = new Dispatch(parts, exchange, limits, links, board, visibility, finishing, debts, turn);
         intake = new Intake(parts, exchange, customs, board, claims, debts, visibility, dispatch, finishing, turn);
@@ -107,6 +110,15 @@ public final class Completion {
 
     public Visibility visibility() {
         return visibility;
+    }
+
+    public Showings showings() {
+        return showings;
+    }
+
+    /** Lets the reader of a recovering peer begin, with these transactions that its lost disk had shown. */
+    public FirstRead beginFirstRead(Set<Stamp> shown) {
+        return new FirstRead(board, visibility, self, shown);
     }
 
     public Link link(String neighbour) {
@@ -159,6 +171,10 @@ public final class Completion {
         finishing.order(later, earlier);
     }
 
+    public void orderRepairs(Stamp sentAgain, Stamp takenBack) {
+        finishing.orderRepairs(sentAgain, takenBack);
+    }
+
     /** While this peer gathers its rows again, nothing that it is sent is finished. */
     public void beginGathering() {
         finishing.beginGathering();
@@ -171,14 +187,19 @@ public final class Completion {
         }
     }
 
-    /** The latest own transaction that is known to be sealed. */
-    public long sealed() {
-        return requireNonNull(board.page(self)).sealed;
+    /** The clock up to which an origin's transactions are known to be sealed. */
+    public long sealed(int origin) {
+        return requireNonNull(board.page(origin)).sealed;
     }
 
     /** Whether a repair is sealed, and so is every repair that it is after. */
     public boolean hasLanded(Stamp repair) {
-        return finishing.hasLanded(repair);
+        return unsealed(repair).isEmpty();
+    }
+
+    /** Those among a repair and the repairs that it is after. */
+    public List<Stamp> unsealed(Stamp repair) {
+        return finishing.unsealed(repair);
     }
 
     /** Decodes and checks a frame, and throws if it is malformed. The result takes it in, and gives its sender's clock first. */

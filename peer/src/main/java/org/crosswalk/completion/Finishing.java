@@ -37,6 +37,28 @@ final class Finishing {
         }
     }
 
+    /**
+     * Orders a recovery's two repairs. Those of one that a lost disk had begun are sealed with them, whatever they had yet to do, so
+     * each is after its successor.
+     */
+    void orderRepairs(Stamp sentAgain, Stamp takenBack) {
+        List<Notice> own = requireNonNull(board.page(self)).notices.values().stream()
+                .flatMap(List::stream)
+                .toList();
+        for (Notice notice : own) {
+            if (notice instanceof Notice.After former
+                    && isOrder(former)
+                    && former.peer() == self
+                    && former.on().origin() == self
+                    && former.carrier().isRepair()
+                    && former.on().isBefore(former.carrier())) {
+                order(former.on(), sentAgain);
+                order(former.carrier(), takenBack);
+            }
+        }
+        order(takenBack, sentAgain);
+    }
+
     void beginGathering() {
         withheld = new LinkedHashMap<>();
     }
@@ -57,23 +79,25 @@ final class Finishing {
         return owed != null;
     }
 
-    boolean hasLanded(Stamp repair) {
+    List<Stamp> unsealed(Stamp repair) {
+        List<Stamp> unsealed = new ArrayList<>(0);
         Set<Stamp> seen = new HashSet<>(List.of(repair));
         for (Deque<Stamp> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {
             Stamp next = open.remove();
             if (!board.isSealed(next)) {
-                return false;
+                unsealed.add(next);
             }
             for (Notice notice : board.of(next)) {
                 if (notice instanceof Notice.After after
-                        && after.parts().isEmpty()
-                        && after.on().isRepair()
+                        && isOrder(after)
+                        // An own later one is sent only once this has landed.
+                        && (after.on().origin() != self || after.on().isBefore(repair))
                         && seen.add(after.on())) {
                     open.add(after.on());
                 }
             }
         }
-        return true;
+        return unsealed;
     }
 
     void finish(Stamp carrier, Runnable acknowledge) {
@@ -92,5 +116,9 @@ final class Finishing {
             order(carrier, carrier.isRepair() ? resent : swept);
         }
         return withheld == null;
+    }
+
+    private static boolean isOrder(Notice.After after) {
+        return after.parts().isEmpty() && after.on().isRepair();
     }
 }

@@ -120,6 +120,14 @@ final class Pending {
         return wasClean;
     }
 
+    /** It has shown before, so it waits only for a wave that is bringing more of it. */
+    void recall(boolean isMoreArriving) {
+        isJudged = false;
+        obstacle = null;
+        after = List.of();
+        isArriving = isMoreArriving;
+    }
+
     Set<RowId> rows(Batch batch) {
         if (rows != null) {
             return rows;

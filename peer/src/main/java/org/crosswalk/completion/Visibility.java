@@ -60,6 +60,9 @@ public final class Visibility implements Opening.Shown {
     /** The large transaction that would have shown by the last decision, and is to be admitted in slices. */
     private @Nullable Stamp nextLarge;
 
+    /** Those that a lost disk had shown, until the peer serves again. */
+    private Set<Stamp> recalled = Set.of();
+
     private boolean hasNews = true;
     private boolean isPaused;
     private long wakeAtMs = Long.MAX_VALUE;
@@ -106,6 +109,10 @@ public final class Visibility implements Opening.Shown {
     public void setPaused(boolean paused) {
         isPaused = paused;
         hasNews = true;
+    }
+
+    void setRecalled(Set<Stamp> shown) {
+        recalled = shown;
     }
 
     /** Notes the rows in which a transaction has hidden items. */
@@ -161,16 +168,6 @@ public final class Visibility implements Opening.Shown {
     public boolean awaitsOwnRepair() {
         return pending.get(board.marks.indexOf(parts.policy().self())).values().stream()
                 .anyMatch(each -> each.stamp.isRepair());
-    }
-
-    /** Whether a transaction waits for nothing but this repair. */
-    public boolean keepsBack(Stamp repair) {
-        return !hasShown(repair)
-                && allPending()
-                        .anyMatch(each -> each.state == Pending.State.WAITING
-                                && !each.stamp.isRepair()
-                                && each.obstacle == null
-                                && each.after.equals(List.of(repair)));
     }
 
     /** The rows in which a transaction has hidden items. */
@@ -346,6 +343,10 @@ public final class Visibility implements Opening.Shown {
     }
 
     private void judge(Pending next) {
+        if (recalled.contains(next.stamp)) {
+            next.recall(isArriving(next.stamp));
+            return;
+        }
         if (!next.isJudged) {
             next.isJudged = true;
             next.obstacle = null;
@@ -525,6 +526,16 @@ public final class Visibility implements Opening.Shown {
         return found;
     }
 
+    /** Whether a peer that is back is at work on a part that may come here. */
+    private boolean isArriving(Stamp transaction) {
+        for (Notice notice : board.of(transaction)) {
+            if (notice instanceof Claim claim && claim.isTaken() && isAwaited(claim)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private boolean isAwaited(Claim claim) {
         return relevance.obstacle(claim, _ -> true, () -> new Excuses(claim.carrier(), Stream.of())) != null;
     }
@@ -539,12 +550,7 @@ public final class Visibility implements Opening.Shown {
             if (found != null && !(parts.policy().isOwn(transaction) && !transaction.isRepair())) {
                 return found.state == Pending.State.WAITING ? Decision.Outcome.WAITS : Decision.Outcome.KEPT_BACK;
             }
-            for (Notice notice : board.of(transaction)) {
-                if (notice instanceof Claim claim && claim.isTaken() && isAwaited(claim)) {
-                    return Decision.Outcome.KEPT_BACK;
-                }
-            }
-            return Decision.Outcome.SHOWS;
+            return isArriving(transaction) ? Decision.Outcome.KEPT_BACK : Decision.Outcome.SHOWS;
         }
 
         @Override

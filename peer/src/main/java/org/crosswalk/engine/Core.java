@@ -3,6 +3,8 @@ package org.crosswalk.engine;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Holds;
@@ -14,6 +16,7 @@ import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Marks;
 import org.crosswalk.exchange.Opening;
 import org.crosswalk.exchange.Row;
+import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.log.Log;
@@ -129,7 +132,9 @@ final class Core {
     void show(long nowMs) {
         while (visibility.isDue(nowMs)) {
             Opening opening = workspace.opening(visibility);
-            visibility.decide(nowMs).forEach((carrier, pending) -> pending.forEach(row -> opening.open(row, carrier)));
+            Map<Stamp, Set<RowId>> decided = visibility.decide(nowMs);
+            decided.forEach((carrier, pending) -> pending.forEach(row -> opening.open(row, carrier)));
+            completion.showings().add(decided.keySet());
             admit(opening);
         }
     }

@@ -69,6 +69,7 @@ public final class Exchange {
     private final int rowsPerSlice;
     private long count;
     private boolean isMuted;
+    private boolean isSupplied;
 
     public Exchange(String name, Parts parts, Plan plan, Names names, byte[] peerKey, int rowsPerSlice) {
         this.rowsPerSlice = rowsPerSlice;
@@ -131,6 +132,11 @@ public final class Exchange {
         isMuted = muted;
     }
 
+    /** Until a recovering peer's reader begins, what a repair brings is no news to it, but stands for what it has lost. */
+    public void setSupplied(boolean supplied) {
+        isSupplied = supplied;
+    }
+
     /** Takes in an own transaction. The carrier is that transaction, unless its log is being read again. */
     public Result commit(Transaction transaction, Stamp carrier) {
         Work work = begin(carrier, true);
@@ -165,9 +171,9 @@ public final class Exchange {
                 next.sender = sender;
                 next.inventory = inventory;
                 next.state = 0;
-                next.needs = work.with(supplied(next.needs));
+                next.needs = supplied(work.with(next.needs));
             }
-            delivery.ends.forEach(end -> end.needs = work.with(supplied(end.needs)));
+            delivery.ends.forEach(end -> end.needs = supplied(work.with(end.needs)));
             parents.note(delivery);
             deliver(delivery, work);
             if (!delivery.derivations.isEmpty()) {
@@ -259,6 +265,9 @@ public final class Exchange {
         following.introduce(work);
         work.close();
         count = work.count();
+        if (isMuted && work.needs.length == 0) {
+            new Arrears(parts.batch()).keep(work.reliances);
+        }
         Map<Integer, List<Delivery>> outgoing = work.mail.takeAll();
         return new Result(isMuted ? Map.of() : outgoing, work.reliances, arrivals, work.earlier, unfinished);
     }
@@ -322,7 +331,9 @@ public final class Exchange {
 
     /** What a repair has replaced is not supplied again, so a peer that gathers its rows must not wait for the repair. */
     private Stamp[] supplied(Stamp[] needs) {
-        return isMuted ? Arrays.stream(needs).filter(need -> !need.isRepair()).toArray(Stamp[]::new) : needs;
+        return isSupplied
+                ? Arrays.stream(needs).filter(need -> !need.isRepair()).toArray(Stamp[]::new)
+                : needs;
     }
 
     private void settle(Work work) {

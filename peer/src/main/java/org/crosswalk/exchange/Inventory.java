@@ -120,6 +120,12 @@ public final class Inventory {
         return new Exchange.Result(Map.of(neighbour, scouts.renamed()), Set.of(), List.of(), Set.of(), List.of());
     }
 
+    /** What this peer has relied on while it gathered its rows. It is given once. */
+    public Exchange.Result arrears() {
+        return new Exchange.Result(
+                Map.of(), new Arrears(parts.batch()).take(parts.marks()), List.of(), Set.of(), List.of());
+    }
+
     /** Ends, as if they had never been, the chosen derivations in these rows. */
     public Exchange.Result withdraw(List<Row> rows, BiPredicate<RowId, Derivation> isChosen, Stamp carrier) {
         Work work = exchange.begin(carrier, true);

@@ -217,7 +217,15 @@ public final class Verdicts {
         if (!revision.stop().equals(revision.stated())) {
             Stamp from = revision.stop().min(revision.stated()).stamp();
             long version = parts.batch().count(VERSION, 1);
-            work.add(row, new End(revision.token(), revision.stop(), version, from, revision.token(), work.needs));
+            work.add(
+                    row,
+                    new End(
+                            revision.token(),
+                            revision.stop(),
+                            version,
+                            from,
+                            revision.token(),
+                            work.needsOfDecision(row.id)));
         }
         if (cell.column() != ERASURES) {
             stir(row, cell.column(), revision.time().stamp(), rows, work);
@@ -367,7 +375,7 @@ public final class Verdicts {
             if (moments.get(i).passes()
                     && stretches.stream().noneMatch(each -> !time.isBefore(each[0]) && time.isBefore(each[1]))) {
                 Time start = i == 0 && isFirst && floor.isBefore(born.stamp()) ? Time.ALWAYS : time;
-                Pass pass = new Pass(fact, token(home, fact, start), start, work.needs);
+                Pass pass = new Pass(fact, token(home, fact, start), start, work.needsOfDecision(home.id));
                 stretches.add(new Time[] {start, stop(moments, start)});
                 revisions.add(new Revision(time, pass.token, pass, stop(moments, start), Time.NEVER));
             }

@@ -89,6 +89,17 @@ final class Work {
         }
     }
 
+    /** What a decision about a row needs. Without a carrier that could show after all that it has relied on, it needs those itself. */
+    Stamp[] needsOfDecision(RowId row) {
+        return needs.length > 0
+                ? needs
+                : reliances.stream()
+                        .filter(each -> each.row().equals(row))
+                        .map(Exchange.Reliance::on)
+                        .distinct()
+                        .toArray(Stamp[]::new);
+    }
+
     /** Whether relying on them for this row would add nothing. */
     boolean hasRelied(Stamp[] others, RowId row) {
         for (Stamp other : others) {

@@ -1,6 +1,7 @@
 package org.crosswalk.recovery;
 
 import java.util.List;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 
@@ -10,12 +11,14 @@ import org.crosswalk.store.Encoder;
  * @param session the receiver's, so that it can drop what was sent before it started over
  * @param turn of the sender's {@link Version}
  * @param confirmed the latest deposit of this connection that is on the sender's disk
+ * @param showings for the receiver's {@link Memory}
  */
-record Envelope(long session, long turn, long confirmed, List<Deposit> deposits) {
+record Envelope(long session, long turn, long confirmed, List<Deposit> deposits, List<Stamp> showings) {
     static final int KIND = 2;
 
     static Envelope read(Decoder in) {
-        return new Envelope(in.number(), in.number(), in.number(), in.list(() -> Deposit.read(in)));
+        return new Envelope(
+                in.number(), in.number(), in.number(), in.list(() -> Deposit.read(in)), in.list(() -> Stamp.read(in)));
     }
 
     byte[] wrap(byte[] frame) {
@@ -24,6 +27,7 @@ record Envelope(long session, long turn, long confirmed, List<Deposit> deposits)
                 .number(session)
                 .number(turn)
                 .number(confirmed);
-        return out.list(deposits, deposit -> deposit.write(out)).raw(frame).toBytes();
+        out.list(deposits, deposit -> deposit.write(out));
+        return out.list(showings, shown -> shown.write(out)).raw(frame).toBytes();
     }
 }

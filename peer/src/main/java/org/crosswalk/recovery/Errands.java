@@ -18,6 +18,7 @@ import org.crosswalk.upgrade.Upgrade;
 /** The things that recovery sends as messages, so that they are durable and keep their place among the others. */
 final class Errands {
     private static final int RETURN = 1;
+    private static final int REMIND = 7;
     private static final int SUPPLIED = 2;
     private static final int GIVEN = 3;
     private static final int SWEEP = 4;
@@ -42,6 +43,12 @@ final class Errands {
     static Encoder giveBack(List<Deposit> deposits) {
         Encoder out = new Encoder().octet(RETURN);
         return out.list(deposits, deposit -> out.bytes(deposit.sealed()));
+    }
+
+    /** Tells a neighbour what its lost disk had shown. */
+    static Encoder remind(List<Stamp> showings) {
+        Encoder out = new Encoder().octet(REMIND);
+        return out.list(showings, shown -> shown.write(out));
     }
 
     /** Ends the supply for a recovery. A fellow gathers too, and gives its rows later. */
@@ -81,6 +88,10 @@ final class Errands {
             case RETURN -> {
                 List<Runnable> adoptions = in.list(() -> adoption(in.bytes()));
                 yield atOnce(() -> adoptions.forEach(Runnable::run));
+            }
+            case REMIND -> {
+                List<Stamp> showings = in.list(() -> Stamp.read(in));
+                yield atOnce(() -> rebuild.remind(showings));
             }
             case SUPPLIED -> {
                 long life = in.fixed64();

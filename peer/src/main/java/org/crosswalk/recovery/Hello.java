@@ -10,6 +10,7 @@ import org.crosswalk.store.Encoder;
  * @param definition the fingerprint of the network that the sender runs
  * @param run names the sender's start
  * @param seen the latest version of the receiver that the sender has seen
+ * @param sealed the latest seal of the receiver that the sender has heard of, by any route
  * @param clock the sender's, which is after every stamp that it has heard of
  * @param inventorySeen the latest inventory that the sender has had from the receiver
  * @param wish if not 0, names the sender's wish for another
@@ -19,6 +20,7 @@ record Hello(
         long definition,
         long run,
         Version seen,
+        long sealed,
         long clock,
         int inventorySeen,
         long wish,
@@ -44,6 +46,7 @@ record Hello(
                 in.fixed64(),
                 Version.read(in),
                 in.number(),
+                in.number(),
                 in.integer(),
                 in.number(),
                 new Progress(in.fixed64(), Stage.of(in.octet()), in.number()));
@@ -56,7 +59,7 @@ record Hello(
                 .number(session)
                 .fixed64(definition)
                 .fixed64(run);
-        seen.write(out).number(clock).number(inventorySeen).number(wish);
+        seen.write(out).number(sealed).number(clock).number(inventorySeen).number(wish);
         return out.fixed64(progress.life())
                 .octet(progress.stage().code())
                 .number(progress.firstNumber())

@@ -2,7 +2,11 @@ package org.crosswalk.recovery;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.crosswalk.completion.Completion;
+import org.crosswalk.completion.FirstRead;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowWalk;
@@ -11,6 +15,7 @@ import org.crosswalk.exchange.Transaction;
 import org.crosswalk.exchange.Verdicts;
 import org.crosswalk.log.Log;
 import org.crosswalk.store.Batch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This peer's own recovery, through each {@link Stage} in turn. It sends everything again under one repair, which its neighbours
@@ -30,6 +35,7 @@ final class Rebuild {
     private final Recovery.Parts parts;
     private final Batch batch;
     private final Completion completion;
+    private final Memory memory;
     private final Collection<Neighbour> neighbours;
     private final int self;
     private RowWalk walk;
@@ -38,11 +44,14 @@ final class Rebuild {
     /** Whether it has sent the errands of this stage. */
     private boolean hasPosted;
 
-    /** Whether its first repair may be sealed, or its reader may begin. */
+    /** Whether the repair of this stage may be sealed. */
     private boolean hasReleased;
 
-    Rebuild(Recovery.Parts parts, Collection<Neighbour> neighbours) {
+    private @Nullable FirstRead firstRead;
+
+    Rebuild(Recovery.Parts parts, Memory memory, Collection<Neighbour> neighbours) {
         this.parts = parts;
+        this.memory = memory;
         this.neighbours = neighbours;
         batch = parts.shared().batch();
         completion = parts.completion();
@@ -86,22 +95,41 @@ final class Rebuild {
         }
     }
 
+    /** Whether this peer has sealed up to a clock by a transaction that the log lacks, and that no recovery has given up for lost. */
+    boolean hasForgotten(long sealed) {
+        // A seal is at a transaction, or just before one.
+        return stage() == Stage.READY
+                && sealed > batch.counter(SWEPT)
+                && LongStream.of(sealed, sealed + 1)
+                        .noneMatch(clock ->
+                                new Stamp(clock, self).isRepair() || parts.log().find(clock) != null);
+    }
+
+    void remind(List<Stamp> showings) {
+        memory.keep(self, showings);
+    }
+
+    /** The neighbours that it needs, or else the peers further off. */
     List<String> waitingFor() {
-        return neighbours.stream()
+        List<String> near = neighbours.stream()
                 .filter(this::isAwaited)
                 .map(neighbour -> neighbour.name)
                 .toList();
+        return !near.isEmpty()
+                ? near
+                : awaitedFurtherOff()
+                        .filter(peer -> peer != self)
+                        .map(parts.shared().catalogue()::peer)
+                        .distinct()
+                        .sorted()
+                        .toList();
     }
 
-    /** Whether there is work that waits for no neighbour. */
+    /** Whether there is work that waits for no other peer. */
     boolean isDue() {
-        if (stage() == Stage.READY || !waitingFor().isEmpty() || isHeld()) {
-            return false;
-        }
-        return stage() == Stage.GATHERING
-                || (stage() == Stage.SENDING
-                        ? !hasReleased || completion.hasLanded(repair(RESENT))
-                        : !hasPosted || completion.hasLanded(repair(SWEPT)));
+        return stage() != Stage.READY
+                && neighbours.stream().noneMatch(this::isAwaited)
+                && awaitedFurtherOff().findAny().isEmpty();
     }
 
     void work(long wallMs) {
@@ -115,21 +143,26 @@ final class Rebuild {
 
     /** The next rows for the reader to open, once it has decided what shows. */
     List<Row> rowsToShow() {
-        if (stage() != Stage.SWEEPING || !hasReleased || isHeld()) {
+        FirstRead read = firstRead;
+        if (read == null || read.awaited().findAny().isPresent()) {
             return List.of();
         }
         List<Row> rows = walk.next();
         if (rows.isEmpty()) {
+            read.end();
             enter(Stage.READY);
         }
         return rows;
     }
 
-    /** The lost disk may have shown what now waits only for the repair, so to serve without it would take that back. */
-    private boolean isHeld() {
-        return stage() == Stage.SWEEPING
-                && hasReleased
-                && completion.visibility().keepsBack(repair(SWEPT));
+    private Stream<Integer> awaitedFurtherOff() {
+        if (firstRead != null) {
+            return firstRead.awaited();
+        }
+        return !hasReleased
+                ? Stream.empty()
+                : completion.unsealed(repair(stage() == Stage.SENDING ? RESENT : SWEPT)).stream()
+                        .map(Stamp::origin);
     }
 
     private void replay(long wallMs) {
@@ -149,11 +182,12 @@ final class Rebuild {
             batch.setCounter(RESENT, log.drawRepair(wallMs).clock());
             batch.setCounter(SWEPT, log.drawRepair(wallMs).clock());
             // The lost disk may not have sent all of those that it had not sealed.
-            log.scan(completion.sealed(), page -> {
+            log.scan(completion.sealed(self), page -> {
                 completion.order(new Stamp(page.clock(), self), repair(SWEPT));
                 return true;
             });
-            completion.order(repair(SWEPT), repair(RESENT));
+            completion.orderRepairs(repair(RESENT), repair(SWEPT));
+            completion.spread(repair(RESENT), 1, parts.exchange().inventory().arrears());
             enter(Stage.SENDING);
         }
     }
@@ -183,9 +217,10 @@ final class Rebuild {
                     completion.post(neighbour.link, repair(SWEPT), Errands.sweep(neighbour.link.inventory())));
             completion.hold(repair(SWEPT), false);
             hasPosted = true;
-        } else if (!hasReleased) {
-            completion.visibility().setPaused(false);
             hasReleased = true;
+        } else if (firstRead == null) {
+            parts.exchange().setSupplied(false);
+            firstRead = completion.beginFirstRead(Set.copyOf(memory.keptFor(self)));
         }
     }
 
@@ -205,7 +240,7 @@ final class Rebuild {
                         ? !neighbour.link.isReady()
                         : !neighbour.link.hasAcknowledged(self)
                                 || (neighbour.is(Neighbour.Fact.IS_FELLOW) && !neighbour.is(Neighbour.Fact.GIVEN));
-            case SWEEPING -> hasPosted && !hasReleased && !neighbour.link.hasAcknowledged(self);
+            case SWEEPING -> hasPosted && firstRead == null && !neighbour.link.hasAcknowledged(self);
         };
     }
 
@@ -214,7 +249,9 @@ final class Rebuild {
         walk = new RowWalk(parts.shared());
         hasPosted = false;
         hasReleased = false;
+        firstRead = null;
         parts.exchange().setMuted(stage == Stage.GATHERING);
+        parts.exchange().setSupplied(stage != Stage.READY);
         completion.visibility().setPaused(stage != Stage.READY);
         if (stage == Stage.GATHERING) {
             completion.beginGathering();

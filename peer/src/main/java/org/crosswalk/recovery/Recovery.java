@@ -50,6 +50,7 @@ public final class Recovery {
     }
 
     private final Start start;
+    private final int self;
     private final long definition;
     private final Batch batch;
     private final Log log;
@@ -57,6 +58,7 @@ public final class Recovery {
     private final Map<String, Neighbour> neighbours = new LinkedHashMap<>();
     private final Lineage lineage;
     private final Depositor depositor;
+    private final Memory memory;
     private final Errands errands;
     private final Supply supply;
     private final Rebuild rebuild;
@@ -65,14 +67,16 @@ public final class Recovery {
     private final Escort escort = new Deposits();
     private boolean mustSync = true;
 
-    /** An own transaction that the log lacks has come home. */
+    /** An own transaction that the log lacks has come home, or its seal has. */
     private boolean hasForgotten;
 
     private long activity;
+    private long frames;
     private long wallMs;
 
     public Recovery(Start start, Parts parts) {
         this.start = start;
+        self = parts.shared().policy().self();
         log = parts.log();
         completion = parts.completion();
         batch = parts.shared().batch();
@@ -84,11 +88,12 @@ public final class Recovery {
         lineage = new Lineage(batch, start.nonce());
         Vault vault = new Vault(start.peerKey(), start.nonce());
         depositor = new Depositor(batch, log, vault, neighbours.values());
-        rebuild = new Rebuild(parts, neighbours.values());
+        memory = new Memory(parts, neighbours.values());
+        rebuild = new Rebuild(parts, memory, neighbours.values());
         revision = new Revision(parts, start.name(), neighbours.values(), definition, start.nonce());
         inheritance = new Inheritance(parts);
         errands = new Errands(parts, vault, depositor, rebuild, revision);
-        supply = new Supply(parts, depositor, () -> rebuild.stage() == Stage.GATHERING);
+        supply = new Supply(parts, depositor, memory, () -> rebuild.stage() == Stage.GATHERING);
     }
 
     public void connected(String neighbour, long connection) {
@@ -100,6 +105,9 @@ public final class Recovery {
         Neighbour neighbour = neighbour(name);
         if (neighbour.open() != null) {
             completion.disconnected(name);
+        }
+        if (neighbour.session != null && neighbour.session.isKeeper) {
+            memory.tellAgain();
         }
         neighbour.session = null;
     }
@@ -219,6 +227,8 @@ public final class Recovery {
         if (rebuild.stage() != Stage.GATHERING) {
             depositor.offerTheRest();
         }
+        memory.tell();
+        memory.forgetStable();
         boolean syncs = isSynced || mustSync;
         mustSync = false;
         if (syncs) {
@@ -251,7 +261,7 @@ public final class Recovery {
             lineage.forgive(hello.seen());
             rebuild.greeted(neighbour, hello);
             changed();
-        } else if (!lineage.hasHad(hello.seen()) || Reset.isRestored(batch)) {
+        } else if (!lineage.hasHad(hello.seen()) || rebuild.hasForgotten(hello.sealed()) || Reset.isRestored(batch)) {
             return false;
         }
         session.heard = hello;
@@ -292,7 +302,11 @@ public final class Recovery {
                 depositor.keep(neighbour, session, deposit);
                 changed();
             }
+            session.heardAt = ++frames;
+            memory.keep(neighbour.id, envelope.showings());
+            long sealed = completion.sealed(self);
             rest.accept(log::observe);
+            hasForgotten |= completion.sealed(self) > sealed && rebuild.hasForgotten(completion.sealed(self));
         }
     }
 
@@ -305,6 +319,7 @@ public final class Recovery {
                             definition,
                             start.nonce(),
                             neighbour.seen(),
+                            completion.sealed(neighbour.id),
                             log.clock(),
                             neighbour.link.inventorySeen(),
                             neighbour.get(Fact.WISH),
@@ -314,14 +329,17 @@ public final class Recovery {
     }
 
     private void wrap(Session session, Consumer<byte[]> send) {
-        boolean hasNews = !session.deposits.isEmpty() || session.kept != session.keptTold;
+        boolean hasNews =
+                !session.deposits.isEmpty() || !session.showings.isEmpty() || session.kept != session.keptTold;
         if (session.isOpen && session.frames.isEmpty() && hasNews) {
             session.frames.add(Batch.NOTHING);
         }
         for (byte[] frame : session.frames) {
             long theirs = requireNonNull(session.heard).session();
-            send.accept(new Envelope(theirs, lineage.current().turn(), session.kept, session.deposits).wrap(frame));
+            send.accept(new Envelope(theirs, lineage.current().turn(), session.kept, session.deposits, session.showings)
+                    .wrap(frame));
             session.deposits.clear();
+            session.showings.clear();
             session.keptTold = session.kept;
         }
         session.frames.clear();

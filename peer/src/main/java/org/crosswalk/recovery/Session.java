@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.crosswalk.exchange.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /** One connection, from when it opens or either end starts over. */
@@ -34,6 +35,14 @@ final class Session {
     long kept;
 
     long keptTold;
+
+    /** What {@link Memory} sends with this turn. */
+    final List<Stamp> showings = new ArrayList<>();
+
+    boolean isKeeper;
+
+    /** When its latest frame came, by the count of all frames. */
+    long heardAt;
 
     Session(long connection) {
         this.connection = connection;

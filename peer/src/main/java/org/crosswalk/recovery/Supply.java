@@ -1,5 +1,6 @@
 package org.crosswalk.recovery;
 
+import com.google.common.collect.Lists;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,7 @@ import org.crosswalk.exchange.RowWalk;
 import org.crosswalk.exchange.Stamp;
 import org.jspecify.annotations.Nullable;
 
-/** Serves a neighbour that has started over: first its deposits, and then all that the rules give it, as fast as it takes them. */
+/** Serves a neighbour that has started over: first its deposits and showings, and then all that the rules give it, as fast as it takes them. */
 final class Supply {
     /** A restart begins it again, which does no harm. */
     private static final class Job {
@@ -19,8 +20,11 @@ final class Supply {
         RowWalk walk;
     }
 
+    private static final int SHOWINGS_AT_A_TIME = 5_000;
+
     private final Recovery.Parts parts;
     private final Depositor depositor;
+    private final Memory memory;
     private final BooleanSupplier isGathering;
 
     /** Its items say themselves what they need, so their carrier is one that has always been stable. */
@@ -28,9 +32,10 @@ final class Supply {
 
     private final Map<Neighbour, Job> jobs = new HashMap<>();
 
-    Supply(Recovery.Parts parts, Depositor depositor, BooleanSupplier isGathering) {
+    Supply(Recovery.Parts parts, Depositor depositor, Memory memory, BooleanSupplier isGathering) {
         this.parts = parts;
         this.depositor = depositor;
+        this.memory = memory;
         this.isGathering = isGathering;
         carrier = Stamp.sealedRepair(parts.shared().policy().self());
     }
@@ -42,6 +47,7 @@ final class Supply {
         neighbour.link.supersede();
         jobs.remove(neighbour);
         depositor.refill(neighbour);
+        memory.tellAgain();
     }
 
     boolean isDue(Neighbour neighbour) {
@@ -55,6 +61,8 @@ final class Supply {
         if (walk == null) {
             List<Deposit> deposits = depositor.keptFor(neighbour, job.returnedUpTo);
             if (deposits.isEmpty()) {
+                Lists.partition(memory.keptFor(neighbour.id), SHOWINGS_AT_A_TIME)
+                        .forEach(some -> completion.post(neighbour.link, carrier, Errands.remind(some)));
                 job.walk = new RowWalk(parts.shared());
             } else {
                 job.returnedUpTo = deposits.getLast().clock();

@@ -38,6 +38,8 @@ public enum Space {
     STEP('s'),
     /** neighbour, position: a piece of its encrypted log. */
     DEPOSIT('n'),
+    /** transaction, peer: that one had shown it in spite of the board. */
+    SHOWING('S'),
     /** The definition that the store was built with. */
     DEFINITION('D'),
     /** value, table, column, row id: the row has had this value. */
