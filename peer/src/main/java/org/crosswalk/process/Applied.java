@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Properties;
 import java.util.TreeMap;
@@ -33,8 +32,7 @@ public record Applied(Path folder) {
             Long pid = Longs.tryParse(process.substring(0, Math.max(0, process.indexOf(' '))));
             return pid != null
                     && ProcessHandle.of(pid)
-                            .filter(live -> live.info().command().isPresent()
-                                    && nameOf(live).equals(process))
+                            .filter(live -> nameOf(live).equals(process))
                             .isPresent();
         }
     }
@@ -147,10 +145,13 @@ public record Applied(Path folder) {
         }
     }
 
-    /** With its start, since a process id is given out again. */
+    /**
+     * With its arguments, since a process id is given out again, and a process that has ended has none. The time of its start would
+     * not do: that moves whenever the clock is set.
+     */
     private static String nameOf(ProcessHandle process) {
-        return process.pid() + " "
-                + process.info().startInstant().map(Instant::getEpochSecond).orElse(0L);
+        String line = process.info().commandLine().orElse("");
+        return process.pid() + " " + line.substring(line.indexOf(' ') + 1).hashCode();
     }
 
     private Path receiptFile(String peer) {
