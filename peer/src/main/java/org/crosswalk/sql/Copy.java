@@ -75,6 +75,10 @@ final class Copy implements AutoCloseable {
         }
     }
 
+    long step() throws SQLException {
+        return step(connection);
+    }
+
     /** Gives it what the schema has gained. Returns the step that it shows, or {@link #UNFINISHED} if it is a copy of something else. */
     long adapt(Peer peer, long series) throws SQLException, IOException {
         List<String> layout = texts("SELECT layout FROM progress WHERE step >= " + Math.max(0, checksums.savedStep())
@@ -82,7 +86,7 @@ final class Copy implements AutoCloseable {
         if (layout.isEmpty() || !Layout.canGrowInto(layout.getFirst(), peer)) {
             return UNFINISHED;
         }
-        long step = step(connection);
+        long step = step();
         List<String> statements = alterations(peer);
         if (!statements.isEmpty()) {
             begin();
@@ -190,7 +194,7 @@ final class Copy implements AutoCloseable {
     boolean checkpoint() throws SQLException, IOException {
         boolean isComplete = checkpoint("PASSIVE");
         if (isComplete) {
-            checksums.save(step(connection));
+            checksums.save(step());
             // If a log that was moved stayed, damage to it would cost the whole copy.
             Sqlite.execute(connection, "PRAGMA busy_timeout = 0");
             checkpoint("TRUNCATE");

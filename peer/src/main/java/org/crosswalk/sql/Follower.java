@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
@@ -87,7 +88,7 @@ final class Follower implements Runnable {
 
     private void attempt(Backlog.Work work) throws InterruptedException {
         try {
-            if (work.damaged() || applied == Copy.UNFINISHED || !catchUp(work)) {
+            if (work.damaged() || applied == Copy.UNFINISHED || hasGoneBack() || !catchUp(work)) {
                 rebuild();
                 catchUp(work);
             }
@@ -102,7 +103,7 @@ final class Follower implements Runnable {
             }
             warn("the copy of the tables could not be written, and will be tried again", e);
             closeCopy();
-            if (e instanceof SQLException failure && Sqlite.isDamage(failure)) {
+            if (Sqlite.isDamage(e)) {
                 applied = Copy.UNFINISHED;
                 backlog.reached(applied);
                 if (!work.damaged()) {
@@ -112,6 +113,15 @@ final class Follower implements Runnable {
             }
             backlog.failed(e instanceof SQLException failure ? Sqlite.reason(failure) : String.valueOf(e.getMessage()));
         }
+    }
+
+    /** A copy that was closed after a failure may open with less of its log. */
+    private boolean hasGoneBack() throws SQLException {
+        return copy == null && copy().step() != shownAt(applied);
+    }
+
+    private long shownAt(long step) {
+        return step >= wholeFrom ? step : Copy.UNFINISHED;
     }
 
     /** Returns false if a step that it needs is no longer kept. */
@@ -155,7 +165,7 @@ final class Follower implements Runnable {
     }
 
     private void commit(long step) throws SQLException, IOException {
-        long shown = step >= wholeFrom ? step : Copy.UNFINISHED;
+        long shown = shownAt(step);
         copy().commit(shown);
         applied = step;
         backlog.reached(shown);
@@ -204,6 +214,7 @@ final class Follower implements Runnable {
     private void discard() throws IOException {
         closeCopy();
         applied = Copy.UNFINISHED;
+        PrivateFiles.createFolder(file.resolveSibling(""));
         Copy.delete(file);
         readers.checksums.load();
     }

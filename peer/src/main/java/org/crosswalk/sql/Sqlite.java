@@ -1,5 +1,6 @@
 package org.crosswalk.sql;
 
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -54,12 +55,13 @@ final class Sqlite {
     }
 
     /** Whether only a new file will help. */
-    static boolean isDamage(Exception failure) {
-        return failure instanceof SQLException e
-                && switch (code(e)) {
-                    case SQLITE_CORRUPT, SQLITE_NOTADB, SQLITE_CANTOPEN -> true;
-                    default -> false;
-                };
+    static boolean isDamage(Throwable failure) {
+        return failure instanceof NoSuchFileException
+                || (failure instanceof SQLException e
+                        && switch (code(e)) {
+                            case SQLITE_CORRUPT, SQLITE_NOTADB, SQLITE_CANTOPEN -> true;
+                            default -> false;
+                        });
     }
 
     /** SQLite's own words, which the driver puts in parentheses after a general description. */

@@ -16,11 +16,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.process.TestNetwork;
 import org.crosswalk.protocol.Step;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that rots changes a file's bytes and not its time. */
 @Timeout(120)
@@ -96,6 +99,21 @@ class RotTest {
             });
             assertThatThrownBy(() -> ask(tables, SECOND)).hasMessageContaining("try again");
             assertThat(ask(tables, SECOND)).contains("Bo");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "tables.db", "tables.db-wal", "tables.db-shm"})
+    void whatIsRemovedWhileItRunsIsMadeAgain(String name) throws Exception {
+        Path place = folder.resolve("tables");
+        try (Tables tables = openWithoutCheckpoints(place)) {
+            for (int round = 0; round < 3; round++) {
+                tables.publish(engine.step(students(round * 10, 10, 0)));
+                assertThat(askTwice(tables)).contains("student 0.", "student " + round * 10 + ".");
+                if (round == 0) {
+                    PrivateFiles.deleteAll(place.resolve(name));
+                }
+            }
         }
     }
 
