@@ -51,6 +51,21 @@ class BoardTest {
     }
 
     @Test
+    void aClosingIsNotToldWithoutTheClaimThatTookItsPlace() {
+        Stamp carrier = new Stamp(1, NORTH);
+        Gossip gossip = new Gossip(board);
+        board.listen((notice, _) -> gossip.noticed(notice, false));
+        gossip.overhear(carrier);
+        board.add(claim(carrier, 0, PARTS), null);
+        gossip.dropOverheard();
+        board.add(new Claim(carrier, WEST, NORTH, 9, 2, 0, PARTS), null);
+        board.add(claim(carrier, Claim.CLOSED, List.of()), null);
+        Frame frame = new Frame();
+        gossip.addNews(frame);
+        assertThat(frame.notices).isEmpty();
+    }
+
+    @Test
     void aMarkAdvancesOverJustWhatIsCompleteWithAllThatItReliesOn() {
         Random random = new Random(1);
         for (int i = 0; i < 500; i++) {

@@ -86,8 +86,11 @@ final class Gossip {
         }
     }
 
+    /** What is untold of it goes too. A claim in there could yet close, and be told without those that take its place. */
     void dropOverheard() {
         System.arraycopy(justified, 0, followed, 0, followed.length);
+        untold.removeIf(notice -> !follows(notice));
+        untoldClaims.keySet().removeIf(claim -> !follows(claim));
     }
 
     /** The neighbour has something that needs this transaction, or has asked for it. */
@@ -112,8 +115,7 @@ final class Gossip {
     }
 
     void noticed(Notice notice, boolean isOnlyStage) {
-        if (notice.carrier().clock()
-                <= followed[board.marks.indexOf(notice.carrier().origin())]) {
+        if (follows(notice)) {
             tell(notice, isOnlyStage);
         }
     }
@@ -162,6 +164,11 @@ final class Gossip {
         }
         untoldSeals.clear();
         isUrgent = false;
+    }
+
+    private boolean follows(Notice notice) {
+        return notice.carrier().clock()
+                <= followed[board.marks.indexOf(notice.carrier().origin())];
     }
 
     private void expect(int index, Stamp transaction) {
