@@ -174,7 +174,7 @@ final class Board {
         Claim known = news instanceof Claim claim ? claim(carrier, claim.sender, claim.addressee, claim.number) : null;
         if (known != null) {
             update(known, (Claim) news, from);
-        } else if (!(news instanceof Notice.After after && after.isAmong(of(carrier)))) {
+        } else if (!news.isAmong(of(carrier))) {
             page.notices
                     .computeIfAbsent(carrier.clock(), _ -> new ArrayList<>(1))
                     .add(news);

@@ -17,6 +17,7 @@ import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;
 import org.crosswalk.plan.CellFlows;
 import org.crosswalk.plan.Ids;
@@ -49,11 +50,15 @@ public final class Completion {
     private final Dispatch dispatch;
     private final Intake intake;
     private final Framer framer;
+    private final Authors authors;
+    private final Authorship authorship;
+    private final Bounding bounding;
 
     public Completion(
             String name,
             Exchange.Parts parts,
             Exchange exchange,
+            Log log,
             Holds holds,
             Function<Stamp, List<RowId>> shownRows,
             Supplier<CellFlows> flows,
@@ -81,6 +86,10 @@ public final class Completion {
         dispatch = new Dispatch(parts, exchange, limits, links, board, visibility, finishing, debts, turn);
         intake = new Intake(parts, exchange, customs, board, claims, debts, visibility, dispatch, finishing, turn);
         framer = new Framer(parts, exchange, links, dispatch.launcher, visibility, shownRows, finishing, turn);
+        authors = new Authors(parts.batch(), parts.catalogue().subjects().circleOf(name));
+        authorship = new Authorship(parts, log, authors, exchange.sightings());
+        bounding = new Bounding(parts, board, authors, exchange.sightings(), authorship);
+        board.listen(bounding);
     }
 
     /** To be called once recovery has said how it stands. */
@@ -138,7 +147,9 @@ public final class Completion {
         link(neighbour)
                 .connect(
                         new Link.Connection(
-                                spreading.begin(link(neighbour), wantsAll, visibility::lastAwaited), turn.nowMs),
+                                spreading.begin(link(neighbour), wantsAll, visibility::lastAwaited),
+                                new Feed(authors, self, Ids.of(neighbour)),
+                                turn.nowMs),
                         turn.nowMs);
     }
 
@@ -184,6 +195,7 @@ public final class Completion {
     public void recovered(Stamp sentAgain, Stamp takenBack) {
         if (finishing.recovered(sentAgain, takenBack)) {
             claims.followAll();
+            authorship.startOver();
         }
     }
 
@@ -223,6 +235,7 @@ public final class Completion {
                 turn.changed();
             }
         }
+        bound();
         dispatch.work();
         marking.work(turn.nowMs);
     }
@@ -251,7 +264,7 @@ public final class Completion {
     }
 
     public long wakeAtMs() {
-        long wakeMs = dispatch.hasWork() ? 0 : visibility.wakeAtMs();
+        long wakeMs = dispatch.hasWork() || mustList() ? 0 : visibility.wakeAtMs();
         for (Link link : links.values()) {
             Link.Connection connection = link.connection;
             wakeMs = Math.min(
@@ -279,11 +292,12 @@ public final class Completion {
                     || (connection != null
                             && (link.outbox.hasUnsent()
                                     || !connection.errands.isEmpty()
+                                    || connection.feed.dueAtMs(0) != Long.MAX_VALUE
                                     || link.dueAtMs(connection) == 0))) {
                 return false;
             }
         }
-        return !dispatch.hasWork() && visibility.wakeAtMs() == Long.MAX_VALUE;
+        return !dispatch.hasWork() && !mustList() && visibility.wakeAtMs() == Long.MAX_VALUE;
     }
 
     public List<Status.Link> status() {
@@ -297,6 +311,20 @@ public final class Completion {
                     link.name, connection != null, link.outbox.size() + dispatch.launcher.queued(), incoming));
         }
         return all;
+    }
+
+    private boolean mustList() {
+        return !finishing.isGathering() && authorship.hasWork();
+    }
+
+    /** It comes before the seals, so that a reader mostly has a claim's bounds when it first judges that. */
+    private void bound() {
+        if (mustList() && authorship.work()) {
+            turn.changed();
+        }
+        bounding.work(() -> !finishing.isGathering()
+                && links.values().stream()
+                        .anyMatch(link -> link.connection != null && link.connection.feed.hasHeard()));
     }
 
     private boolean isAhead(Stamp transaction) {

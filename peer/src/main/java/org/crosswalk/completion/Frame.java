@@ -27,6 +27,8 @@ final class Frame {
     /** How far it asks to be told each of some origins' pages. */
     List<Stamp> interests = new ArrayList<>(0);
 
+    List<Authors.Extent> extents = new ArrayList<>(0);
+    List<Authors.Instalment> instalments = new ArrayList<>(0);
     List<Stamp> marks = new ArrayList<>(0);
     List<Notice> notices = new ArrayList<>(0);
     List<Stamp> seals = new ArrayList<>(0);
@@ -41,6 +43,8 @@ final class Frame {
         frame.backlog = in.number();
         frame.hasUnsent = in.flag();
         frame.interests = in.list(() -> Stamp.read(in));
+        frame.extents = in.list(() -> Authors.Extent.read(in));
+        frame.instalments = in.list(() -> Authors.Instalment.read(in));
         frame.marks = in.list(() -> Stamp.read(in));
         frame.notices = in.list(() -> Notice.read(in));
         frame.seals = in.list(() -> Stamp.read(in));
@@ -57,7 +61,8 @@ final class Frame {
         }
         Encoder out =
                 new Encoder(bytes).number(clock).number(taken).number(backlog).flag(hasUnsent);
-        out.list(interests, interest -> interest.write(out)).list(marks, mark -> mark.write(out));
+        out.list(interests, interest -> interest.write(out)).list(extents, each -> each.write(out));
+        out.list(instalments, each -> each.write(out)).list(marks, mark -> mark.write(out));
         out.list(notices, notice -> notice.write(out)).list(seals, seal -> seal.write(out));
         out.list(
                 wills,

@@ -61,6 +61,7 @@ final class Framer {
         if (!link.isLaptop) {
             launcher.bequeath(connection, lastOwn, links, frame);
         }
+        connection.feed.addNews(frame);
         connection.gossip.addInterests(frame);
         if (link.mayHearBoard()) {
             connection.gossip.addNews(frame);

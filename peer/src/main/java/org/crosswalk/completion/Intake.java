@@ -76,6 +76,7 @@ final class Intake {
     private void take(Link link, Frame frame) {
         Link.Connection connection = requireNonNull(link.connection);
         link.hear(frame, connection, turn.nowMs);
+        turn.activity += connection.feed.hear(frame) ? 1 : 0;
         frame.marks.forEach(mark -> board.mark(mark, link));
         frame.notices.forEach(notice -> board.add(notice, link));
         frame.seals.forEach(seal -> board.seal(seal, link));

@@ -29,6 +29,7 @@ public final class Link {
     /** What lasts as long as one connection. */
     static final class Connection {
         final Gossip gossip;
+        final Feed feed;
         final List<Frame.Acknowledgement> acknowledgements = new ArrayList<>();
         final Queue<BooleanSupplier> errands = new ArrayDeque<>();
         int owed;
@@ -41,7 +42,8 @@ public final class Link {
         long backlogThere;
         boolean hasUnsentThere;
 
-        Connection(Gossip gossip, long nowMs) {
+        Connection(Gossip gossip, Feed feed, long nowMs) {
+            this.feed = feed;
             this.gossip = gossip;
             toldAtMs = nowMs;
             heardAtMs = nowMs;
@@ -252,7 +254,9 @@ public final class Link {
                 || (current.untoldBytes > 0 && (current.hasUnsentThere || current.untoldBytes > receiptBytes))) {
             return 0;
         }
-        long dueMs = current.untoldBytes > 0 ? current.untoldSinceMs + GRACE_MS : Long.MAX_VALUE;
+        long dueMs = Math.min(
+                current.feed.dueAtMs(current.toldAtMs),
+                current.untoldBytes > 0 ? current.untoldSinceMs + GRACE_MS : Long.MAX_VALUE);
         return current.owed > 0 || (mayHear && current.gossip.hasNews())
                 ? Math.min(dueMs, current.toldAtMs + LEISURE_MS)
                 : dueMs;

@@ -7,9 +7,10 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 
 /** What the board says about one transaction, its carrier, beside its seal. A notice names tables, tags and tokens, and no data. */
-sealed interface Notice permits Claim, Notice.After {
+sealed interface Notice permits Claim, Bounds, Notice.After {
     int CLAIM = 0;
     int AFTER = 1;
+    int BOUNDS = 2;
 
     Stamp carrier();
 
@@ -18,10 +19,16 @@ sealed interface Notice permits Claim, Notice.After {
 
     Encoder write(Encoder out);
 
+    default boolean isAmong(List<Notice> ofCarrier) {
+        return ofCarrier.contains(this);
+    }
+
     static Notice read(Decoder in) {
-        return in.octet() == CLAIM
-                ? Claim.read(in)
-                : new After(Stamp.read(in), Stamp.read(in), in.fixed32(), Parts.read(in));
+        return switch (in.octet()) {
+            case CLAIM -> Claim.read(in);
+            case BOUNDS -> Bounds.read(in);
+            default -> new After(Stamp.read(in), Stamp.read(in), in.fixed32(), Parts.read(in));
+        };
     }
 
     /**
@@ -35,7 +42,8 @@ sealed interface Notice permits Claim, Notice.After {
         }
 
         /** Few have the same transaction and peer, so the parts are seldom compared. */
-        boolean isAmong(List<Notice> ofCarrier) {
+        @Override
+        public boolean isAmong(List<Notice> ofCarrier) {
             for (int i = 0; i < ofCarrier.size(); i++) {
                 if (ofCarrier.get(i) instanceof After other
                         && peer == other.peer

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which notices matter at this peer. It is the one approximation in the core: whatever a notice leaves unsaid counts against it.
- * It goes by the mappings, and by the subjects that scouts have come for.
+ * It goes by the mappings, by the subjects that scouts have come for, and by the origin's {@link Bounds}.
  */
 final class Relevance {
     /** What a stuck message may still bring to a table here. */
@@ -54,7 +54,7 @@ final class Relevance {
         this.flows = flows;
         self = Ids.of(name);
         ways = Suppliers.memoize(() -> new Ways(catalogue, name));
-        spillage = new Spillage(catalogue, parents, ways);
+        spillage = new Spillage(catalogue, parents, ways, flows);
     }
 
     /** Whether what a peer has left out can come here. */
@@ -65,7 +65,8 @@ final class Relevance {
         for (Part part : after.parts()) {
             if (!catalogue.hasRelation(part.table())
                     ? anyTarget(ITSELF, after.peer()) != null
-                    : !targets(after.carrier(), ITSELF, part, _ -> false).isEmpty()) {
+                    : !targets(after.carrier(), ITSELF, part, Bounds.ALL, _ -> false)
+                            .isEmpty()) {
                 return true;
             }
         }
@@ -79,12 +80,15 @@ final class Relevance {
 
     /** What keeps a claim's transaction from showing; null if nothing of the message may come, or all of that is excused. */
     @Nullable
-    Obstacle obstacle(Claim claim, Predicate<Part> isOutrun, Supplier<Excuses> excuses) {
+    Obstacle obstacle(Claim claim, @Nullable Bounds bounds, Predicate<Part> isOutrun, Supplier<Excuses> excuses) {
         if (claim.parts.isEmpty()) {
             Relation any = anyTarget(claim.carrier().isRepair() ? ITSELF : claim.sender, claim.addressee);
             return any == null ? null : new Obstacle(claim, any);
         }
+        Map<Integer, Integer> bounded = bounds == null ? Map.of() : bounds.at(self);
+        int position = 0;
         for (Part part : claim.parts) {
+            int within = bounded.getOrDefault(position++, Bounds.ALL);
             if (!catalogue.hasRelation(part.table())) {
                 Relation any = part.effects().isEmpty() ? null : anyTarget(ITSELF, claim.addressee);
                 if (any != null
@@ -94,7 +98,7 @@ final class Relevance {
                 }
                 continue;
             }
-            for (Relation target : targets(claim.carrier(), claim.sender, part, isOutrun)) {
+            for (Relation target : targets(claim.carrier(), claim.sender, part, within, isOutrun)) {
                 if (!part.effects().stream().allMatch(effect -> isExcused(part, effect, target, excuses))) {
                     return new Obstacle(claim, target);
                 }
@@ -115,7 +119,7 @@ final class Relevance {
                 if (ways.stream().anyMatch(way -> way.target().equals(loss.table()))
                         && part.effects().stream().anyMatch(effect -> loss.mayBeBy(effect.edit()))
                         && ((!loss.isByDelete() && loss.cameOnlyThrough(catalogue.peer(claim.addressee)))
-                                || !targets(claim.carrier(), claim.sender, part, _ -> false)
+                                || !targets(claim.carrier(), claim.sender, part, Bounds.ALL, _ -> false)
                                         .contains(loss.table()))) {
                     return new Obstacle(claim, loss.table());
                 }
@@ -177,27 +181,31 @@ final class Relevance {
         return table.table().foreignKeys().stream().map(Table.ForeignKey::parent);
     }
 
-    /** The tables here that a change of the row may affect. */
-    private Set<Relation> targets(Stamp carrier, int sender, Part part, Predicate<Part> isOutrun) {
+    /** The tables here that a change of the row may affect. What it does to its own subject is {@code within} these {@link Bounds}. */
+    private Set<Relation> targets(Stamp carrier, int sender, Part part, int within, Predicate<Part> isOutrun) {
         Relation table = catalogue.relation(part.table());
         Supplier<Boolean> spills = Suppliers.memoize(() -> spillage.spills(carrier, table, part));
         Set<Relation> targets = new LinkedHashSet<>();
         for (Way way : waysOf(sender, part.table())) {
-            Subject subject = way.subject();
+            boolean isWithin = (within & Bounds.bitOf(way.target())) != 0;
             if (!targets.contains(way.target())
                     && (way.isIndirect()
                             ? spills.get()
-                                    || (way.manner() == Way.Manner.LETS_THROUGH
+                                    || (isWithin
+                                            && way.manner() == Way.Manner.LETS_THROUGH
                                             && !part.isRestated()
                                             && isOutrun.test(part))
-                            : !namesRow(table, part)
-                                    || (subject == null
-                                            ? mayHave(table, part, way.constants())
-                                            : isScouted(table, part, subject)))) {
+                            : isWithin && isOpen(way, table, part))) {
                 targets.add(way.target());
             }
         }
         return targets;
+    }
+
+    private boolean isOpen(Way direct, Relation table, Part part) {
+        Subject subject = direct.subject();
+        return !namesRow(table, part)
+                || (subject == null ? mayHave(table, part, direct.constants()) : isScouted(table, part, subject));
     }
 
     private @Nullable Relation anyTarget(int sender, int peer) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.crosswalk.exchange.Companions;
@@ -14,6 +15,7 @@ import org.crosswalk.exchange.Parents;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Tokens;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.CellFlows;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Routing;
@@ -26,10 +28,12 @@ final class Spillage {
     private final Catalogue catalogue;
     private final Parents parents;
     private final Supplier<Ways> ways;
+    private final Supplier<CellFlows> flows;
     private final Supplier<Set<Integer>> routing;
     private final Map<Relation, List<Integer>> parentPositions = new HashMap<>();
 
-    Spillage(Catalogue catalogue, Parents parents, Supplier<Ways> ways) {
+    Spillage(Catalogue catalogue, Parents parents, Supplier<Ways> ways, Supplier<CellFlows> flows) {
+        this.flows = flows;
         this.catalogue = catalogue;
         this.parents = parents;
         this.ways = ways;
@@ -40,7 +44,7 @@ final class Spillage {
     boolean spills(Stamp carrier, Relation table, Part part) {
         if (part.isRestated()) {
             return part.effects().stream().anyMatch(Part.Effect::isNew)
-                    && part.key().stream().allMatch(tag -> parents.mayContradict(carrier, tag));
+                    && part.key().stream().allMatch(tag -> mayContradict(carrier, table, part, tag, _ -> true));
         }
         Spill spill = spillOf(table, part);
         if (spill == null) {
@@ -61,7 +65,7 @@ final class Spillage {
         return positions.stream()
                 .map(part.key()::get)
                 .anyMatch(tag -> isNew
-                        ? parents.mayContradict(carrier, tag)
+                        ? mayContradict(carrier, table, part, tag, spill.columns()::contains)
                         : isCorrection ? parents.isMixed(tag) : parents.isForeignTo(carrier.origin(), tag));
     }
 
@@ -78,6 +82,17 @@ final class Spillage {
                             .anyMatch(edit -> named.get().get(subjectOf(part)).size()
                                     < Companions.count(Tokens.hintOf(carrier, edit)));
         };
+    }
+
+    private boolean mayContradict(Stamp carrier, Relation table, Part part, int parent, IntPredicate isOfParent) {
+        return parents.mayContradict(
+                carrier,
+                parent,
+                here -> part.effects().stream()
+                        .filter(effect -> effect.isNew() && isOfParent.test(effect.column()))
+                        .map(effect -> new CellFlows.Cell(table, effect.column()))
+                        .anyMatch(stuck ->
+                                flows.get().carries(stuck, here) || flows.get().decides(stuck, here.table())));
     }
 
     private SetMultimap<Integer, Long> stuckCompanions(Stamp carrier, List<Notice> notices) {

@@ -160,6 +160,7 @@ public final class Visibility implements Opening.Shown {
                                 hasShown(notice.carrier()) || parts.policy().isOwn(notice.carrier()))
                         .noneMatch(notice -> switch (notice) {
                             case Claim claim -> claim.isOpen() && isAwaited(claim);
+                            case Bounds _ -> false;
                             case Notice.After after -> !isComplete(after.on()) && relevance.matters(after);
                         });
     }
@@ -406,6 +407,7 @@ public final class Visibility implements Opening.Shown {
                         }
                     }
                 }
+                case Bounds _ -> {}
                 case Claim claim
                 when next.state == Pending.State.LATE -> {
                     next.isArriving |= claim.isTaken();
@@ -417,6 +419,7 @@ public final class Visibility implements Opening.Shown {
                         // meanwhile.
                         next.obstacle = relevance.obstacle(
                                 claim,
+                                claim.isTaken() ? null : Bounds.of(claim, notices),
                                 isOutrun,
                                 claim.isTaken() ? () -> new Excuses(next.stamp, Stream.of()) : excuses);
                         awaitRestorer(next, claim);
@@ -537,7 +540,7 @@ public final class Visibility implements Opening.Shown {
     }
 
     private boolean isAwaited(Claim claim) {
-        return relevance.obstacle(claim, _ -> true, () -> new Excuses(claim.carrier(), Stream.of())) != null;
+        return relevance.obstacle(claim, null, _ -> true, () -> new Excuses(claim.carrier(), Stream.of())) != null;
     }
 
     private final class Outside implements Decision.Context {
@@ -574,9 +577,11 @@ public final class Visibility implements Opening.Shown {
             } else if (found != null) {
                 found.harmless.remove(notice);
             }
-            // One that is stuck stays so until that claim changes, whatever else is said of it.
+            // One that is stuck stays so until that claim changes or is bounded, whatever else is said of it.
             if (found != null
-                    && (found.obstacle == null || found.obstacle.claim().equals(notice))) {
+                    && (found.obstacle == null
+                            || notice instanceof Bounds
+                            || found.obstacle.claim().equals(notice))) {
                 reopen(found);
             }
             hasNews = true;

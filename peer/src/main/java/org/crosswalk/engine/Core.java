@@ -74,9 +74,9 @@ final class Core {
         holds = workspace.holds;
         tables = workspace.tables;
         admission = workspace.admission;
-        completion = new Completion(self, parts, exchange, holds, admission::rowsOf, flows, limits);
-        visibility = completion.visibility();
         log = new Log(parts, ids, start.nonce());
+        completion = new Completion(self, parts, exchange, log, holds, admission::rowsOf, flows, limits);
+        visibility = completion.visibility();
         steps = new Steps(batch, catalogue, self, start.nonce());
         Recovery.Parts all = new Recovery.Parts(parts, plan, exchange, completion, log, admission);
         recovery = new Recovery(start, all);

@@ -13,7 +13,6 @@ import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
-import org.crosswalk.plan.Spill;
 import org.crosswalk.store.Batch;
 
 /**
@@ -85,7 +84,7 @@ public final class Exchange {
         stops = new Stops(parts.batch());
         doubts = new Doubts(this, parts);
         sightings = new Sightings(parts.batch(), names);
-        parents = new Parents(parts.batch(), names, Spill.parentPositions(parts.catalogue(), name));
+        parents = new Parents(parts.catalogue(), name, parts.batch(), names);
         scouts = new Scouts(name, parts, plan.identifiers(), sightings);
         Conclusions.Context context =
                 new Conclusions.Context(parts.catalogue(), names, parts.policy(), stops, following);

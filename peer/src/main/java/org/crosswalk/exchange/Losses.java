@@ -58,10 +58,11 @@ public final class Losses {
     private List<Loss> among(List<Row> rows) {
         List<Loss> losses = new ArrayList<>();
         Set<Place> living = null;
+        Set<Long> deleted = deleted(rows);
         for (Row row : rows) {
             for (Derivation next : row.ends.isEmpty() ? List.<Derivation>of() : row.derivations) {
                 End killer = killer(row, next);
-                if (killer != null && !isReplaced(row, next, killer)) {
+                if (killer != null && !deleted.contains(next.token) && !isReplaced(row, next, killer)) {
                     living = living == null ? living(rows) : living;
                     if (!living.contains(place(row, next))) {
                         losses.add(loss(row, next, killer));
@@ -70,6 +71,25 @@ public final class Losses {
             }
         }
         return losses;
+    }
+
+    /** The tokens of what goes with the rows whose own entries are deleted: their cells, and the parents that they have brought. */
+    private static Set<Long> deleted(List<Row> rows) {
+        Set<Long> tokens = new HashSet<>();
+        for (Row row : rows) {
+            List<Derivation> existence = row.ends.isEmpty()
+                    ? List.of()
+                    : row.derivations.stream()
+                            .filter(next -> next.parent == null && next.fact.column() == Relation.EXISTS)
+                            .toList();
+            if (!row.isGathered
+                    && !existence.isEmpty()
+                    && existence.stream()
+                            .allMatch(next -> row.endsOf(next).stream().anyMatch(end -> end.token == next.root()))) {
+                row.derivations.forEach(next -> tokens.add(next.token));
+            }
+        }
+        return tokens;
     }
 
     /** The transaction's end that takes a derivation from the reader, unless its entry or this peer's own edit ends it too. */

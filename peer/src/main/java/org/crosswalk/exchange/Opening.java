@@ -1,6 +1,7 @@
 package org.crosswalk.exchange;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ public final class Opening {
         /** Those that its history names now. */
         public final List<Stamp> named = new ArrayList<>(2);
     }
+
+    /** The state of an end that was {@link End#RETURNED}, and now waits only for other origins' transactions. */
+    private static final int HAS_RETURNED = 16;
 
     private final Rows rows;
     private final Policy policy;
@@ -57,13 +61,23 @@ public final class Opening {
                 lastNeeds = next.needs;
                 next.state = (next.state | Derivation.VISIBLE) & ~Derivation.RETURNED;
                 result = name(row, next, result == null ? new Opened() : result);
+            } else if (isReturned && areOwnComplete(next.needs, id) && !awaitsOwnCut(row, next)) {
+                // What it replaces goes now, so it must not wait for the own transaction again, should more of that
+                // come.
+                next.state &= ~Derivation.RETURNED;
+                rows.touch(row);
             }
         }
         for (int i = 0; i < row.ends.size(); i++) {
             End end = row.ends.get(i);
             int before = end.state;
             if (before != End.VISIBLE && mayShow(end.needs, before == End.RETURNED, id)) {
-                end.state = awaitsReturn(row, end) && !mayShow(end.needs, true, id) ? End.EARLY : End.VISIBLE;
+                boolean isEarly = before != HAS_RETURNED && awaitsReturn(row, end) && !mayShow(end.needs, true, id);
+                end.state = isEarly ? End.EARLY : End.VISIBLE;
+            } else if (before == End.RETURNED && areOwnComplete(end.needs, id)) {
+                end.state = HAS_RETURNED;
+                rows.touch(row);
+                continue;
             }
             if (end.state != before) {
                 result = result == null ? new Opened() : result;
@@ -112,6 +126,10 @@ public final class Opening {
             }
         }
         return false;
+    }
+
+    private boolean areOwnComplete(Stamp[] needs, RowId row) {
+        return mayShow(Arrays.stream(needs).filter(policy::isOwn).toArray(Stamp[]::new), true, row);
     }
 
     private boolean mayShow(Stamp[] needs, boolean awaitsOwn, RowId row) {

@@ -44,9 +44,14 @@ public final class Sightings {
         }
     }
 
+    /** Whether rows that come to some peer for this subject may leave it for another. */
+    public boolean isRenamed(int tag) {
+        return batch.get(key(RENAMED, tag)) != null;
+    }
+
     /** Returns whether that was not known. */
     boolean noteRenamed(int tag) {
-        boolean isNew = batch.get(key(RENAMED, tag)) == null;
+        boolean isNew = !isRenamed(tag);
         batch.put(key(RENAMED, tag), Batch.NOTHING);
         return isNew;
     }

@@ -33,6 +33,7 @@ public final class Catalogue {
     private final Map<Integer, Mapping> formerMappings = new HashMap<>();
 
     private final Supplier<Map<Relation, Spill>> spills = Suppliers.memoize(() -> Spill.of(this));
+    private final Supplier<Subjects> subjects = Suppliers.memoize(() -> new Subjects(this));
 
     public Catalogue(Network network) {
         this.network = network;
@@ -48,6 +49,10 @@ public final class Catalogue {
 
     public Network network() {
         return network;
+    }
+
+    public Subjects subjects() {
+        return subjects.get();
     }
 
     /** Null for a table that is not routed by subject. */

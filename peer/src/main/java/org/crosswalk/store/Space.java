@@ -18,6 +18,8 @@ public enum Space {
     STOPPED('x'),
     /** kind, tag: a subject that a scout has come for. */
     SIGHTING('G'),
+    /** kind, then a tag, or an origin and a number: which origins have made entries about which subjects. */
+    AUTHOR('A'),
     /** clock: the messages of an own transaction that has not been launched. */
     LAUNCH('a'),
     /** transaction, their hash: rows whose history names it. */
