@@ -65,8 +65,7 @@ final class Archive {
         if (row.endsOf(pass.token).isEmpty() && hasDerivation(row, pass.fact)) {
             Stamp horizon = row.archived.horizon();
             Time time = new Time(horizon, 2 * Verdicts.MAX_PHASE);
-            End end = new End(
-                    pass.token, time, batch.count(Verdicts.VERSION, 1), horizon, pass.token, row.archived.needs());
+            End end = End.issue(pass.token, time, horizon, row.archived.needs(), batch);
             end.state = End.VISIBLE;
             row.ends = Row.plus(row.ends, end);
         }

@@ -101,6 +101,14 @@ final class Combination {
         return needs;
     }
 
+    List<Stamp> lives() {
+        List<Stamp> lives = List.of();
+        for (int i = 0; i < count; i++) {
+            lives = Lives.latest(lives, premises[i].derivation.lives);
+        }
+        return lives;
+    }
+
     /** The conclusion of a step that has no rule, whose first premise gives the route. */
     Derivation conclude(Fact fact, long step) {
         long hash = step;
@@ -113,6 +121,7 @@ final class Combination {
         }
         Derivation next = new Derivation(fact, Tokens.of(hash, fact.column()), born, Tokens.NONE, take(), needs());
         next.route = premises[0].derivation.route;
+        next.lives = lives();
         return next;
     }
 

@@ -405,6 +405,7 @@ final class Conclusions {
                 combination.take(),
                 combination.needs());
         next.route = route(carrier.derivation.route);
+        next.lives = combination.lives();
         Program.Read read = cell.reads[cell.carrier];
         if (program.mayEcho[read.atom()]
                 && carrier.derivation.spelt == null

@@ -56,6 +56,9 @@ public final class Derivation {
     /** The ids of the mappings that it came through. */
     int[] route = NO_ROUTE;
 
+    /** The {@link Lives} in which it has passed peers that have lost a disk. */
+    List<Stamp> lives = List.of();
+
     /** If it is kept in a holder, the gathered row that it is for. */
     @Nullable
     RowId parent;
@@ -107,6 +110,7 @@ public final class Derivation {
     Derivation copy(long otherToken, Time otherBirth, Stamp[] otherNeeds) {
         Derivation copy = new Derivation(fact, otherToken, otherBirth, shared, own, otherNeeds);
         copy.route = route;
+        copy.lives = lives;
         copy.echo = echo;
         copy.sender = sender;
         copy.inventory = inventory;

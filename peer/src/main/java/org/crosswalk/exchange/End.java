@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import java.util.Arrays;
 import java.util.List;
+import org.crosswalk.store.Batch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,12 @@ public final class End {
     /** The token of the edit that made a cut; else that of the end itself. */
     final long edit;
 
+    /** The peer that has given this version; 0 for a cut, and until it has left that peer. */
+    int issuer;
+
+    /** Whether it takes back a derivation that the rules no longer give. */
+    boolean isWithdrawal;
+
     Stamp[] needs;
     int state;
 
@@ -47,8 +54,16 @@ public final class End {
         this.needs = needs;
     }
 
+    /** Says anew when a token of this peer's stops. */
+    static End issue(long token, Time time, Stamp from, Stamp[] needs, Batch batch) {
+        return new End(token, time, batch.count(Verdicts.VERSION, 1), from, token, needs);
+    }
+
     End needing(Stamp[] otherNeeds) {
-        return new End(token, time, version, from, edit, otherNeeds);
+        End copy = new End(token, time, version, from, edit, otherNeeds);
+        copy.issuer = issuer;
+        copy.isWithdrawal = isWithdrawal;
+        return copy;
     }
 
     public long token() {
@@ -106,17 +121,33 @@ public final class End {
                         && !end.isRevisedAmong(ends, Long.MAX_VALUE));
     }
 
-    /** Those that have come since then and put another off. Only what is born before one of them can come back to life. */
+    /**
+     * Those that have come since then and must follow even what is dead at birth. One that puts another off may bring that back to
+     * life. A withdrawal closes the route by which its receivers would hear of it, should that happen by another.
+     */
     static List<End> reprieves(List<End> ends, long since) {
         List<End> found = List.of();
         for (End end : ends) {
             boolean putsOff = false;
             for (int i = 0; end.addedAt > since && end.version != 0 && !putsOff && i < ends.size(); i++) {
-                putsOff = end.revises(ends.get(i)) && ends.get(i).time.isBefore(end.time);
+                End other = ends.get(i);
+                putsOff = end.revises(other)
+                        ? other.time.isBefore(end.time)
+                        : end.isWithdrawal && other.addedAt <= since && other.mayBeLiftedAmong(ends);
             }
             found = putsOff ? Row.plus(found, end) : found;
         }
         return found;
+    }
+
+    /** Only what is born before this is concerned by it as one of the {@link #reprieves}. */
+    Time reach() {
+        return isWithdrawal ? Time.NEVER : time;
+    }
+
+    /** Whether it is in force, and its issuer could take it back. */
+    boolean mayBeLiftedAmong(List<End> ends) {
+        return version != 0 && !time.equals(Time.NEVER) && !isRevisedAmong(ends, Long.MAX_VALUE);
     }
 
     static Time death(List<End> ends) {

@@ -57,7 +57,7 @@ public final class Exchange {
     private final Bindings bindings;
     private final Following following;
     private final Stops stops;
-    private final Doubts doubts;
+    private final Lives lives;
     private final Sightings sightings;
     private final Parents parents;
     private final Scouts scouts;
@@ -82,7 +82,7 @@ public final class Exchange {
         bindings = new Bindings(parts, plan, cuts);
         following = new Following(parts, picker, bindings);
         stops = new Stops(parts.batch());
-        doubts = new Doubts(this, parts);
+        lives = new Lives(parts);
         sightings = new Sightings(parts.batch(), names);
         parents = new Parents(parts.catalogue(), name, parts.batch(), names);
         scouts = new Scouts(name, parts, plan.identifiers(), sightings);
@@ -93,10 +93,6 @@ public final class Exchange {
                 .toList();
         local = triggers(target -> target == self);
         remote = triggers(target -> target != self);
-    }
-
-    public Doubts doubts() {
-        return doubts;
     }
 
     public Sightings sightings() {
@@ -175,9 +171,6 @@ public final class Exchange {
             delivery.ends.forEach(end -> end.needs = supplied(work.with(end.needs)));
             parents.note(delivery);
             deliver(delivery, work);
-            if (!delivery.derivations.isEmpty()) {
-                doubts.check(rows.get(delivery.row), delivery, sender);
-            }
         }
         return finish(work);
     }
@@ -230,7 +223,7 @@ public final class Exchange {
     Map<Integer, List<Delivery>> abandon(Work work) {
         following.forget();
         work.close();
-        return work.mail.takeAll();
+        return lives.sign(work.mail.takeAll());
     }
 
     /** Takes all steps at this peer until nothing changes, and only then makes what goes to the neighbours. */
@@ -258,6 +251,9 @@ public final class Exchange {
             }
             if (change.hasArrivals) {
                 Inherited.supersede(row, parts.batch(), work);
+                if (work.carrier.isRepair() && !isMuted) {
+                    Inventory.relyOnOtherRepairs(row, work);
+                }
                 arrivals.add(row.id);
             }
         }
@@ -267,7 +263,7 @@ public final class Exchange {
         if (isMuted && work.needs.length == 0) {
             new Arrears(parts.batch()).keep(work.reliances);
         }
-        Map<Integer, List<Delivery>> outgoing = work.mail.takeAll();
+        Map<Integer, List<Delivery>> outgoing = lives.sign(work.mail.takeAll());
         return new Result(isMuted ? Map.of() : outgoing, work.reliances, arrivals, work.earlier, unfinished);
     }
 
@@ -404,6 +400,7 @@ public final class Exchange {
                 }
             }
         }
+        lives.liftForgotten(row, delivery, work);
         for (int i = 0; i < delivery.derivations.size(); i++) {
             accept(row, delivery.derivations.get(i), work);
         }
@@ -418,9 +415,6 @@ public final class Exchange {
         } else {
             if (!work.carrier.isRepair()) {
                 work.rely(work.marks.without(known.needs, next.needs), row.id);
-            } else if (!isMuted && row.ends.stream().anyMatch(end -> end.addedAt > work.startedAt)) {
-                // It takes the place of what this repair ends, and another has brought it first.
-                work.rely(Arrays.stream(known.needs).filter(Stamp::isRepair).toArray(Stamp[]::new), row.id);
             }
             Inventory.tick(row, known, next.inventory, parts, work);
         }

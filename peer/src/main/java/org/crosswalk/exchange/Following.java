@@ -204,10 +204,9 @@ final class Following {
         if (known != null && alias.isLiving(known) == isVoid) {
             alias.endsOf(token).forEach(end -> work.rely(end.needs, alias.id));
             ends.forEach(end -> work.rely(end.needs, alias.id));
-            long version = parts.batch().count(Verdicts.VERSION, 1);
             work.add(
                     alias,
-                    new End(token, isVoid ? naming.born : Time.NEVER, version, naming.born.stamp(), token, work.needs));
+                    End.issue(token, isVoid ? naming.born : Time.NEVER, naming.bornIn(), work.needs, parts.batch()));
             return !isVoid;
         }
         if (killer != null && isVoid) {

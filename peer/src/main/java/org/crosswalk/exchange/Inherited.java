@@ -53,14 +53,7 @@ public record Inherited(Fact fact, Stamp born, Stamp end, List<Integer> route) {
                         .filter(next -> next.parent == null && takesThePlaceOf(next.fact, old.fact))
                         .findFirst()
                         .ifPresent(next -> work.add(
-                                row,
-                                new End(
-                                        old.token,
-                                        old.born,
-                                        batch.count(Verdicts.VERSION, 1),
-                                        old.born.stamp(),
-                                        old.token,
-                                        work.with(next.needs))));
+                                row, End.issue(old.token, old.born, old.bornIn(), work.with(next.needs), batch)));
             }
         }
     }

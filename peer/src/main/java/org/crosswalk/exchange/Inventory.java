@@ -130,16 +130,12 @@ public final class Inventory {
     public Exchange.Result withdraw(List<Row> rows, BiPredicate<RowId, Derivation> isChosen, Stamp carrier) {
         Work work = exchange.begin(carrier, true);
         for (Row row : rows) {
-            List<Derivation> chosen = toWithdraw(row, isChosen);
-            if (!chosen.isEmpty()) {
-                // What takes their place may have come, or come back, with a repair that does not show yet.
-                Stream<Stamp> needs = Stream.concat(
-                        row.derivations.stream().flatMap(other -> other.needs().stream()),
-                        row.ends.stream().flatMap(end -> end.needs().stream()));
-                work.rely(needs.filter(Stamp::isRepair).toArray(Stamp[]::new), row.id);
+            for (Derivation next : toWithdraw(row, isChosen)) {
+                // While late parts of its transactions come in, the replacements are hidden, and so must this end be.
+                End end = End.issue(next.token, next.born, next.bornIn(), work.with(next.needs), parts.batch());
+                end.isWithdrawal = true;
+                work.add(row, end);
             }
-            // While late parts of their transactions come in, the replacements are hidden, and so must these ends be.
-            chosen.forEach(next -> revise(row, next.token, next.bornIn(), next.born, next.needs, parts, work));
         }
         return exchange.finish(work);
     }
@@ -172,7 +168,7 @@ public final class Inventory {
         }
         if (!known.isLogged() && !row.ends.isEmpty() && isWithdrawn(row, known)) {
             row.endsOf(known.token).forEach(end -> work.rely(end.needs, row.id));
-            revise(row, known.token, known.bornIn(), Time.NEVER, parts, work);
+            work.add(row, End.issue(known.token, Time.NEVER, known.bornIn(), work.needs, parts.batch()));
         }
     }
 
@@ -192,14 +188,13 @@ public final class Inventory {
         return !End.death(ends).equals(Time.NEVER);
     }
 
-    /** Says anew when a token of this peer's stops, which may change the outcome of a transaction and all later ones. */
-    static void revise(Row row, long token, Stamp from, Time time, Exchange.Parts parts, Work work) {
-        revise(row, token, from, time, Marks.NO_NEEDS, parts, work);
-    }
-
-    private static void revise(
-            Row row, long token, Stamp from, Time time, Stamp[] needs, Exchange.Parts parts, Work work) {
-        long version = parts.batch().count(Verdicts.VERSION, 1);
-        work.add(row, new End(token, time, version, from, token, work.with(needs)));
+    /** What takes the place of all that a repair has ended in a row may have come, or come back, with another that does not show yet. */
+    static void relyOnOtherRepairs(Row row, Work work) {
+        if (!row.endsSince(work.startedAt).isEmpty()) {
+            Stream<Stamp> needs = Stream.concat(
+                    row.derivations.stream().flatMap(other -> other.needs().stream()),
+                    row.ends.stream().flatMap(end -> end.needs().stream()));
+            work.rely(needs.filter(Stamp::isRepair).toArray(Stamp[]::new), row.id);
+        }
     }
 }

@@ -89,7 +89,7 @@ final class Premise {
     }
 
     private static Time latest(List<End> ends) {
-        return ends.isEmpty() ? Time.ALWAYS : ends.stream().map(end -> end.time).reduce(Time.ALWAYS, Time::max);
+        return ends.isEmpty() ? Time.ALWAYS : ends.stream().map(End::reach).reduce(Time.ALWAYS, Time::max);
     }
 
     static Premise carrying(Row row, Derivation derivation, long since) {

@@ -60,15 +60,23 @@ public final class Reader {
         }
         List<End> ends = List.of();
         for (int left = in.count(); left > 0; left--) {
-            long token = in.fixed64();
-            long edit = in.fixed64();
-            long version = in.number();
-            int state = in.octet();
-            End end = new End(token, time(), version, stamp(), edit, needs());
-            end.state = state;
-            ends = Row.plus(ends, end);
+            ends = Row.plus(ends, end());
         }
         return ends;
+    }
+
+    private End end() {
+        long token = in.fixed64();
+        long version = in.number();
+        int state = in.octet();
+        long edit = version == 0 ? in.fixed64() : token;
+        int issuer = version == 0 ? 0 : in.fixed32();
+        boolean isWithdrawal = version != 0 && in.flag();
+        End end = new End(token, time(), version, stamp(), edit, needs());
+        end.issuer = issuer;
+        end.isWithdrawal = isWithdrawal;
+        end.state = state;
+        return end;
     }
 
     private Derivation derivation() {
@@ -101,6 +109,7 @@ public final class Reader {
             next.value = in.value();
         }
         next.introduces = (differs & Writer.INTRODUCES) != 0 ? in.integer() : 0;
+        next.lives = (differs & Writer.LIVES) != 0 ? in.list(this::stamp) : last.lives;
         last = next;
         return next;
     }

@@ -216,16 +216,9 @@ public final class Verdicts {
         }
         if (!revision.stop().equals(revision.stated())) {
             Stamp from = revision.stop().min(revision.stated()).stamp();
-            long version = parts.batch().count(VERSION, 1);
             work.add(
                     row,
-                    new End(
-                            revision.token(),
-                            revision.stop(),
-                            version,
-                            from,
-                            revision.token(),
-                            work.needsOfDecision(row.id)));
+                    End.issue(revision.token(), revision.stop(), from, work.needsOfDecision(row.id), parts.batch()));
         }
         if (cell.column() != ERASURES) {
             stir(row, cell.column(), revision.time().stamp(), rows, work);

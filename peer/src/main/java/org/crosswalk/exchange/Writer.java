@@ -21,6 +21,7 @@ public final class Writer {
     static final int PLACED = 256;
     static final int INTRODUCES = 512;
     static final int ORIGIN_ROW = 1024;
+    static final int LIVES = 2048;
 
     /** How many of the latest stamps can be named by their place. */
     static final int RECENT_STAMPS = 16;
@@ -81,7 +82,12 @@ public final class Writer {
         out.number(ends.size());
         for (int i = 0; i < ends.size(); i++) {
             End end = ends.get(i);
-            out.fixed64(end.token).fixed64(end.edit).number(end.version).octet(end.state);
+            out.fixed64(end.token).number(end.version).octet(end.state);
+            if (end.version == 0) {
+                out.fixed64(end.edit);
+            } else {
+                out.fixed32(end.issuer).flag(end.isWithdrawal);
+            }
             time(end.time);
             stamp(end.from);
             needs(end.needs);
@@ -133,6 +139,9 @@ public final class Writer {
         if ((differs & INTRODUCES) != 0) {
             out.number(next.introduces);
         }
+        if ((differs & LIVES) != 0) {
+            out.list(next.lives, this::stamp);
+        }
         last = next;
     }
 
@@ -154,6 +163,7 @@ public final class Writer {
                 | (Arrays.equals(a.route, b.route) ? 0 : ROUTE)
                 | (Objects.equals(a.parent, b.parent) ? 0 : PARENT)
                 | (a.state == b.state && a.sender == b.sender && a.inventory == b.inventory ? 0 : STATE)
+                | (a.lives.equals(b.lives) ? 0 : LIVES)
                 | (b.spelt == null ? 0 : PLACED)
                 | (b.introduces == 0 ? 0 : INTRODUCES);
     }

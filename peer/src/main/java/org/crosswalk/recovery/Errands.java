@@ -23,7 +23,6 @@ final class Errands {
     private static final int GIVEN = 3;
     private static final int SWEEP = 4;
     private static final int REVISED = 5;
-    private static final int DOUBT = 6;
 
     private final Recovery.Parts parts;
     private final Vault vault;
@@ -75,12 +74,6 @@ final class Errands {
                 .number(wish);
     }
 
-    /** Asks whether these tokens have an end. */
-    static Encoder doubt(List<Long> tokens) {
-        Encoder out = new Encoder().octet(DOUBT);
-        return out.list(tokens, out::fixed64);
-    }
-
     BooleanSupplier read(Neighbour sender, Stamp carrier, int depth, Decoder in) {
         int kind = in.octet();
         checkArgument(carrier.isRepair() && carrier.origin() == sender.id);
@@ -105,10 +98,6 @@ final class Errands {
                 int inventory = in.integer();
                 long wish = in.number();
                 yield atOnce(() -> revision.given(sender, definition, inventory, wish));
-            }
-            case DOUBT -> {
-                List<Long> tokens = in.list(in::fixed64);
-                yield atOnce(() -> revision.doubt(tokens));
             }
             default -> throw new IllegalArgumentException("there is no errand of kind " + kind);
         };

@@ -42,7 +42,12 @@ final class LinkRevision {
     }
 
     /** Takes note of what the neighbour's hello wishes for, and returns whether that is news. */
-    boolean hear(long wish) {
+    boolean hear(Hello hello) {
+        if (hello.inventorySeen() > link.inventory()) {
+            // This peer has lost its disk while they were no neighbours.
+            link.setInventory(hello.inventorySeen());
+        }
+        long wish = hello.wish();
         boolean isNew = wish != 0 && wish != neighbour.get(Fact.WISH_HEARD);
         if (isNew) {
             neighbour.set(Fact.WISH_HEARD, wish);

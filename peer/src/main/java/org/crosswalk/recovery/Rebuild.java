@@ -8,11 +8,11 @@ import java.util.stream.Stream;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.FirstRead;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Lives;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowWalk;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
-import org.crosswalk.exchange.Verdicts;
 import org.crosswalk.log.Log;
 import org.crosswalk.store.Batch;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +84,7 @@ final class Rebuild {
         if (batch.counter(FIRST_NUMBER) == 0) {
             batch.setCounter(FIRST_NUMBER, beyond + 1);
             batch.setCounter(Completion.LAST_NUMBER, beyond + 1);
-            batch.setCounter(Verdicts.VERSION, beyond);
+            Lives.begin(batch, beyond);
         }
     }
 

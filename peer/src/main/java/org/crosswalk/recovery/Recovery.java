@@ -280,7 +280,7 @@ public final class Recovery {
             neighbour.set(Fact.IS_BEHIND, 0);
             completion.connected(neighbour.name, isRecovering());
         }
-        if (revision.hear(neighbour, hello.wish())) {
+        if (revision.hear(neighbour, hello)) {
             changed();
         }
         Hello.Progress progress = hello.progress();

@@ -25,7 +25,6 @@ final class Revision {
     private final Batch batch;
     private final NewColumns newColumns;
     private final OwnRevision own;
-    private final DoubtedTokens doubted;
     private final Map<Neighbour, LinkRevision> links = new LinkedHashMap<>();
 
     /** The jobs take turns. */
@@ -39,7 +38,6 @@ final class Revision {
         batch = parts.shared().batch();
         newColumns = new NewColumns(parts.shared());
         own = new OwnRevision(parts);
-        doubted = new DoubtedTokens(parts, neighbours);
         neighbours.forEach(neighbour -> links.put(neighbour, new LinkRevision(parts, neighbour, definition)));
         Rulebook old = Rulebook.stored(batch);
         Rulebook now = Rulebook.of(parts.shared(), parts.plan(), self);
@@ -57,18 +55,14 @@ final class Revision {
     }
 
     /** Takes note of what a neighbour's hello wishes for, and returns whether that is news. */
-    boolean hear(Neighbour neighbour, long wish) {
+    boolean hear(Neighbour neighbour, Hello hello) {
         isOver = false;
-        return requireNonNull(links.get(neighbour)).hear(wish);
+        return requireNonNull(links.get(neighbour)).hear(hello);
     }
 
     void given(Neighbour neighbour, long definition, int inventory, long wish) {
         isOver = false;
         requireNonNull(links.get(neighbour)).given(definition, inventory, wish);
-    }
-
-    void doubt(List<Long> tokens) {
-        doubted.add(tokens);
     }
 
     boolean isUnderWay() {
@@ -80,11 +74,10 @@ final class Revision {
                 || (own.isDone()
                         && newColumns.isEmpty()
                         && links.values().stream().allMatch(LinkRevision::isDone));
-        return doubted.isDue()
-                || (!isOver
-                        && (own.isDue()
-                                || links.values().stream().anyMatch(link -> link.isDue(own.mayGive()))
-                                || hasAllDefaults()));
+        return !isOver
+                && (own.isDue()
+                        || links.values().stream().anyMatch(link -> link.isDue(own.mayGive()))
+                        || hasAllDefaults());
     }
 
     /** Does a bounded part of one job. */
@@ -96,9 +89,6 @@ final class Revision {
         links.values().stream()
                 .filter(link -> link.isDue(own.mayGive()))
                 .forEach(link -> due.add(() -> link.work(wallMs)));
-        if (doubted.isDue()) {
-            due.add(() -> doubted.work(wallMs));
-        }
         if (hasAllDefaults()) {
             due.add(newColumns::clear);
         }
@@ -165,7 +155,10 @@ final class Revision {
             if (lost.contains(neighbour.id) || gained.contains(neighbour.id)) {
                 neighbour.set(Fact.IS_OWED_INVENTORY, 1);
             }
-            if (neighbour.link.hasDeclined() && (welcome.contains(neighbour.id) || now.differs(old, Kind.TRUST))) {
+            boolean isWelcome = welcome.contains(neighbour.id);
+            // One that was away may have seen no change, while this peer has recovered a lost disk without its rows.
+            if ((isWelcome && !old.has(Kind.TAKES, neighbour.id))
+                    || (neighbour.link.hasDeclined() && (isWelcome || now.differs(old, Kind.TRUST)))) {
                 neighbour.link.forgetDeclined();
                 neighbour.set(Fact.WISH, wish);
             }

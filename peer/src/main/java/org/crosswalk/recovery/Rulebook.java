@@ -130,6 +130,10 @@ record Rulebook(SortedMap<Topic, SortedSet<Long>> hashes) {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    boolean has(Kind kind, int id) {
+        return hashes.containsKey(new Topic(kind, id));
+    }
+
     boolean differs(Rulebook other, Kind kind) {
         return !beyond(other, kind).isEmpty() || !other.beyond(this, kind).isEmpty();
     }

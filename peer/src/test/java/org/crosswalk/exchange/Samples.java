@@ -91,6 +91,7 @@ public final class Samples {
                 either(last.needs, needs()));
         next.echo = either(last.echo, either(0L, token()));
         next.route = either(last.route, random.ints(random.nextInt(4)).toArray());
+        next.lives = either(last.lives, List.of(needs()));
         next.parent = either(last.parent, either(null, rowId()));
         next.state = either(last.state, random.nextInt(2 * Derivation.RETURNED));
         next.sender = either(last.sender, random.nextInt());
@@ -105,7 +106,11 @@ public final class Samples {
     }
 
     private End end() {
-        End end = new End(token(), either(Time.NEVER, time()), random.nextLong(1L << 60), stamp(), token(), needs());
+        long token = token();
+        long version = either(0L, 1 + random.nextLong(1L << 60));
+        End end = new End(token, either(Time.NEVER, time()), version, stamp(), version == 0 ? token() : token, needs());
+        end.issuer = version == 0 ? 0 : random.nextInt();
+        end.isWithdrawal = version != 0 && random.nextBoolean();
         end.state = random.nextInt(2 * End.RETURNED);
         return end;
     }

@@ -328,6 +328,7 @@ class ChangeOfDefinitionTest {
         long series = south.stepSeries();
         long step = south.lastStep();
         List<Explanation.Source> before = why("south", 1).existence();
+        Explanation ofOtherMapping = why("south", 2);
 
         redefine(
                 network(
@@ -342,6 +343,12 @@ class ChangeOfDefinitionTest {
         assertThat(why("south", 1).existence())
                 .usingRecursiveFieldByFieldElementComparatorIgnoringFields("witness")
                 .isEqualTo(before);
+        // The cells of a firing share one hash, so the two hops have new tokens. All else in the witness is as it was.
+        List<Long> old = before.getFirst().witness();
+        List<Long> witness = why("south", 1).existence().getFirst().witness();
+        assertThat(witness).hasSameSizeAs(old).startsWith(old.getFirst());
+        assertThat(witness).filteredOn(token -> !old.contains(token)).hasSize(2);
+        assertThat(why("south", 2)).isEqualTo(ofOtherMapping);
         assertThat(south.stepSeries()).isEqualTo(series);
         assertThat(south.steps(step, 10).orElseThrow()).flatMap(Step::changes).hasSize(1);
     }

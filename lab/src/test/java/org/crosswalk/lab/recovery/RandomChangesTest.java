@@ -84,6 +84,11 @@ class RandomChangesTest {
     }
 
     @Test
+    void aDiskIsLostBetweenAChangeAndItsUndoingWhileAPeerIsAway() {
+        plays().forEach(Play::changeBackInAnOutage);
+    }
+
+    @Test
     void manyPeersAreOldCopiesAtOnce() {
         plays().forEach(Play::restoreMany);
     }
@@ -148,16 +153,45 @@ class RandomChangesTest {
             settle(whole);
             for (Network next : List.of(variant(), variant(), whole)) {
                 hosts.forEach(host -> redefine(host, next));
-                Host struck = hosts.get(random.nextInt(hosts.size()));
-                // Deposits that a former neighbour keeps are out of reach.
-                cluster.runUntil(
-                        () -> !struck.isUp() || struck.engine().status().onOneDisk() == 0, Cluster.QUIET_MS);
-                if (struck.isUp() && struck.engine().status().onOneDisk() == 0) {
-                    struck.wipe();
-                    struck.start();
-                }
+                wipeOne();
                 edit(6);
                 settle(next);
+            }
+        }
+
+        /** The one that is away either misses both changes, or gets each while it is offline. */
+        void changeBackInAnOutage() {
+            cluster.startAll();
+            edit(8);
+            settle(whole);
+            for (int round = 0; round < 2; round++) {
+                Host away = hosts.get(random.nextInt(hosts.size()));
+                boolean missesThem = random.nextBoolean();
+                away.setOffline(true);
+                cluster.runFor(1_000);
+                for (Network next : List.of(variant(), whole)) {
+                    hosts.stream()
+                            .filter(host -> !missesThem || !host.equals(away))
+                            .forEach(host -> redefine(host, next));
+                    cluster.runFor(1L << random.nextInt(15));
+                    if (!next.equals(whole)) {
+                        wipeOne();
+                        cluster.runFor(1L << random.nextInt(15));
+                    }
+                }
+                edit(4);
+                away.setOffline(false);
+                settle(whole);
+            }
+        }
+
+        private void wipeOne() {
+            Host struck = hosts.get(random.nextInt(hosts.size()));
+            // Deposits that a former neighbour keeps are out of reach.
+            cluster.runUntil(() -> !struck.isUp() || struck.engine().status().onOneDisk() == 0, Cluster.QUIET_MS);
+            if (struck.isUp() && struck.engine().status().onOneDisk() == 0) {
+                struck.wipe();
+                struck.start();
             }
         }
 
