@@ -123,10 +123,18 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
 
     /** Whether a value of this slot has the same hash in all of its columns. */
     public boolean isSpeltAlike(int slot) {
-        List<Type> types = Flows.sources(this, slot).stream()
-                .map(source -> source.relation().type(source.column()))
-                .toList();
-        return types.stream().allMatch(type -> Subject.areSpeltAlike(type, types.getFirst()));
+        Type first = null;
+        for (Atom atom : atoms) {
+            int column = atom.columnOf(slot);
+            if (column >= 0) {
+                Type type = atom.relation().type(column);
+                first = first == null ? type : first;
+                if (!Subject.areSpeltAlike(type, first)) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     boolean mayBeNull(int slot) {

@@ -32,6 +32,7 @@ public final class Catalogue {
     private final Map<Integer, String> formerPeers = new HashMap<>();
     private final Map<Integer, Mapping> formerMappings = new HashMap<>();
 
+    private final Supplier<Drafts> drafts = Suppliers.memoize(() -> new Drafts(this));
     private final Supplier<Map<Relation, Spill>> spills = Suppliers.memoize(() -> Spill.of(this));
     private final Supplier<Subjects> subjects = Suppliers.memoize(() -> new Subjects(this));
 
@@ -58,6 +59,10 @@ public final class Catalogue {
     /** Null for a table that is not routed by subject. */
     public @Nullable Spill spillOf(Relation table) {
         return spills.get().get(table);
+    }
+
+    Drafts drafts() {
+        return drafts.get();
     }
 
     /** Notes the names of a mapping that an earlier definition had. */

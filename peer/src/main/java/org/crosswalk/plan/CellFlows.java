@@ -2,8 +2,6 @@ package org.crosswalk.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
-import com.google.common.graph.Traverser;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,11 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosswalk.network.Mapping;
 import org.jspecify.annotations.Nullable;
 
 /** How the rules of the whole network make each cell from others. */
@@ -35,28 +31,30 @@ public final class CellFlows {
     private final Catalogue catalogue;
     private final Flows flows;
     private final Map<Cell, List<Making>> makings = new LinkedHashMap<>();
-    private final Map<Cell, Set<Cell>> carried = new HashMap<>();
-    private final Map<Relation, Set<Cell>> deciding = new HashMap<>();
-    private final Map<Relation, Set<Cell>> reaching = new HashMap<>();
+    private final Ancestry byCarriers = new Ancestry(this::carriers);
+    private final Ancestry byPremises = new Ancestry(this::premises);
+    private final Ancestry byTests = new Ancestry(this::tests);
+    private final Ancestry byUngathered = new Ancestry(this::ungatheredPremises);
+    private final Map<Cell, Ancestry.Found> carried = new HashMap<>();
+    private final Map<Relation, Ancestry.Found> deciding = new HashMap<>();
+    private final Map<Relation, Ancestry.Found> reaching = new HashMap<>();
 
     public CellFlows(Catalogue catalogue) {
         this.catalogue = catalogue;
-        Map<Body, List<Head>> drafts = new LinkedHashMap<>();
-        for (Mapping mapping : catalogue.network().mappings()) {
-            Body body = Body.of(mapping, catalogue);
-            drafts.computeIfAbsent(body, _ -> new ArrayList<>())
-                    .addAll(Heads.of(mapping, body, catalogue, Inventor.Key::term));
-        }
-        flows = new Flows(drafts);
-        drafts.forEach((body, heads) -> heads.stream()
-                .filter(head -> flows.fires(body, head))
-                .forEach(head -> {
-                    Rule rule = Rules.compile(0, 0, body, head, Toll.NONE, Set.of());
-                    for (Rule.Cell cell : rule.cells()) {
-                        makings.computeIfAbsent(new Cell(head.relation(), cell.column()), _ -> new ArrayList<>())
-                                .add(new Making(rule, cell, head));
-                    }
-                }));
+        flows = catalogue.drafts().flows;
+        catalogue
+                .drafts()
+                .byBody
+                .forEach((body, heads) -> heads.stream()
+                        .filter(head -> flows.fires(body, head))
+                        .forEach(head -> {
+                            Rule rule = Rules.compile(0, 0, body, head, Toll.NONE, Set.of());
+                            for (Rule.Cell cell : rule.cells()) {
+                                makings.computeIfAbsent(
+                                                new Cell(head.relation(), cell.column()), _ -> new ArrayList<>())
+                                        .add(new Making(rule, cell, head));
+                            }
+                        }));
     }
 
     /**
@@ -80,16 +78,12 @@ public final class CellFlows {
 
     /** Whether a chain of mappings carries the values of one cell into another. */
     public boolean carries(Cell from, Cell to) {
-        return carried.computeIfAbsent(to, _ -> closure(List.of(to), this::carriers))
-                .contains(from);
+        return carried.computeIfAbsent(to, _ -> byCarriers.of(Stream.of(to))).contains(from);
     }
 
     /** Whether a cell can decide what comes to a table, other than by being carried there. */
     public boolean decides(Cell from, Relation to) {
-        return deciding.computeIfAbsent(to, _ -> {
-                    Set<Cell> all = closure(cellsOf(to).toList(), this::premises);
-                    return closure(all.stream().flatMap(this::tests).toList(), this::premises);
-                })
+        return deciding.computeIfAbsent(to, _ -> byPremises.of(byTests.next(byPremises.of(cellsOf(to)).stream())))
                 .contains(from);
     }
 
@@ -99,8 +93,7 @@ public final class CellFlows {
 
     /** Whether it bears on a table other than by bringing a parent along, as an exam does its student, and by what that then meets. */
     public boolean reachesByItself(Cell from, Relation to) {
-        return reaching.computeIfAbsent(to, _ -> closure(cellsOf(to).toList(), this::ungatheredPremises))
-                .contains(from);
+        return reaching.computeIfAbsent(to, _ -> byUngathered.of(cellsOf(to))).contains(from);
     }
 
     public static Stream<Cell> cellsOf(Relation table) {
@@ -145,7 +138,7 @@ public final class CellFlows {
     }
 
     private Stream<Cell> premises(Cell cell) {
-        return Stream.concat(carriers(cell), tests(cell));
+        return Stream.concat(byCarriers.next(Stream.of(cell)), byTests.next(Stream.of(cell)));
     }
 
     private Stream<Cell> tests(Cell cell) {
@@ -186,10 +179,5 @@ public final class CellFlows {
         return IntStream.range(0, table.table().columns().size())
                 .filter(column -> flows.mayBeBindable(table, column))
                 .boxed();
-    }
-
-    private static Set<Cell> closure(List<Cell> start, Function<Cell, Stream<Cell>> before) {
-        return Sets.newHashSet(
-                Traverser.<Cell>forGraph(cell -> before.apply(cell).toList()).breadthFirst(start));
     }
 }

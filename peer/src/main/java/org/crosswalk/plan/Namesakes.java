@@ -25,14 +25,15 @@ final class Namesakes {
 
     private final SetMultimap<Relation, Relation> binders = LinkedHashMultimap.create();
 
-    Namesakes(Map<Body, List<Head>> mappings) {
-        Flows flows = new Flows(mappings);
+    Namesakes(Drafts drafts) {
+        Flows flows = drafts.flows;
         Map<Long, Column> firstOfRole = new HashMap<>();
-        mappings.forEach((body, heads) -> heads.forEach(head -> head.terms().forEach((position, term) -> {
-            if (flows.mayBeBindable(head.relation(), position) && flows.fires(body, head)) {
-                add(new Column(head.relation(), position), term, body, flows, firstOfRole);
-            }
-        })));
+        drafts.byBody.forEach((body, heads) ->
+                heads.forEach(head -> head.terms().forEach((position, term) -> {
+                    if (flows.mayBeBindable(head.relation(), position) && flows.fires(body, head)) {
+                        add(new Column(head.relation(), position), term, body, flows, firstOfRole);
+                    }
+                })));
         Set<Column> seen = new HashSet<>();
         for (Column column : sameNames.nodes()) {
             if (!seen.contains(column)) {

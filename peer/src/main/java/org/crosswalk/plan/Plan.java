@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,19 +26,13 @@ public record Plan(
         Map<Relation, Set<Integer>> nullable,
         Distinctions distinctions) {
     public static Plan of(Catalogue catalogue, String peer) {
-        List<Inventor.Key> inventedKeys = new ArrayList<>();
-        Map<Body, List<Head>> drafts = new LinkedHashMap<>();
-        for (Mapping mapping : catalogue.network().mappings()) {
-            Body body = Body.of(mapping, catalogue);
-            drafts.computeIfAbsent(body, _ -> new ArrayList<>()).addAll(Heads.of(mapping, body, catalogue, key -> {
-                inventedKeys.add(key);
-                return key.term();
-            }));
-        }
-        Flows flows = new Flows(drafts);
-        Echoes echoes = new Echoes(flows, inventedKeys);
-        inventedKeys.stream().filter(key -> key.relation().peer().equals(peer)).forEach(echoes::rename);
-        Lineage lineage = new Lineage(drafts, flows);
+        Drafts drafts = catalogue.drafts();
+        Flows flows = drafts.flows;
+        Echoes echoes = new Echoes(flows, drafts.inventedKeys);
+        drafts.inventedKeys.stream()
+                .filter(key -> key.relation().peer().equals(peer))
+                .forEach(echoes::rename);
+        Lineage lineage = new Lineage(drafts.byBody, flows);
         List<Rule> rules = new ArrayList<>();
         List<Mapping> own = catalogue.network().mappings().stream()
                 .filter(m -> m.source().equals(peer))
@@ -62,7 +55,7 @@ public record Plan(
         }
         List<Identifier> identifiers = identifiers(catalogue.relationsOf(peer), flows, echoes);
         identifiers.forEach(identifier -> rules.add(Offer.of(identifier)));
-        drafts.values().stream()
+        drafts.byBody.values().stream()
                 .flatMap(List::stream)
                 .filter(head -> head.relation().peer().equals(peer))
                 .flatMap(head -> head.key().stream())

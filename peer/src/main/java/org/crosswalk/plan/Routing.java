@@ -16,9 +16,10 @@ public final class Routing {
     public static Set<Integer> tables(Catalogue catalogue) {
         Set<Integer> guards = new HashSet<>();
         Multimap<Integer, Integer> feeders = HashMultimap.create();
-        for (Mapping mapping : catalogue.network().mappings()) {
-            Body body = Body.of(mapping, catalogue);
-            Guard guard = Guard.of(mapping, body);
+        for (Drafts.Draft draft : catalogue.drafts().all) {
+            Mapping mapping = draft.mapping();
+            Body body = draft.body();
+            Guard guard = draft.guard();
             if (guard != null) {
                 guards.add(guard.atom().relation().id());
             }

@@ -26,10 +26,10 @@ public record Spill(int subject, long role, List<Integer> columns) {
         Map<Column, List<Column>> sources = new HashMap<>();
         List<Column> ofParents = new ArrayList<>();
         Map<Relation, Subject> subjects = new HashMap<>();
-        for (Mapping mapping : catalogue.network().mappings()) {
-            Body body = Body.of(mapping, catalogue);
-            addSources(catalogue, mapping, body, sources);
-            Guard guard = Guard.of(mapping, body);
+        for (Drafts.Draft draft : catalogue.drafts().all) {
+            Body body = draft.body();
+            addSources(catalogue, draft.mapping(), body, sources);
+            Guard guard = draft.guard();
             for (int i = 0; guard != null && i < body.atoms().size(); i++) {
                 Body.Atom atom = body.atoms().get(i);
                 Subject subject = Subject.in(body, atom, guard.subject());

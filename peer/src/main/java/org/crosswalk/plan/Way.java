@@ -34,6 +34,10 @@ public record Way(
         return new Way(target, Map.of(), null, manner);
     }
 
+    Way to(Relation other) {
+        return new Way(other, constants, subject, manner);
+    }
+
     Way indirect(Manner how) {
         return new Way(target, Map.of(), null, how);
     }

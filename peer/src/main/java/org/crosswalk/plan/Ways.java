@@ -3,10 +3,12 @@ package org.crosswalk.plan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Table;
 import org.crosswalk.value.Expression;
@@ -35,23 +37,21 @@ public final class Ways {
     public Ways(Catalogue catalogue, String self) {
         this.catalogue = catalogue;
         this.self = self;
-        Map<Body, List<Head>> heads = new LinkedHashMap<>();
-        for (Mapping mapping : catalogue.network().mappings()) {
-            for (Step step : steps(mapping)) {
-                writers.computeIfAbsent(step.head().relation(), _ -> new ArrayList<>())
-                        .add(step);
-                heads.computeIfAbsent(step.body(), _ -> new ArrayList<>()).add(step.head());
+        for (Drafts.Draft draft : catalogue.drafts().all) {
+            for (Head head : draft.heads()) {
+                writers.computeIfAbsent(head.relation(), _ -> new ArrayList<>())
+                        .add(new Step(draft.mapping(), draft.body(), draft.guard(), head));
             }
         }
-        Namesakes namesakes = new Namesakes(heads);
+        Namesakes namesakes = new Namesakes(catalogue.drafts());
         catalogue.relationsOf(self).forEach(own -> add(own, new Way(own, Map.of(), null, Way.Manner.DIRECT)));
+        Map<Found, List<Found>> traced = new HashMap<>();
         for (Found found = untraced.poll(); found != null; found = untraced.poll()) {
-            for (Step step : writers.getOrDefault(found.from(), List.of())) {
-                trace(step, found.way());
-            }
-            traceRekeying(found.from(), found.way());
-            for (Relation binder : namesakes.bindersOf(found.from())) {
-                add(binder, found.way().open());
+            // The target plays no part in tracing, so each step back is worked out once for all targets.
+            Relation target = found.way().target();
+            for (Found next : traced.computeIfAbsent(
+                    new Found(found.from(), found.way().to(found.from())), all -> before(all, namesakes))) {
+                add(next.from(), next.way().to(target));
             }
         }
     }
@@ -111,15 +111,20 @@ public final class Ways {
         return way.having(constants);
     }
 
-    private List<Step> steps(Mapping mapping) {
-        Body body = Body.of(mapping, catalogue);
-        Guard guard = Guard.of(mapping, body);
-        return Heads.of(mapping, body, catalogue, Inventor.Key::term).stream()
-                .map(head -> new Step(mapping, body, guard, head))
-                .toList();
+    private List<Found> before(Found found, Namesakes namesakes) {
+        Set<Found> all = new LinkedHashSet<>();
+        BiConsumer<Relation, Way> earlier = (from, way) -> all.add(new Found(from, way));
+        for (Step step : writers.getOrDefault(found.from(), List.of())) {
+            trace(step, found.way(), earlier);
+        }
+        traceRekeying(found.from(), found.way(), earlier);
+        for (Relation binder : namesakes.bindersOf(found.from())) {
+            earlier.accept(binder, found.way().open());
+        }
+        return List.copyOf(all);
     }
 
-    private void trace(Step step, Way way) {
+    private void trace(Step step, Way way, BiConsumer<Relation, Way> found) {
         if (!mayGive(step.head(), way)) {
             return;
         }
@@ -128,7 +133,7 @@ public final class Ways {
             boolean givesParent = step.body().atoms().stream()
                     .anyMatch(atom -> atom.key().size() > step.head().key().size());
             Way earlier = givesParent ? way.indirect(Way.Manner.SPILLS) : way;
-            step.body().atoms().forEach(atom -> add(atom.relation(), earlier));
+            step.body().atoms().forEach(atom -> found.accept(atom.relation(), earlier));
             return;
         }
         Guard guard = step.guard();
@@ -137,8 +142,10 @@ public final class Ways {
                 step.mapping().target().equals(self) && !step.mapping().source().equals(self);
         if (guard != null && isScouted) {
             // Either a row that the scouts know of lets the change through, or the change is that row.
-            step.body().atoms().forEach(atom -> add(atom.relation(), withSubject(step, atom, way, guard.subject())));
-            add(guard.atom().relation(), way.having(guard.constants()));
+            step.body()
+                    .atoms()
+                    .forEach(atom -> found.accept(atom.relation(), withSubject(step, atom, way, guard.subject())));
+            found.accept(guard.atom().relation(), way.having(guard.constants()));
             return;
         }
         for (Body.Atom atom : step.body().atoms()) {
@@ -146,7 +153,7 @@ public final class Ways {
                     ? withConstants(step, atom, way)
                     : withSubject(step, atom, way, subject.slotIn(step.body(), step.head()));
             if (earlier != null) {
-                add(atom.relation(), earlier);
+                found.accept(atom.relation(), earlier);
             }
         }
     }
@@ -195,7 +202,7 @@ public final class Ways {
         return way.having(constants);
     }
 
-    private void traceRekeying(Relation child, Way way) {
+    private void traceRekeying(Relation child, Way way, BiConsumer<Relation, Way> found) {
         Subject subject = way.subject();
         for (Table.ForeignKey key : child.table().foreignKeys()) {
             Relation parent = catalogue.relation(child.peer(), key.parent());
@@ -205,9 +212,9 @@ public final class Ways {
             if (subject != null
                     && key.columns().equals(List.of(subject.column()))
                     && key.parentColumns().equals(parent.table().key())) {
-                add(parent, way.about(new Subject(key.parentColumns().getFirst(), subject.role())));
+                found.accept(parent, way.about(new Subject(key.parentColumns().getFirst(), subject.role())));
             } else {
-                add(parent, way.equals(way.open()) ? way : way.indirect(Way.Manner.SPILLS));
+                found.accept(parent, way.equals(way.open()) ? way : way.indirect(Way.Manner.SPILLS));
             }
         }
     }
