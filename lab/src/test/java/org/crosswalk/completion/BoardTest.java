@@ -13,15 +13,19 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.store.Batch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BoardTest {
     private static final int NORTH = 1;
     private static final int SOUTH = 2;
     private static final int WEST = 3;
     private static final List<Part> PARTS = List.of(new Part(7, List.of(1), false, List.of()));
+    private static final Limits CRAMPED = new Limits(1, 1, 32, 0);
 
     private MemoryStore store;
     private Batch batch;
+    private Limits limits = Limits.USUAL;
     private Board board = blank();
 
     @Test
@@ -38,14 +42,14 @@ class BoardTest {
             Collections.shuffle(notices, random);
             notices.forEach(notice -> board.add(notice, null));
             restart();
-            assertThat(board.allOpenClaims())
+            assertThat(board.openClaims(_ -> true))
                     .usingRecursiveFieldByFieldElementComparator()
                     .containsExactly(claim(carrier, 2, PARTS));
             assertThat(board.openClaims()).isOne();
 
             board.add(claim(carrier, Claim.CLOSED, List.of()), null);
             notices.forEach(notice -> board.add(notice, null));
-            assertThat(board.allOpenClaims()).isEmpty();
+            assertThat(board.openClaims(_ -> true)).isEmpty();
             assertThat(board.openClaims()).isZero();
         }
     }
@@ -65,8 +69,9 @@ class BoardTest {
         assertThat(frame.notices).isEmpty();
     }
 
-    @Test
-    void aMarkAdvancesOverJustWhatIsCompleteWithAllThatItReliesOn() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMarkAdvancesOverJustWhatIsCompleteWithAllThatItReliesOn(boolean isOnDisk) {
         Random random = new Random(1);
         for (int i = 0; i < 500; i++) {
             board = blank();
@@ -91,6 +96,9 @@ class BoardTest {
                         .forEach(each -> unfinished.add(each.carrier()));
             }
 
+            if (isOnDisk) {
+                restart();
+            }
             board.stabilise(board.page(NORTH));
 
             assertThat(board.stable(board.page(NORTH))).isEqualTo(first(unfinished, NORTH) - 1);
@@ -115,6 +123,34 @@ class BoardTest {
         store.forEach((key, _) -> keys.add(key));
         assertThat(keys).hasSizeLessThan(600);
         assertThat(board.openClaims()).isZero();
+    }
+
+    @Test
+    void theHeapHasABoundedShareOfALongOutage() {
+        limits = CRAMPED;
+        board = blank();
+        Claim held = claim(new Stamp(1, NORTH), 0, PARTS);
+        board.add(held, null);
+        for (int clock = 2; clock <= 2_000; clock++) {
+            Stamp carrier = new Stamp(clock, NORTH);
+            board.add(claim(carrier, 0, PARTS), null);
+            board.add(new Notice.After(carrier, held.carrier(), WEST, PARTS), null);
+            board.add(claim(new Stamp(clock / 2 + 1, NORTH), Claim.CLOSED, List.of()), null);
+            board.add(new Notice.After(new Stamp(clock / 2 + 1, NORTH), held.carrier(), WEST, PARTS), null);
+            board.seal(carrier, null);
+            board.save();
+            assertThat(board.heapBytes()).isLessThanOrEqualTo(CRAMPED.boardBytes());
+        }
+        assertThat(board.page(NORTH).notices.all()).hasSize(2 * 2_000 - 1);
+        assertThat(board.openClaims(_ -> true)).hasSize(1_000).allMatch(claim -> claim.parts.equals(PARTS));
+
+        board.add(held.at(Claim.CLOSED), null);
+        assertThat(held.isOpen()).isFalse();
+        board.stabilise(board.page(NORTH));
+        assertThat(board.stable(board.page(NORTH))).isEqualTo(1_001);
+        restart();
+        assertThat(board.page(NORTH).notices.all()).hasSize(2 * 999);
+        assertThat(board.openClaims()).isEqualTo(999);
     }
 
     @Test
@@ -170,6 +206,6 @@ class BoardTest {
 
     private Board open() {
         batch = new Batch(store);
-        return new Board(batch, new Marks(Set.of(NORTH, SOUTH, WEST)), Limits.USUAL.fewClaims());
+        return new Board(batch, new Marks(Set.of(NORTH, SOUTH, WEST)), limits);
     }
 }

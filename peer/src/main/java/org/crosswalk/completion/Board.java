@@ -8,8 +8,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.crosswalk.exchange.Marks;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Batch;
@@ -40,7 +39,7 @@ final class Board {
     static final class Page {
         final int index;
         final int origin;
-        final NavigableMap<Long, List<Notice>> notices = new TreeMap<>();
+        final Notices notices;
 
         /** The waves of all transactions up to this clock have ended, but for their claims. */
         long sealed;
@@ -51,7 +50,11 @@ final class Board {
         /** The board's count of changed marks when this one last changed. */
         long markedAt;
 
-        Page(int index, int origin) {
+        /** No claim up to this clock is open. */
+        private long closedUpTo;
+
+        Page(int index, int origin, Notices notices) {
+            this.notices = notices;
             this.index = index;
             this.origin = origin;
         }
@@ -65,6 +68,7 @@ final class Board {
     final Marks marks;
     private final Batch batch;
     private final int fewClaims;
+    private final Notices.Room room;
     private final Page[] pages;
     private final BitSet unsaved = new BitSet();
     private final List<Listener> listeners = new ArrayList<>();
@@ -74,12 +78,14 @@ final class Board {
     private int openClaims;
     private int size;
 
-    Board(Batch batch, Marks marks, int fewClaims) {
-        this.fewClaims = fewClaims;
+    Board(Batch batch, Marks marks, Limits limits) {
+        fewClaims = limits.fewClaims();
+        room = new Notices.Room(limits.boardBytes());
         this.batch = batch;
         this.marks = marks;
         pages = new Page[marks.size()];
-        Arrays.setAll(pages, index -> new Page(index, marks.origin(index)));
+        Arrays.setAll(
+                pages, index -> new Page(index, marks.origin(index), new Notices(batch, room, marks.origin(index))));
         batch.forEach(Space.PROGRESS.key(), (key, value) -> {
             lastRecord = Decoder.ofKey(key).fixed64();
             firstRecord = firstRecord == 0 ? lastRecord : firstRecord;
@@ -91,9 +97,7 @@ final class Board {
             Notice notice = Notice.read(new Decoder(value));
             Page page = page(notice.carrier().origin());
             if (page != null) {
-                page.notices
-                        .computeIfAbsent(notice.carrier().clock(), _ -> new ArrayList<>(1))
-                        .add(notice);
+                page.notices.found(notice);
                 size++;
                 openClaims += notice instanceof Claim claim && claim.isOpen() ? 1 : 0;
             }
@@ -127,6 +131,11 @@ final class Board {
         return openClaims;
     }
 
+    /** About how much of the heap its notices take. */
+    long heapBytes() {
+        return room.bytes();
+    }
+
     /** While it is, everybody is told of each claim at once. */
     boolean isSmall() {
         return openClaims <= fewClaims && size <= NOTICES_PER_CLAIM * fewClaims;
@@ -139,9 +148,7 @@ final class Board {
 
     List<Notice> of(Stamp transaction) {
         Page page = page(transaction.origin());
-        return page == null || page.notices.isEmpty()
-                ? List.of()
-                : page.notices.getOrDefault(transaction.clock(), List.of());
+        return page == null ? List.of() : page.notices.of(transaction.clock());
     }
 
     @Nullable
@@ -154,11 +161,13 @@ final class Board {
         return null;
     }
 
-    List<Claim> allOpenClaims() {
+    /** The open claims of some kind. */
+    List<Claim> openClaims(Predicate<Claim> isWanted) {
         return Arrays.stream(pages)
-                .flatMap(page -> page.notices.values().stream().flatMap(List::stream))
+                .filter(page -> openClaims > 0 && !page.notices.isEmpty())
+                .flatMap(page -> page.notices.all())
                 .<Claim>mapMulti((notice, found) -> {
-                    if (notice instanceof Claim claim && claim.isOpen()) {
+                    if (notice instanceof Claim claim && claim.isOpen() && isWanted.test(claim)) {
                         found.accept(claim);
                     }
                 })
@@ -173,14 +182,12 @@ final class Board {
         }
         Claim known = news instanceof Claim claim ? claim(carrier, claim.sender, claim.addressee, claim.number) : null;
         if (known != null) {
-            update(known, (Claim) news, from);
+            update(page, known, (Claim) news, from);
         } else if (!news.isAmong(of(carrier))) {
-            page.notices
-                    .computeIfAbsent(carrier.clock(), _ -> new ArrayList<>(1))
-                    .add(news);
+            page.notices.add(news);
+            page.closedUpTo = Math.min(page.closedUpTo, carrier.clock() - 1);
             size++;
             openClaims += news instanceof Claim claim && claim.isOpen() ? 1 : 0;
-            batch.put(key(news), news.write(new Encoder()));
             for (Listener listener : listeners) {
                 listener.noticed(news, from);
             }
@@ -206,13 +213,10 @@ final class Board {
         marks.advance(page.index, last.clock());
         page.markedAt = ++markCount;
         unsaved.set(page.index);
-        while (!page.notices.isEmpty() && page.notices.firstKey() <= last.clock()) {
-            for (Notice notice : page.notices.pollFirstEntry().getValue()) {
-                batch.delete(key(notice));
-                size--;
-                openClaims -= notice instanceof Claim claim && claim.isOpen() ? 1 : 0;
-            }
-        }
+        page.notices.dropUpTo(last.clock(), notice -> {
+            size--;
+            openClaims -= notice instanceof Claim claim && claim.isOpen() ? 1 : 0;
+        });
         seal(last, from);
         for (Listener listener : listeners) {
             listener.marked(page);
@@ -247,6 +251,7 @@ final class Board {
 
     /** Writes the seals and marks that have changed as one record, and now and then all of them in place of the records so far. */
     void save() {
+        room.trim();
         if (unsaved.isEmpty()) {
             return;
         }
@@ -268,15 +273,15 @@ final class Board {
         unsaved.clear();
     }
 
-    private void update(Claim known, Claim news, @Nullable Link from) {
+    private void update(Page page, Claim known, Claim news, @Nullable Link from) {
         boolean wasOpen = known.isOpen();
-        boolean wasBare = known.parts.isEmpty();
+        Parts before = known.parts;
         if (!known.merge(news)) {
             return;
         }
         openClaims -= wasOpen && !known.isOpen() ? 1 : 0;
-        batch.put(key(known), known.write(new Encoder()));
-        boolean hasGainedParts = wasBare && !known.parts.isEmpty();
+        page.notices.update(known, before);
+        boolean hasGainedParts = before.isEmpty() && !known.parts.isEmpty();
         for (Listener listener : listeners) {
             if (hasGainedParts) {
                 listener.noticed(known, from);
@@ -296,35 +301,32 @@ final class Board {
     }
 
     private long completeUpTo(Page page) {
-        for (Map.Entry<Long, List<Notice>> each :
-                page.notices.headMap(page.sealed, true).entrySet()) {
-            for (Notice notice : each.getValue()) {
-                if (notice instanceof Claim claim && claim.isOpen()) {
-                    return each.getKey() - 1;
-                }
-            }
-        }
-        return page.sealed;
+        page.closedUpTo =
+                before(page, page.closedUpTo, page.sealed, notice -> notice instanceof Claim claim && claim.isOpen());
+        return page.closedUpTo;
     }
 
     private long reliableUpTo(Page page, Map<Page, Long> limits) {
-        long limit = requireNonNull(limits.get(page));
-        for (Map.Entry<Long, List<Notice>> each :
-                page.notices.headMap(limit, true).entrySet()) {
-            for (Notice notice : each.getValue()) {
-                if (notice instanceof Notice.After after && !marks.isStable(after.on())) {
-                    if (after.on().clock()
-                            > limits.computeIfAbsent(
-                                    requireNonNull(page(after.on().origin())), this::completeUpTo)) {
-                        return each.getKey() - 1;
-                    }
-                }
-            }
-        }
-        return limit;
+        return before(
+                page,
+                0,
+                requireNonNull(limits.get(page)),
+                notice -> notice instanceof Notice.After after
+                        && !marks.isStable(after.on())
+                        && after.on().clock()
+                                > limits.computeIfAbsent(
+                                        requireNonNull(page(after.on().origin())), this::completeUpTo));
     }
 
-    private static Encoder key(Notice notice) {
-        return notice.writeId(notice.carrier().writeByOrigin(Space.BOARD.key()));
+    /** The clock before the first carrier between these two that has such a notice, or else the second. */
+    private static long before(Page page, long after, long upTo, Predicate<Notice> stops) {
+        return page.notices.isEmpty()
+                ? upTo
+                : page.notices
+                        .between(after, upTo)
+                        .filter(ofCarrier -> ofCarrier.stream().anyMatch(stops))
+                        .findFirst()
+                        .map(ofCarrier -> ofCarrier.getFirst().carrier().clock() - 1)
+                        .orElse(upTo);
     }
 }

@@ -42,7 +42,7 @@ final class Bounding implements Board.Listener {
         catalogue = parts.catalogue();
         subjects = catalogue.subjects();
         self = parts.policy().self();
-        board.allOpenClaims().forEach(claim -> noticed(claim, null));
+        board.openClaims(claim -> claim.carrier().origin() == self).forEach(claim -> noticed(claim, null));
     }
 
     @Override

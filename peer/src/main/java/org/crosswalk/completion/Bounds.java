@@ -78,6 +78,13 @@ record Bounds(Stamp carrier, int sender, int addressee, long number, List<Group>
     }
 
     @Override
+    public int packedBytes() {
+        return groups.stream()
+                .mapToInt(group -> 64 + 24 * group.tables().size() + 8 * group.parts().size())
+                .sum();
+    }
+
+    @Override
     public Encoder writeId(Encoder out) {
         return out.octet(BOUNDS).fixed32(sender).fixed32(addressee).number(number);
     }

@@ -81,6 +81,11 @@ final class Claim implements Notice {
     }
 
     @Override
+    public int packedBytes() {
+        return parts.byteCount();
+    }
+
+    @Override
     public Encoder writeId(Encoder out) {
         return out.octet(CLAIM).fixed32(sender).fixed32(addressee).number(number);
     }

@@ -119,23 +119,19 @@ final class Claims implements Board.Listener {
 
     /** After a restart, and when closings may be published again. */
     void followAll() {
-        board.allOpenClaims().forEach(this::follow);
+        board.openClaims(claim -> claim.sender == self || claim.addressee == self)
+                .forEach(this::follow);
     }
 
     /** Closes the claims on links that the definition no longer has or reaches, since no end of those may ever do so. */
     void closeFormer(Catalogue catalogue) {
-        for (Claim claim : board.allOpenClaims()) {
-            if (claim.sender == claim.addressee && board.page(claim.sender) != null) {
-                continue;
-            }
-            if (board.page(claim.sender) == null
-                    || !catalogue
-                            .network()
-                            .neighbours(catalogue.peer(claim.sender))
-                            .contains(catalogue.peer(claim.addressee))) {
-                close(claim);
-            }
-        }
+        board.openClaims(claim -> board.page(claim.sender) == null
+                        || (claim.sender != claim.addressee
+                                && !catalogue
+                                        .network()
+                                        .neighbours(catalogue.peer(claim.sender))
+                                        .contains(catalogue.peer(claim.addressee))))
+                .forEach(this::close);
     }
 
     private void close(Claim claim) {

@@ -72,7 +72,7 @@ public final class Completion {
                     && network.neighbours(neighbour).size() == 1;
             links.put(Ids.of(neighbour), new Link(neighbour, isLaptop, parts.batch(), limits, debts));
         }
-        board = new Board(parts.batch(), parts.marks(), limits.fewClaims());
+        board = new Board(parts.batch(), parts.marks(), limits);
         marking = new Marking(board, self);
         spreading = new Spreading(board, links, marking, turn);
         board.listen(spreading);

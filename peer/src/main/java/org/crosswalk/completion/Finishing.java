@@ -42,9 +42,7 @@ final class Finishing {
      * each is after its successor.
      */
     void orderRepairs(Stamp sentAgain, Stamp takenBack) {
-        List<Notice> own = requireNonNull(board.page(self)).notices.values().stream()
-                .flatMap(List::stream)
-                .toList();
+        List<Notice> own = requireNonNull(board.page(self)).notices.all().toList();
         for (Notice notice : own) {
             if (notice instanceof Notice.After former
                     && isOrder(former)

@@ -79,10 +79,9 @@ final class Gossip {
             untoldSeals.set(page.index);
         }
         if (!page.notices.isEmpty()) {
-            for (List<Notice> ofCarrier :
-                    page.notices.subMap(before, false, upTo.clock(), true).values()) {
-                ofCarrier.forEach(notice -> tell(notice, false));
-            }
+            page.notices
+                    .between(before, upTo.clock())
+                    .forEachOrdered(ofCarrier -> ofCarrier.forEach(notice -> tell(notice, false)));
         }
     }
 

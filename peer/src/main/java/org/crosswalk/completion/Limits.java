@@ -14,6 +14,11 @@ public record Limits(
         int rowsPerMessage, int unsealedRows, int untakenBytes, int fewClaims, int rowsPerSlice, int largeRows) {
     public static final Limits USUAL = new Limits(200, 4_000, 256 * 1024, 64);
 
+    /** How much of the board is kept in the heap. */
+    long boardBytes() {
+        return 32L * untakenBytes;
+    }
+
     /** With large work cut up as usual. */
     public Limits(int rowsPerMessage, int unsealedRows, int untakenBytes, int fewClaims) {
         this(rowsPerMessage, unsealedRows, untakenBytes, fewClaims, 256, 2_000);

@@ -19,6 +19,9 @@ sealed interface Notice permits Claim, Bounds, Notice.After {
 
     Encoder write(Encoder out);
 
+    /** What it has beyond a few numbers. */
+    int packedBytes();
+
     default boolean isAmong(List<Notice> ofCarrier) {
         return ofCarrier.contains(this);
     }
@@ -53,6 +56,11 @@ sealed interface Notice permits Claim, Bounds, Notice.After {
                 }
             }
             return false;
+        }
+
+        @Override
+        public int packedBytes() {
+            return Parts.of(parts).byteCount();
         }
 
         @Override

@@ -38,6 +38,10 @@ final class Parts extends AbstractList<Part> {
         return isEmpty ? NONE : new Parts(bytes);
     }
 
+    int byteCount() {
+        return bytes.length;
+    }
+
     Encoder write(Encoder out) {
         return out.bytes(bytes);
     }

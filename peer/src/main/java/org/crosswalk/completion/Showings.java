@@ -25,7 +25,9 @@ public final class Showings {
         this.board = board;
         this.visibility = visibility;
         for (Board.Page page : board.pages()) {
-            page.notices.keySet().forEach(clock -> consider(new Stamp(clock, page.origin)));
+            page.notices
+                    .between(0, Long.MAX_VALUE)
+                    .forEachOrdered(notices -> consider(notices.getFirst().carrier(), notices));
         }
         board.listen(new News());
     }
@@ -51,7 +53,10 @@ public final class Showings {
     }
 
     private void consider(Stamp transaction) {
-        List<Notice> notices = board.of(transaction);
+        consider(transaction, board.of(transaction));
+    }
+
+    private void consider(Stamp transaction, List<Notice> notices) {
         if (!notices.isEmpty()
                 && visibility.hasShown(transaction)
                 && !all.contains(transaction)

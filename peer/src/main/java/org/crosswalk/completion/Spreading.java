@@ -34,7 +34,7 @@ final class Spreading implements Board.Listener {
             }
         }
         if (board.isSmall()) {
-            board.allOpenClaims().forEach(claim -> gossip.overhear(claim.carrier()));
+            board.openClaims(_ -> true).forEach(claim -> gossip.overhear(claim.carrier()));
             isOverheard = true;
         }
         return gossip;

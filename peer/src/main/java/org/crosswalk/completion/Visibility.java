@@ -155,7 +155,7 @@ public final class Visibility implements Opening.Shown {
                         .noneMatch(each -> each.state == Pending.State.LATE
                                 || parts.policy().isOwn(each.stamp))
                 && board.pages().stream()
-                        .flatMap(page -> page.notices.values().stream().flatMap(List::stream))
+                        .flatMap(page -> page.notices.all())
                         .filter(notice ->
                                 hasShown(notice.carrier()) || parts.policy().isOwn(notice.carrier()))
                         .noneMatch(notice -> switch (notice) {
@@ -320,9 +320,9 @@ public final class Visibility implements Opening.Shown {
             Board.Page page = board.pages().get(index);
             if (!page.notices.isEmpty()) {
                 page.notices
-                        .subMap(page.decided, false, page.sealed, true)
-                        .keySet()
-                        .forEach(clock -> pending(new Stamp(clock, page.origin)));
+                        .between(page.decided, page.sealed)
+                        .forEachOrdered(
+                                ofCarrier -> pending(ofCarrier.getFirst().carrier()));
             }
             open.addAll(pending.get(index)
                     .subMap(page.decided, false, page.sealed, true)
