@@ -80,7 +80,8 @@ record Bounds(Stamp carrier, int sender, int addressee, long number, List<Group>
     @Override
     public int packedBytes() {
         return groups.stream()
-                .mapToInt(group -> 64 + 24 * group.tables().size() + 8 * group.parts().size())
+                .mapToInt(group ->
+                        64 + 24 * group.tables().size() + 8 * group.parts().size())
                 .sum();
     }
 

@@ -54,6 +54,11 @@ final class Gossip {
         return marksTold < board.markCount() || !untoldSeals.isEmpty() || !untold.isEmpty() || !untoldClaims.isEmpty();
     }
 
+    boolean isJustified(Stamp transaction) {
+        int index = board.marks.indexOf(transaction.origin());
+        return index >= 0 && transaction.clock() <= justified[index];
+    }
+
     /** A transaction of this origin has used the link. */
     void follow(int origin) {
         follow(new Stamp(Long.MAX_VALUE, origin));
@@ -189,7 +194,7 @@ final class Gossip {
             expect(index, notice.carrier());
         }
         if (notice instanceof Notice.After after) {
-            if (notice.carrier().clock() <= justified[index]) {
+            if (isJustified(notice.carrier())) {
                 follow(after.on());
             } else {
                 overhear(after.on());

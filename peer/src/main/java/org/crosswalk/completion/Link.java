@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Translator;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Batch;
@@ -104,6 +105,11 @@ public final class Link {
     /** Whether there is room for more of a long job. */
     public boolean isReady() {
         return connection != null && !outbox.hasUnsent();
+    }
+
+    /** Whether the neighbour has a reason to hear what the board says of a transaction. */
+    public boolean follows(Stamp transaction) {
+        return connection != null && connection.gossip.isJustified(transaction);
     }
 
     /** Whether it has acknowledged all that was sent for an origin. */

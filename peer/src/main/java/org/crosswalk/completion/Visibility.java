@@ -565,7 +565,15 @@ public final class Visibility implements Opening.Shown {
     private final class News implements Board.Listener {
         @Override
         public void noticed(Notice notice, @Nullable Link from) {
-            boolean opensWay = notice instanceof Claim claim && relevance.noteRouting(claim);
+            review(notice, notice instanceof Claim claim && relevance.noteRouting(claim));
+        }
+
+        @Override
+        public void restaged(Claim claim, @Nullable Link from) {
+            review(claim, false);
+        }
+
+        private void review(Notice notice, boolean opensWay) {
             Pending found = find(notice.carrier());
             // A claim that has closed no longer names a routing row, which may then have got further than the others.
             if (found != null

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -171,17 +170,16 @@ public final class Subjects {
     }
 
     private static List<Step> steps(Catalogue catalogue) {
-        List<Step> steps = new ArrayList<>();
-        Map<Body, List<Head>> drafts = new LinkedHashMap<>();
-        for (Mapping mapping : catalogue.network().mappings()) {
-            Body body = Body.of(mapping, catalogue);
-            List<Head> heads = new ArrayList<>(Heads.of(mapping, body, catalogue, Inventor.Key::term));
-            steps.add(new Step(mapping, body, Guard.of(mapping, body), heads));
-            drafts.computeIfAbsent(body, _ -> new ArrayList<>()).addAll(heads);
-        }
-        Flows flows = new Flows(drafts);
-        steps.forEach(step -> step.heads().removeIf(head -> !flows.fires(step.body(), head)));
-        return steps;
+        Drafts drafts = catalogue.drafts();
+        return drafts.all.stream()
+                .map(draft -> new Step(
+                        draft.mapping(),
+                        draft.body(),
+                        draft.guard(),
+                        draft.heads().stream()
+                                .filter(head -> drafts.flows.fires(draft.body(), head))
+                                .toList()))
+                .toList();
     }
 
     private static Stream<Flows.Column> compared(Step step) {

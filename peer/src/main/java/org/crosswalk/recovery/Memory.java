@@ -1,5 +1,6 @@
 package org.crosswalk.recovery;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -45,18 +46,23 @@ final class Memory {
 
     /** Gives what is untold to some sessions, to leave with this turn. */
     void tell() {
-        List<Neighbour> keepers = !showings.hasUntold()
+        List<Neighbour> connected = !showings.hasUntold()
                 ? List.of()
                 : neighbours.stream()
                         .filter(neighbour -> neighbour.open() != null)
                         .sorted(BEST_FIRST)
-                        .limit(KEEPERS)
                         .toList();
-        List<Stamp> untold = keepers.isEmpty() ? List.of() : showings.takeUntold();
-        for (Neighbour keeper : keepers) {
-            Session session = Objects.requireNonNull(keeper.open());
-            session.showings.addAll(untold);
-            session.isKeeper = true;
+        for (Stamp shown : connected.isEmpty() ? List.<Stamp>of() : showings.takeUntold()) {
+            // An outage must cost nothing at a neighbour that does not hear of it anyway.
+            List<Neighbour> concerned = connected.stream()
+                    .filter(neighbour -> neighbour.link.follows(shown))
+                    .limit(KEEPERS)
+                    .toList();
+            for (Neighbour keeper : Iterables.limit(concerned.isEmpty() ? connected : concerned, KEEPERS)) {
+                Session session = Objects.requireNonNull(keeper.open());
+                session.showings.add(shown);
+                session.isKeeper = true;
+            }
         }
     }
 
