@@ -2,12 +2,16 @@ package org.crosswalk.completion;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.crosswalk.exchange.Marks;
 import org.crosswalk.exchange.Stamp;
@@ -159,6 +163,19 @@ final class Board {
             }
         }
         return null;
+    }
+
+    /** A transaction and all that it is after by a chain of the chosen notices. */
+    Set<Stamp> withAllAfter(Stamp first, Predicate<Notice.After> isChosen) {
+        Set<Stamp> found = new LinkedHashSet<>(List.of(first));
+        for (Deque<Stamp> open = new ArrayDeque<>(found); !open.isEmpty(); ) {
+            for (Notice notice : of(open.remove())) {
+                if (notice instanceof Notice.After after && isChosen.test(after) && found.add(after.on())) {
+                    open.add(after.on());
+                }
+            }
+        }
+        return found;
     }
 
     /** The open claims of some kind. */

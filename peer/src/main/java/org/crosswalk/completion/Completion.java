@@ -3,11 +3,13 @@ package org.crosswalk.completion;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -211,7 +213,21 @@ public final class Completion {
 
     /** Those among a repair and the repairs that it is after. */
     public List<Stamp> unsealed(Stamp repair) {
-        return finishing.unsealed(repair);
+        return withEarlierRepairs(repair).stream()
+                .filter(each -> !board.isSealed(each))
+                .toList();
+    }
+
+    public Set<Stamp> withEarlierRepairs(Stamp repair) {
+        return finishing.withEarlierRepairs(repair);
+    }
+
+    /** Whether this peer has said that the first transaction shows only with the second. It is good for this turn. */
+    public BiPredicate<Stamp, Stamp> ownReliances() {
+        Map<Stamp, Set<Stamp>> known = new HashMap<>();
+        return (later, earlier) -> known.computeIfAbsent(
+                        later, _ -> board.withAllAfter(later, after -> after.peer() == self))
+                .contains(earlier);
     }
 
     /** Decodes and checks a frame, and throws if it is malformed. The result takes it in, and gives its sender's clock first. */

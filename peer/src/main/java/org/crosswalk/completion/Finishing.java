@@ -2,10 +2,7 @@ package org.crosswalk.completion;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,25 +74,12 @@ final class Finishing {
         return owed != null;
     }
 
-    List<Stamp> unsealed(Stamp repair) {
-        List<Stamp> unsealed = new ArrayList<>(0);
-        Set<Stamp> seen = new HashSet<>(List.of(repair));
-        for (Deque<Stamp> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {
-            Stamp next = open.remove();
-            if (!board.isSealed(next)) {
-                unsealed.add(next);
-            }
-            for (Notice notice : board.of(next)) {
-                if (notice instanceof Notice.After after
-                        && isOrder(after)
-                        // An own later one is sent only once this has landed.
-                        && (after.on().origin() != self || after.on().isBefore(repair))
-                        && seen.add(after.on())) {
-                    open.add(after.on());
-                }
-            }
-        }
-        return unsealed;
+    /** A repair, and the repairs that it is after as a whole. An own later one is sent only once this has landed, and is left out. */
+    Set<Stamp> withEarlierRepairs(Stamp repair) {
+        return board.withAllAfter(
+                repair,
+                after -> isOrder(after)
+                        && (after.on().origin() != self || after.on().isBefore(repair)));
     }
 
     void finish(Stamp carrier, Runnable acknowledge) {

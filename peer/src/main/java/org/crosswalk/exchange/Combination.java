@@ -74,7 +74,7 @@ final class Combination {
                     before != null && !now.time.isBefore(before.time) && work.marks.areAmong(before.needs, work.needs);
             return isRevised ? Due.ALL_ENDS : isMasked ? Due.NOTHING : Due.FRESH_ENDS;
         }
-        if (born.isBefore(now.time) || (work.isExhaustive && isAliveForSome())) {
+        if (born.isBefore(now.time) || isAliveForSome(chosen, length, work)) {
             return Due.EVERYTHING;
         }
         // It is dead at birth, so not even its key may leave. It may have been sent before an earlier end came, though.
@@ -176,8 +176,27 @@ final class Combination {
         }
     }
 
-    private boolean isAliveForSome() {
-        return Arrays.stream(premises, 0, count).noneMatch(premise -> End.isStillborn(born, premise.ends, work.marks));
+    /** Whether the first so many premises, which are dead at birth, have to be given for the readers who lack their ends. */
+    static boolean isAliveForSome(Premise[] chosen, int count, Work work) {
+        if (!work.isExhaustive) {
+            return false;
+        }
+        Time born = Time.ALWAYS;
+        Stamp[] needs = Marks.NO_NEEDS;
+        for (int i = 0; i < count; i++) {
+            born = born.max(chosen[i].born);
+            needs = chosen[i].addNeeds(needs, work.marks);
+        }
+        for (int i = 0; i < count; i++) {
+            for (End end : chosen[i].ends) {
+                if (!born.isBefore(end.time)
+                        && chosen[i].ends.stream().noneMatch(other -> other.revises(end))
+                        && work.mayLeaveOut(needs, end)) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     boolean hasFreshPremise() {

@@ -5,13 +5,15 @@ import java.util.List;
 
 /** Ends the derivations that this peer's own markers cut, and makes them anew where an undo has lifted that. */
 final class Cuts {
+    private final Exchange.Parts parts;
     private final Rows rows;
     private final Index index;
     private final Picker picker;
 
-    Cuts(Rows rows, Index index, Picker picker) {
-        this.rows = rows;
-        this.index = index;
+    Cuts(Exchange.Parts parts, Picker picker) {
+        this.parts = parts;
+        rows = parts.rows();
+        index = parts.index();
         this.picker = picker;
     }
 
@@ -106,9 +108,14 @@ final class Cuts {
     }
 
     private void revive(Row keeper, Derivation cut, long token, Stamp undo, Work work) {
+        // It does not rest on the one that was cut, and yet is withdrawn and given again with that.
+        if (!cut.isLogged() && Inventory.isWithdrawn(keeper, cut)) {
+            keeper.endsOf(cut.token).forEach(end -> work.rely(end.needs, keeper.id));
+            return;
+        }
         Derivation known = keeper.find(token, cut.parent);
         if (known != null) {
-            known.inventory = cut.inventory;
+            Inventory.tick(keeper, known, cut.inventory, parts, work);
             return;
         }
         Stamp[] needs = work.marks.union(work.with(cut.needs), new Stamp[] {undo});

@@ -68,7 +68,6 @@ public final class Exchange {
     private final int rowsPerSlice;
     private long count;
     private boolean isMuted;
-    private boolean isSupplied;
 
     public Exchange(String name, Parts parts, Plan plan, Names names, byte[] peerKey, int rowsPerSlice) {
         this.rowsPerSlice = rowsPerSlice;
@@ -78,7 +77,7 @@ public final class Exchange {
         programs = Program.of(plan, parts.catalogue(), name);
         verdicts = new Verdicts(parts, programs, plan.distinctions(), peerKey);
         picker = new Picker(rows, parts.index(), verdicts::changed);
-        cuts = new Cuts(rows, parts.index(), picker);
+        cuts = new Cuts(parts, picker);
         bindings = new Bindings(parts, plan, cuts);
         following = new Following(parts, picker, bindings);
         stops = new Stops(parts.batch());
@@ -127,11 +126,6 @@ public final class Exchange {
         isMuted = muted;
     }
 
-    /** Until a recovering peer's reader begins, what a repair brings is no news to it, but stands for what it has lost. */
-    public void setSupplied(boolean supplied) {
-        isSupplied = supplied;
-    }
-
     /** Takes in an own transaction. The carrier is that transaction, unless its log is being read again. */
     public Result commit(Transaction transaction, Stamp carrier) {
         Work work = begin(carrier, true);
@@ -166,9 +160,9 @@ public final class Exchange {
                 next.sender = sender;
                 next.inventory = inventory;
                 next.state = 0;
-                next.needs = supplied(work.with(next.needs));
+                next.needs = work.with(next.needs);
             }
-            delivery.ends.forEach(end -> end.needs = supplied(work.with(end.needs)));
+            delivery.ends.forEach(end -> end.needs = work.with(end.needs));
             parents.note(delivery);
             deliver(delivery, work);
         }
@@ -322,13 +316,6 @@ public final class Exchange {
             cuts.add(row, markers, work);
             row.members.forEach(member -> cuts.extend(row, rows.get(member), work));
         }
-    }
-
-    /** What a repair has replaced is not supplied again, so a peer that gathers its rows must not wait for the repair. */
-    private Stamp[] supplied(Stamp[] needs) {
-        return isSupplied
-                ? Arrays.stream(needs).filter(need -> !need.isRepair()).toArray(Stamp[]::new)
-                : needs;
     }
 
     private void settle(Work work) {

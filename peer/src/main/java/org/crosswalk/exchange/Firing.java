@@ -312,7 +312,9 @@ final class Firing implements Matcher.Sink {
             if (!take(premise, read, isCarrier, mode, count)) {
                 continue;
             }
-            if (!prospects.take(premise, next, count)) {
+            if (!prospects.take(premise, next, count)
+                    && (prospects.stillborn().isEmpty()
+                            || !Combination.isAliveForSome(chosen, count + 1, run.work()))) {
                 for (End killer : prospects.stillborn()) {
                     if (!run.work().hasRelied(killer.needs, rows[trigger].id)
                             && (++doubts > MOST_DOUBTS || !isGivenWithout(killer, cell, mode, count + 1))) {

@@ -1,5 +1,6 @@
 package org.crosswalk.exchange;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
@@ -36,7 +38,32 @@ public final class Inventory {
 
     /** Makes all that these rows give the chosen peers, with their whole history. */
     public Exchange.Result give(List<Row> rows, IntPredicate isChosen, Stamp carrier) {
-        Work work = exchange.begin(carrier, true);
+        return give(rows, isChosen, exchange.begin(carrier, true));
+    }
+
+    /**
+     * The same for a neighbour that has lost its disk. Its items say themselves what they need.
+     *
+     * @param isAfter whether this peer has said that the first transaction shows only with the second
+     */
+    public Exchange.Result supply(List<Row> rows, int neighbour, BiPredicate<Stamp, Stamp> isAfter) {
+        Work work = exchange.begin(Stamp.sealedRepair(parts.policy().self()), true);
+        work.isAfter = isAfter;
+        return give(rows, peer -> peer == neighbour, work);
+    }
+
+    /** Lets the items of these rows show without some repairs. */
+    public void excuse(List<Row> rows, Set<Stamp> repairs) {
+        UnaryOperator<Stamp[]> without = needs ->
+                Arrays.stream(needs).filter(need -> !repairs.contains(need)).toArray(Stamp[]::new);
+        for (Row row : rows) {
+            row.derivations.forEach(next -> next.needs = without.apply(next.needs));
+            row.ends.forEach(end -> end.needs = without.apply(end.needs));
+            parts.rows().touch(row);
+        }
+    }
+
+    private Exchange.Result give(List<Row> rows, IntPredicate isChosen, Work work) {
         work.isExhaustive = true;
         Firing.Run run = new Firing.Run(work, -1, false);
         Triggers triggers = exchange.triggers(isChosen);

@@ -2,10 +2,12 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,9 @@ final class Work {
 
     /** Whether it leaves out no derivation for another, since it has to make again whichever were sent before. */
     boolean isExhaustive;
+
+    /** Whether the board has the first transaction show only with the second. Only a supply needs to know. */
+    BiPredicate<Stamp, Stamp> isAfter = (_, _) -> false;
 
     /** What is born after this clock has come since the fresh items did, and has met them then. */
     long horizon = Long.MAX_VALUE;
@@ -98,6 +103,17 @@ final class Work {
                         .map(Exchange.Reliance::on)
                         .distinct()
                         .toArray(Stamp[]::new);
+    }
+
+    /**
+     * Whether it may leave out what has these needs for an end that kills it at birth. A supply has no carrier to rely on the end,
+     * so it gives whatever some reader may show.
+     */
+    boolean mayLeaveOut(Stamp[] given, End killer) {
+        return !isExhaustive
+                || needs.length > 0
+                || Arrays.stream(marks.without(killer.needs, given))
+                        .allMatch(need -> Arrays.stream(given).anyMatch(other -> isAfter.test(other, need)));
     }
 
     /** Whether relying on them for this row would add nothing. */

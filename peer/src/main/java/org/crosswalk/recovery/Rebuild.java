@@ -152,6 +152,13 @@ final class Rebuild {
             read.end();
             enter(Stage.READY);
         }
+        // A peer that has recovered with this one has given its rows under its repair, and must not be waited for. What
+        // of
+        // that may be stuck is part of transactions that are after it.
+        Set<Stamp> resent = completion.withEarlierRepairs(repair(RESENT));
+        if (resent.size() > 1) {
+            parts.exchange().inventory().excuse(rows, resent);
+        }
         return rows;
     }
 
@@ -219,7 +226,6 @@ final class Rebuild {
             hasPosted = true;
             hasReleased = true;
         } else if (firstRead == null) {
-            parts.exchange().setSupplied(false);
             firstRead = completion.beginFirstRead(Set.copyOf(memory.keptFor(self)));
         }
     }
@@ -251,7 +257,6 @@ final class Rebuild {
         hasReleased = false;
         firstRead = null;
         parts.exchange().setMuted(stage == Stage.GATHERING);
-        parts.exchange().setSupplied(stage != Stage.READY);
         completion.visibility().setPaused(stage != Stage.READY);
         if (stage == Stage.GATHERING) {
             completion.beginGathering();

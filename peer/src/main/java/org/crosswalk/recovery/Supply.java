@@ -70,7 +70,9 @@ final class Supply {
             }
         } else if (!walk.isDone() && !isGathering.getAsBoolean()) {
             completion.spread(
-                    carrier, 1, parts.exchange().inventory().give(walk.next(), peer -> peer == neighbour.id, carrier));
+                    carrier,
+                    1,
+                    parts.exchange().inventory().supply(walk.next(), neighbour.id, completion.ownReliances()));
         } else {
             completion.spread(carrier, 1, parts.exchange().inventory().renamed(neighbour.id));
             completion.post(
