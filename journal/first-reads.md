@@ -1,20 +1,44 @@
-# When a peer that has lost its disk may serve again
+# What a peer that has lost its disk may serve
 
-`LostDiskTest` found a recovered peer whose first read lacked a transaction that it had shown before the loss. Bisecting led to 39201bf, which
-holds a little less during an outage. That was the wrong guess: over 40 seeds the test failed three times with that change and four times without it.
-The change had only moved the defect onto a pinned seed.
+**Problem.** A recovered peer has its rows back, and judges afresh from the board which transactions show. That judgement is not the one that the lost disk had made.
+`LostDiskTest` found a first read that lacked a transaction which had shown before. Its one pinned seed had hidden how usual that was: 9 of 12 fresh seeds of
+`LostDiskStormTest` failed, 6 of them at a recovered peer, which lacked up to 167 transactions when it began to serve.
 
-A list of what was pending at the moment of serving showed the cause. The peer served once its repairs were sealed. But a repair can itself wait for an absent peer,
-and so can every transaction that is ordered after it, the peer's own too. The lost disk had shown some of those.
+Comparing what a peer showed when its disk went with what it showed when it was ready gave three causes.
 
-| The peer serves | Seeds that went back | Recovers while far peers are away? |
-| --- | --- | --- |
-| once its repairs are sealed | 3 of 40 | Yes |
-| once they show | 0 of 40 | No: `noReaderNoticesARecoveryWhileOtherCampusesAreAway` fails |
-| once no transaction waits for the last repair alone (chosen) | 0 of the 36 that were run | Yes, in that test |
+| a transaction that had shown | because |
+|---|---|
+| was kept back for a moment | A recovery needs all neighbours, so it tends to end just as an outage does, with much in flight. This was nearly all of it. |
+| waited for the peer's own repair | Its part for an absent neighbour had been lost, and the repair that brought it was stuck further on. |
+| had a stuck part that now concerned the peer | A later enrolment had opened the way for it. |
 
-The new timing moved another defect onto a pinned seed: 5064367 of `LostDiskSeedsTest` now has a wrong read, 17 s after a different peer was held for a moment. Its cause has not been found.
-About 800 fresh seeds of the simulator passed with the change, and as many without it.
+## Options
 
-This is not the whole cure. In seed 15 the missing transaction had a stuck part of its own, and the peer now waits there only because another one waits for the repair.
-To close that, a peer has to know what its lost disk had shown, so its marks would have to be deposited with its neighbours as its log is. That was not built.
+| the peer serves | result |
+| --- | --- |
+| once its repairs are sealed | 3 of 40 seeds of `LostDiskTest` went back. |
+| once they show | None did, but it does not recover while far peers are away. |
+| once no transaction waits for the last repair alone | None of 36 did. But the storms above failed, and it could stay at 503 with nobody in `waiting_for`. |
+| once all that the lost disk may have heard of shows | On paper. Under load some such transaction always waits, so any outage would keep it at 503. |
+| once all shows that a neighbour has *confirmed* before the step | On paper. It is the only exact one, but costs a round trip for each such step, and a peer that is not heard could show nothing. |
+| **once all shows that it had told its neighbours with the step, and all else that is sealed has had its turn** | The same 12 storms passed. |
+
+Only transactions that show in spite of a claim or a reliance are told (`Showings`), since the board decides the others in the same way again. So nothing is sent while all
+is well. Stamps were chosen over a mark and its exceptions for each origin: a stamp is true for ever, so any two neighbours will do, and nobody needs the whole list.
+
+What is left: a peer whose frames have stopped getting out goes on showing for some seconds. If its disk goes just then, those transactions are judged afresh.
+
+## Wrong guesses
+
+**Bisecting.** It led to a commit that holds a little less during an outage. Over 40 seeds the test failed three times with that and four times without.
+
+**Three backups at once.** Seed 5064367 was put down to that, but shrank to one. The lost disk had acknowledged the end of a derivation and not the derivation, which came again alone.
+The first core had met and mended just this. Messages that were made for a lost disk now leave empty.
+
+**A recovering peer need not wait for any repair.** It dropped repairs from the needs of all that it was supplied with, since a supply lacked what a repair had withdrawn.
+When that was extended to the whole recovery, for the sake of neighbours that recover together, a storm showed the ends of another peer's sweep without the copies that replace them.
+The fault was in the supply. It has no carrier, so it could not rely on an end for which it left something out. It now gives what is dead at birth by an unstable end, unless the board shows that it was never sent.
+Without that exception an exam left for a campus at which its student was no longer enrolled.
+
+The recovering peer's own work had the same hole: a verdict that it gave again on account of a waiting edit went out with the repair, ahead of that edit. It was 7 of the 16 wrong
+seeds with a lost disk among 19,800. Those reliances are now kept for the repair (`Arrears`).
