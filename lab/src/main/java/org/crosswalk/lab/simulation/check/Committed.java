@@ -14,6 +14,8 @@ import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.plan.Ids;
+import org.crosswalk.recovery.Reset;
+import org.crosswalk.store.Batch;
 
 /** The transactions in all logs, as of each peer's last turn. They are known while their origin is down, or has lost them. */
 final class Committed {
@@ -31,6 +33,12 @@ final class Committed {
     private final Set<Stamp> missing = new HashSet<>();
 
     private final Map<String, MemoryStore> firstDisks = new HashMap<>();
+
+    /** The peers that an old copy has reached before it was noticed. */
+    private final Set<String> misled = new HashSet<>();
+
+    /** The disks that have come by the restore command, and so must recover before they tell anybody anything. */
+    private final Set<MemoryStore> restored = new HashSet<>();
 
     private boolean hasBackdated;
 
@@ -53,6 +61,17 @@ final class Committed {
     /** Whether an old copy has used a stamp that its lost self had sealed. Nobody can tell that such a transaction is missing. */
     boolean hasBackdated() {
         return hasBackdated;
+    }
+
+    /**
+     * Whether a peer has shown a transaction of an old copy while that lacked an earlier one, since the last quiet phase. It takes
+     * the earlier one for complete, which the guarantees allow for a copy that is put back without {@code restore}.
+     */
+    boolean isMisled(Host host) {
+        if (missing.stream().anyMatch(lacking -> isPassedAt(host, lacking))) {
+            misled.add(host.name());
+        }
+        return misled.contains(host.name());
     }
 
     /** To be called after each turn of the peer. */
@@ -78,6 +97,9 @@ final class Committed {
         });
         // A peer that the origin cannot reach shows all its stamps from the start, so that alone proves nothing.
         boolean mayBeOld = !host.disk().equals(firstDisks.computeIfAbsent(host.name(), _ -> host.disk()));
+        if (mayBeOld && Reset.isRestored(new Batch(host.disk()))) {
+            restored.add(host.disk());
+        }
         for (Transaction transaction : log) {
             missing.remove(transaction.stamp());
             hasBackdated |= mayBeOld
@@ -102,7 +124,21 @@ final class Committed {
     void forgetLost() {
         known.keySet().removeAll(missing);
         missing.clear();
+        misled.clear();
         hasBackdated = false;
+    }
+
+    private boolean isPassedAt(Host host, Stamp lacking) {
+        Known earlier = known.get(lacking);
+        return earlier != null
+                && !earlier.origin().equals(host.name())
+                && !isDoubtful(earlier.transaction(), host.name())
+                && known.tailMap(lacking).values().stream()
+                        .anyMatch(later -> later.origin().equals(earlier.origin())
+                                && !later.disk().equals(earlier.disk())
+                                && !restored.contains(later.disk())
+                                && !missing.contains(later.transaction().stamp())
+                                && host.engine().shows(later.transaction().stamp()));
     }
 
     /** Empty unless it has been acknowledged. */
