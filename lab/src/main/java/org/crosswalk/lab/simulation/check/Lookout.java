@@ -80,7 +80,8 @@ final class Lookout implements Checker {
             watches.put(peer, watch);
         }
         watch.follow(engine);
-        boolean isExact = !committed.isMisled(host) && engine.isExact() && !stragglers.hasAny() && !committed.hasBackdated();
+        boolean isExact =
+                !committed.isMisled(host) && engine.isExact() && !stragglers.hasAny() && !committed.hasBackdated();
         if (!steps.isEmpty() || (isExact && !watch.wasExact)) {
             Sight sight = look(host, watch.latest, isExact);
             watch.latest = sight.shown().stream().map(Transaction::stamp).collect(Collectors.toSet());
