@@ -25,7 +25,9 @@ final class Excuses {
         rows.forEach(row -> {
             for (Derivation next : row.derivations()) {
                 int table = Objects.requireNonNullElse(next.parent(), row.id()).owner();
-                for (long token : row.outlives(next, transaction) ? next.witness() : new long[0]) {
+                // A repair brings whole histories, and so also values that have ended since.
+                Stamp at = transaction.isRepair() ? next.bornIn() : transaction;
+                for (long token : row.outlives(next, at) ? next.witness() : new long[0]) {
                     if (token == next.root() || Tokens.isEditOf(transaction, token) || Tokens.isOfExistence(token)) {
                         arrivals.add(new Arrival(table, next.fact().column(), Part.editOf(transaction, token)));
                         arrivals.add(new Arrival(table, ANY, Part.editOf(transaction, token)));

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Decoder;
 import org.jspecify.annotations.Nullable;
@@ -135,7 +136,19 @@ final class Intake {
         for (Stamp need : finishing.isGathering() ? message.needs() : List.<Stamp>of()) {
             visibility.add(need, result.arrivals(), List.of());
         }
+        if (carrier.isRepair() && !finishing.isGathering()) {
+            result.arrivals().forEach(row -> listUnderItsTransactions(row, under));
+        }
         taken(link, connection, message, !isDetached);
+    }
+
+    /** A new rule may be the live route that excuses the stuck part of a transaction, and the repair may be after that. */
+    private void listUnderItsTransactions(RowId row, Stamp repair) {
+        for (Stamp need : parts.rows().get(row).neededWith(repair)) {
+            if (!need.isRepair() && !visibility.hasShown(need)) {
+                visibility.add(need, List.of(row), List.of(repair));
+            }
+        }
     }
 
     private boolean taken(Link link, Link.Connection connection, Message message, boolean awaitsWave) {

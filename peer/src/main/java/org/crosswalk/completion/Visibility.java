@@ -333,6 +333,12 @@ public final class Visibility implements Opening.Shown {
             if (next.equals(find(next.stamp)) && members.put(next.stamp, next) == null) {
                 next.sealedAtMs = Math.min(next.sealedAtMs, nowMs);
                 judge(next);
+                for (Stamp other : next.after) {
+                    // Even one that has nothing here is in line behind its origin's earlier ones.
+                    if (find(other) == null && board.isSealed(other) && !isComplete(other)) {
+                        open.add(pending(other));
+                    }
+                }
                 if (next.obstacle == null) {
                     // They may be after each other, and then show together or not at all.
                     open.addAll(next.dependents);

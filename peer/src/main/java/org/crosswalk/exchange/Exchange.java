@@ -399,7 +399,9 @@ public final class Exchange {
             next.isNew = true;
             picker.add(row, next, work);
         } else {
-            if (!work.carrier.isRepair()) {
+            // Many wait for a repair, so it relies only where this may take the place of what it ends.
+            if (!work.carrier.isRepair()
+                    || (!isMuted && !row.endsSince(work.startedAt).isEmpty())) {
                 work.rely(work.marks.without(known.needs, next.needs), row.id);
             }
             Inventory.tick(row, known, next.inventory, parts, work);

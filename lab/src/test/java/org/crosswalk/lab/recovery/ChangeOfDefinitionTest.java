@@ -171,6 +171,42 @@ class ChangeOfDefinitionTest {
         assertThat(rows("south")).containsExactly("1 5");
     }
 
+    /** East could send it all again, but the edits and the default have reached south by a live route. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aNewPeerGetsANewColumnAndTheEditsThatAreStuckOnTheirWayToAnother(int stuck) {
+        String around = "mapping c: north.exam(id: i, grade: g) -> east.exam(id: i, grade: g).\n"
+                + FROM_EAST
+                + "mapping d: west.exam(id: i, grade: g) -> north.exam(id: i, grade: g).\n";
+        List<String> peers = List.of("east", "north", "south", "west");
+        Network next = network(peers, ", term INTEGER DEFAULT 9", around + TO_SOUTH.replace("g)", "g, term: t)"));
+        Cluster four = new Cluster(next, 1, Timing.USUAL, new Observer() {});
+        redefine(four, network(List.of("east", "north", "west"), "", around), List.of("east", "north", "west"));
+        four.host("east").kill();
+        for (int id = 0; id <= stuck + 2; id++) {
+            if (id == stuck) {
+                for (String peer : List.of("north", "south", "west")) {
+                    four.host(peer).redefine(next);
+                    four.host(peer).start();
+                }
+            }
+            Table exam = Objects.requireNonNull(
+                    four.host("west").tables().peer().tables().get("exam"));
+            List<Edit> edits = new ArrayList<>();
+            edits.add(new Edit.Insert(exam, Map.of(0, new Value.Int(id), 1, new Value.Int(5))));
+            if (id > 0) {
+                edits.add(new Edit.Update(exam, List.of(new Value.Int(id - 1)), Map.of(1, new Value.Int(6))));
+            }
+            assertThat(four.commit("west", null, edits)).isInstanceOf(Outcome.Committed.class);
+            four.runFor(500);
+        }
+        four.runUntilQuiet();
+        assertThat(four.host("south").engine().held(null, 10)).isEmpty();
+        assertThat(four.host("south").tables().rows("exam"))
+                .hasSize(stuck + 3)
+                .isEqualTo(four.host("west").tables().rows("exam"));
+    }
+
     @Test
     void aRetiredPeerLeavesNeitherRowsNorABacklog() {
         begin();
