@@ -28,7 +28,18 @@ final class Bindings {
     private static final long EVIDENCE = 2;
     private static final long NULL = 3;
 
+    /** A placement keeps all of its fact. */
+    static final Candidates.Likeness SAME_FACT = (a, b) -> a.derivation.value.equals(b.derivation.value)
+            && a.fact().equals(b.fact())
+            && a.spelt().equals(b.spelt());
+
+    static final Candidates.Likeness SAME_VALUE = (a, b) -> a.derivation.value.equals(b.derivation.value);
+
+    static final Candidates.Likeness SAME_VALUE_AND_SOURCE = (a, b) ->
+            SAME_VALUE.areAlike(a, b) && a.fact().source().equals(b.fact().source());
+
     private final Exchange.Parts parts;
+    private final Choice choice;
     private final Rows rows;
     private final Cuts cuts;
     private final Map<Integer, Set<Integer>> nullable = new HashMap<>();
@@ -37,6 +48,7 @@ final class Bindings {
         this.cuts = cuts;
         this.parts = parts;
         rows = parts.rows();
+        choice = new Choice(2, rows);
         plan.nullable().forEach((table, columns) -> nullable.put(table.id(), new TreeSet<>(columns)));
     }
 
@@ -86,21 +98,24 @@ final class Bindings {
     }
 
     private void giveNulls(Row row, Firing.Run run) {
-        for (Derivation existence : row.derivations) {
-            Fact of = existence.fact;
-            if (existence.isPickedFor(Relation.EXISTS)
-                    && existence.spelt == null
-                    && !of.is(Fact.FAILED | Fact.ERASURE)) {
-                int flags = Fact.DEFAULT | Fact.STOPGAP | (of.flags() & (Fact.SHARED | Fact.RESTATED));
-                for (int column : nullable.getOrDefault(row.id.owner(), Set.of())) {
-                    Fact fact = new Fact(
-                            column, Value.NULL, of.source(), of.reference(), flags, of.conversions(), of.depth());
-                    if (parts.catalogue().relation(row.id.owner()).keyPosition(column) < 0) {
-                        step(row.id, row.id, fact, NULL, run, Premise.carrying(row, existence, run.since()));
-                    }
-                }
+        List<Premise> existences = new ArrayList<>(2);
+        for (Derivation next : row.derivations) {
+            if (next.isPickedFor(Relation.EXISTS) && next.spelt == null && !next.fact.is(Fact.FAILED | Fact.ERASURE)) {
+                existences.add(Premise.carrying(row, next, run));
             }
         }
+        Choice.Step step = combination -> {
+            Fact of = combination.premises()[0].fact();
+            int flags = Fact.DEFAULT | Fact.STOPGAP | (of.flags() & (Fact.SHARED | Fact.RESTATED));
+            for (int column : nullable.getOrDefault(row.id.owner(), Set.of())) {
+                Fact fact =
+                        new Fact(column, Value.NULL, of.source(), of.reference(), flags, of.conversions(), of.depth());
+                if (parts.catalogue().relation(row.id.owner()).keyPosition(column) < 0) {
+                    send(row.id, fact, NULL, combination, run);
+                }
+            }
+        };
+        take(step, row.id, run, new Candidates(existences, SAME_FACT));
     }
 
     private void findEvidence(Row row, Firing.Run run) {
@@ -113,7 +128,7 @@ final class Bindings {
                     && (row.id.isOfTable()
                             ? Policy.isLinked(name) && !row.id.key().contains(name)
                             : column == Fact.BINDING && Names.isBindable(name))) {
-                losers.computeIfAbsent(column, _ -> new ArrayList<>()).add(Premise.carrying(row, loser, run.since()));
+                losers.computeIfAbsent(column, _ -> new ArrayList<>()).add(Premise.carrying(row, loser, run));
             }
         }
         losers.forEach((column, ofCell) -> findEvidence(row, column, ofCell, run));
@@ -121,21 +136,27 @@ final class Bindings {
 
     private void findEvidence(Row row, int column, List<Premise> losers, Firing.Run run) {
         List<Premise> rivals = new ArrayList<>();
-        Premise.collect(row, row, column, true, run.since(), rows, rivals);
+        Premise.collect(row, row, column, true, run, rows, rivals);
         rivals.removeIf(rival -> !isAsSpelt(rival.derivation)
                 || rival.fact().is(Fact.DEFAULT | Fact.STOPGAP)
                 || !isUsable(rival.derivation.value));
-        List<Premise> stirred = rivals.stream().filter(Premise::isStirred).toList();
-        for (Premise loser : losers) {
-            Value name = loser.derivation.value;
-            RowId alias = RowId.alias(name);
-            for (Premise rival : loser.isStirred() ? rivals : stirred) {
-                Value value = rival.derivation.value;
-                if (Policy.lower(value, name) < 0) {
-                    step(row.id, alias, Fact.binding(value, rival.fact().source()), EVIDENCE, run, rival, loser);
-                }
+        Choice.Step step = new Choice.Step() {
+            private Value lower = Value.NULL;
+
+            @Override
+            public boolean take(int read, Premise premise) {
+                lower = read == 0 ? premise.derivation.value : lower;
+                return read == 0 || Policy.lower(lower, premise.derivation.value) < 0;
             }
-        }
+
+            @Override
+            public void draw(Combination combination) {
+                Fact binding =
+                        Fact.binding(lower, combination.premises()[0].fact().source());
+                send(RowId.alias(combination.premises()[1].derivation.value), binding, EVIDENCE, combination, run);
+            }
+        };
+        take(step, row.id, run, new Candidates(rivals, SAME_VALUE_AND_SOURCE), new Candidates(losers, SAME_VALUE));
     }
 
     private static boolean isAsSpelt(Derivation derivation) {
@@ -155,15 +176,15 @@ final class Bindings {
             leadAll(alias.id.key().getFirst(), new HashSet<>(), run.work());
         }
         List<Premise> bindings = new ArrayList<>();
-        Premise.collect(alias, alias, Fact.BINDING, true, run.since(), rows, bindings);
-        bindings.removeIf(binding -> !binding.isStirred());
-        if (!bindings.isEmpty()) {
+        Premise.collect(alias, alias, Fact.BINDING, true, run, rows, bindings);
+        if (bindings.stream().anyMatch(Premise::isStirred)) {
+            Candidates values = new Candidates(bindings, SAME_VALUE);
             Value name = alias.id.key().getFirst();
             for (RowId id : parts.index().naming(name)) {
                 if (id.isOfTable()) {
                     Row row = rows.get(id);
                     rows.thaw(row, since);
-                    place(row, name, bindings, picks(row, name, run), run);
+                    place(row, name, values, picks(row, name, run), run);
                 }
             }
         }
@@ -236,11 +257,10 @@ final class Bindings {
             if (alias != null && !alias.places.isEmpty()) {
                 rows.thaw(alias, since);
                 List<Premise> facts = picks(row, name, run);
-                facts.removeIf(fact -> !fact.isStirred());
-                if (!facts.isEmpty()) {
+                if (facts.stream().anyMatch(Premise::isStirred)) {
                     List<Premise> bindings = new ArrayList<>();
-                    Premise.collect(alias, alias, Fact.BINDING, true, run.since(), rows, bindings);
-                    place(row, name, bindings, facts, run);
+                    Premise.collect(alias, alias, Fact.BINDING, true, run, rows, bindings);
+                    place(row, name, new Candidates(bindings, SAME_VALUE), facts, run);
                 }
             }
         }
@@ -252,48 +272,46 @@ final class Bindings {
         List<Premise> found = new ArrayList<>();
         for (Derivation next : row.derivations) {
             if (next.isPickedFor(next.fact.column()) && (isInKey || next.value.equals(name))) {
-                found.add(Premise.carrying(row, next, run.since()));
+                found.add(Premise.carrying(row, next, run));
             }
         }
         return found;
     }
 
-    private void place(Row row, Value name, List<Premise> bindings, List<Premise> facts, Firing.Run run) {
+    private void place(Row row, Value name, Candidates bindings, List<Premise> facts, Firing.Run run) {
         Relation table = parts.catalogue().relation(row.id.owner());
         long kind = Tokens.mix(PLACEMENT, name.hashCode());
-        for (Premise binding : bindings) {
-            Value bound = binding.derivation.value;
+        Choice.Step step = combination -> {
+            Premise fact = combination.premises()[0];
+            Value bound = combination.premises()[1].derivation.value;
             List<Value> key = new ArrayList<>(row.id.key());
             for (int i = 0; i < key.size(); i++) {
                 if (key.get(i).equals(name)) {
                     key.set(i, table.type(table.table().key().get(i)).fitOrKeep(bound));
                 }
             }
-            RowId place = RowId.of(table, List.copyOf(key));
-            for (Premise fact : facts) {
-                Derivation next = fact.derivation;
-                Derivation placed = step(row.id, place, next.fact, kind, run, fact, binding);
-                if (placed != null) {
-                    placed.spelt = fact.spelt();
-                    placed.value = next.value.equals(name)
-                            ? table.type(next.fact.column()).fitOrKeep(bound)
-                            : next.value;
-                }
+            Derivation next = fact.derivation;
+            Derivation placed = send(RowId.of(table, List.copyOf(key)), next.fact, kind, combination, run);
+            if (placed != null) {
+                placed.spelt = fact.spelt();
+                placed.value =
+                        next.value.equals(name) ? table.type(next.fact.column()).fitOrKeep(bound) : next.value;
             }
-        }
+        };
+        take(step, row.id, run, new Candidates(facts, SAME_FACT), bindings);
+    }
+
+    /** Takes a step that has one or two reads, for the sake of a row. */
+    void take(Choice.Step step, RowId about, Firing.Run run, Candidates... reads) {
+        choice.make(reads, reads.length, step, about, run);
     }
 
     /** Sends this peer what is due of a conclusion, and returns its derivation if that is. */
     @Nullable
-    Derivation step(RowId from, RowId to, Fact fact, long kind, Firing.Run run, Premise... premises) {
-        Combination combination = run.combination();
-        Combination.Due due = combination.weigh(premises, premises.length, false, from);
-        if (due == Combination.Due.NOTHING) {
-            return null;
-        }
+    Derivation send(RowId to, Fact fact, long kind, Combination combination, Firing.Run run) {
         Delivery delivery = run.work().mail.to(parts.policy().self(), to);
-        combination.sendEnds(due, delivery, null);
-        if (due != Combination.Due.EVERYTHING) {
+        combination.sendEnds(delivery, null);
+        if (!combination.derives()) {
             return null;
         }
         delivery.derivations.add(combination.conclude(fact, kind));

@@ -29,8 +29,10 @@ final class Change {
 
     boolean isUnsettled;
 
-    /** Whether another changed row has left a match to this one. */
-    boolean findsForOthers;
+    /** Whether its matches may be left to a {@link FanOut}, and whether some are. */
+    boolean mayWait;
+
+    boolean isCutOff;
 
     /** Whether the reader has something new. */
     boolean hasArrivals;
@@ -38,6 +40,11 @@ final class Change {
     Change(Row row, long startedAt) {
         this.row = row;
         settledAt = startedAt;
+    }
+
+    /** Of two rows in a match, the one that finds it: one that cannot wait, or else the one that reaches further back. */
+    int compareAsFinder(Change other) {
+        return mayWait != other.mayWait ? Boolean.compare(mayWait, other.mayWait) : since.compareTo(other.since);
     }
 
     static long bit(int column) {

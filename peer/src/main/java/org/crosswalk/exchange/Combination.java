@@ -1,102 +1,78 @@
 package org.crosswalk.exchange;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Premises that a step reads together, and what is left to send of their conclusion. Nobody records what was sent. It follows from
- * which premises and ends are fresh: a combination is sent once, when its last premise comes, and each end follows it.
- */
+/** Premises that a step reads together, and what is due of their conclusion: its derivation, or only some ends. */
 final class Combination {
-    enum Due {
-        NOTHING,
-        /** It stays dead at birth, but an end that was sent may no longer say so. */
-        KILLER,
-        FRESH_ENDS,
-        ALL_ENDS,
-        EVERYTHING
-    }
-
     private final Work work;
-    private final long since;
     private long[] tokens = new long[32];
     private int size;
     private Premise[] premises = {};
     private int count;
-    private Time born = Time.ALWAYS;
-    private @Nullable End killer;
+    private Lead[] leads = {};
+    private @Nullable List<End> ends;
 
-    Combination(Work work, long since) {
+    Combination(Work work) {
         this.work = work;
-        this.since = since;
     }
 
-    /**
-     * Takes the first so many premises.
-     *
-     * @param isFreed whether another premise has stood in for one of them until now
-     * @param about the row for which this relies on what it leaves out
-     */
-    Due weigh(Premise[] chosen, int length, boolean isFreed, RowId about) {
+    /** The first so many premises, whose conclusion is due with all their ends. */
+    Combination ofDerivation(Premise[] chosen, int length) {
         premises = chosen;
         count = length;
-        born = Time.ALWAYS;
-        End now = null;
-        End before = null;
-        boolean isRevised = false;
-        Time reprieve = Time.ALWAYS;
-        boolean isFresh = isFreed;
-        boolean hasFreshEnd = false;
-        for (int i = 0; i < length; i++) {
-            Premise premise = chosen[i];
-            born = born.max(premise.born);
-            isFresh |= premise.isFresh;
-            hasFreshEnd |= premise.hasFreshEnd;
-            isRevised |= premise.isRevised;
-            reprieve = reprieve.max(premise.reprieve);
-            now = End.earlier(now, premise.killer);
-            before = End.earlier(before, premise.oldKiller);
+        ends = null;
+        return this;
+    }
+
+    /** The same, where each premise stands for its lead, and these ends are due to whatever was made of those. */
+    Combination ofEnds(Premise[] firsts, Lead[] theirLeads, int length, List<End> due) {
+        premises = firsts;
+        leads = theirLeads;
+        count = length;
+        ends = due;
+        return this;
+    }
+
+    boolean derives() {
+        return ends == null;
+    }
+
+    /** The array may be longer than {@link #count}. */
+    Premise[] premises() {
+        return premises;
+    }
+
+    int count() {
+        return count;
+    }
+
+    /** Whether each premise is spelt as all that it stands for. */
+    boolean isSpeltOneWay() {
+        for (int i = 0; ends != null && i < count; i++) {
+            for (Premise member : leads[i].members) {
+                if (!member.spelt().equals(premises[i].spelt())
+                        || !member.fact().value().equals(premises[i].fact().value())) {
+                    return false;
+                }
+            }
         }
-        if ((!isFresh && !hasFreshEnd) || born.stamp().clock() > work.horizon) {
-            return Due.NOTHING;
-        }
-        if (chosen[0].isMerged) {
-            return born.isBefore(reprieve) ? Due.ALL_ENDS : Due.NOTHING;
-        }
-        if (now == null) {
-            return Due.EVERYTHING;
-        }
-        if (!isFresh && (before == null || born.isBefore(before.time))) {
-            boolean isMasked =
-                    before != null && !now.time.isBefore(before.time) && work.marks.areAmong(before.needs, work.needs);
-            return isRevised ? Due.ALL_ENDS : isMasked ? Due.NOTHING : Due.FRESH_ENDS;
-        }
-        if (born.isBefore(now.time) || isAliveForSome(chosen, length, work)) {
-            return Due.EVERYTHING;
-        }
-        // It is dead at birth, so not even its key may leave. It may have been sent before an earlier end came, though.
-        work.rely(now.needs, about);
-        if (before != null && !isFresh) {
-            work.rely(before.needs, about);
-        }
-        boolean mayHaveBeenSent = isFreed && hasFreshEnd && (before == null || born.isBefore(before.time));
-        killer = now;
-        return hasFreshPremise()
-                ? Due.NOTHING
-                : mayHaveBeenSent ? Due.ALL_ENDS : born.isBefore(reprieve) ? Due.KILLER : Due.NOTHING;
+        return true;
     }
 
     Time born() {
+        Time born = Time.ALWAYS;
+        for (int i = 0; i < count; i++) {
+            born = born.max(premises[i].born);
+        }
         return born;
     }
 
     Stamp[] needs() {
         Stamp[] needs = work.needs;
         for (int i = 0; i < count; i++) {
-            needs = premises[i].addNeeds(needs, work.marks);
+            needs = Marks.joined(needs, premises[i].needs(work.marks));
         }
         return needs;
     }
@@ -109,6 +85,21 @@ final class Combination {
         return lives;
     }
 
+    /** Whether some reader may have it, though another may have an end that kills it at birth. */
+    boolean isAliveForSome() {
+        Time born = born();
+        for (int i = 0; i < count; i++) {
+            for (End end : premises[i].ends) {
+                if (!born.isBefore(end.time)
+                        && !end.isRevisedAmong(premises[i].ends, Long.MAX_VALUE)
+                        && work.mayLeaveOut(needs(), end)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
     /** The conclusion of a step that has no rule, whose first premise gives the route. */
     Derivation conclude(Fact fact, long step) {
         long hash = step;
@@ -119,21 +110,21 @@ final class Combination {
                     Tokens.mix(hash, premises[i].hash()), premises[i].fact().column());
             add(premises[i], Tokens.NONE);
         }
-        Derivation next = new Derivation(fact, Tokens.of(hash, fact.column()), born, Tokens.NONE, take(), needs());
+        Derivation next = new Derivation(fact, Tokens.of(hash, fact.column()), born(), Tokens.NONE, take(), needs());
         next.route = premises[0].derivation.route;
         next.lives = lives();
         return next;
     }
 
-    void sendEnds(Due due, Delivery delivery, @Nullable RowId parent) {
-        if (due == Due.KILLER) {
-            send(requireNonNull(killer), delivery, parent);
+    void sendEnds(Delivery delivery, @Nullable RowId parent) {
+        for (int i = 0; ends != null && i < ends.size(); i++) {
+            send(ends.get(i), delivery, parent);
         }
-        for (int i = 0; i < count; i++) {
-            List<End> ends = due == Due.KILLER ? premises[i].reprieves : premises[i].ends;
-            for (int k = 0; k < ends.size(); k++) {
-                if (due != Due.FRESH_ENDS || ends.get(k).addedAt > since) {
-                    send(ends.get(k), delivery, parent);
+        for (int i = 0; ends == null && i < count; i++) {
+            List<End> all = premises[i].ends;
+            for (int k = 0; k < all.size(); k++) {
+                if (!all.get(k).isSuperseded(all, work)) {
+                    send(all.get(k), delivery, parent);
                 }
             }
         }
@@ -174,37 +165,5 @@ final class Combination {
                 add(token);
             }
         }
-    }
-
-    /** Whether the first so many premises, which are dead at birth, have to be given for the readers who lack their ends. */
-    static boolean isAliveForSome(Premise[] chosen, int count, Work work) {
-        if (!work.isExhaustive) {
-            return false;
-        }
-        Time born = Time.ALWAYS;
-        Stamp[] needs = Marks.NO_NEEDS;
-        for (int i = 0; i < count; i++) {
-            born = born.max(chosen[i].born);
-            needs = chosen[i].addNeeds(needs, work.marks);
-        }
-        for (int i = 0; i < count; i++) {
-            for (End end : chosen[i].ends) {
-                if (!born.isBefore(end.time)
-                        && chosen[i].ends.stream().noneMatch(other -> other.revises(end))
-                        && work.mayLeaveOut(needs, end)) {
-                    return false;
-                }
-            }
-        }
-        return true;
-    }
-
-    boolean hasFreshPremise() {
-        for (int i = 0; i < count; i++) {
-            if (premises[i].isFresh) {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -53,30 +53,16 @@ final class Conclusions {
         structuralCount = -1;
     }
 
-    /**
-     * @param isShadowed whether other premises give the same, so that only ends can be due
-     * @param about the changed row
-     */
-    void draw(
-            Program.Cell cell,
-            Premise[] chosen,
-            Program.Read[] reads,
-            int count,
-            Value[] slots,
-            boolean isFreed,
-            boolean isShadowed,
-            RowId about,
-            Firing.Run run) {
+    void draw(Program.Cell cell, Combination combination, Program.Read[] reads, Value[] slots, Firing.Run run) {
+        Premise[] chosen = combination.premises();
+        int count = combination.count();
         Premise carrier = chosen[0];
         boolean isPlaced = false;
-        boolean isDue = isFreed;
         for (int i = 0; i < count; i++) {
             carrier = reads[i] == cell.reads[cell.carrier] ? chosen[i] : carrier;
             isPlaced |= chosen[i].derivation.spelt != null;
-            isDue |= chosen[i].isFresh || chosen[i].hasFreshEnd;
         }
-        if (!isDue
-                || (head.ignoresKey && isOfferedAtHome(chosen, count))
+        if ((head.ignoresKey && isOfferedAtHome(chosen, count) && combination.isSpeltOneWay())
                 || !holds(chosen, reads, count, slots, isPlaced)) {
             return;
         }
@@ -86,46 +72,35 @@ final class Conclusions {
         if (fact == null) {
             return;
         }
-        Combination combination = run.combination();
         if (table == null) {
             Value id = evaluate(cell.rule.term(), spelt);
             Value name = evaluate(head.rule.key().getFirst(), slots);
             Bindings.Pair pair = fact.is(Fact.FAILED | Fact.ERASURE) ? null : Bindings.unify(id, name);
             if (pair != null) {
-                bind(
-                        pair,
-                        cell.rule.term(),
-                        fact.source(),
-                        null,
-                        due(combination, chosen, count, isFreed, isShadowed, about),
-                        run);
+                bind(pair, cell.rule.term(), fact.source(), null, run);
             }
             return;
         }
         RowId row = key(spelt).row();
         int introduces = introduces(cell, row, fact.value());
         boolean isSaid = (introduces == 0 && isEcho(cell, carrier, fact))
-                || (isPlaced && isAlsoUnplaced(cell, chosen, reads, count, spelt));
-        if (isSaid && !isPlaced) {
-            return;
-        }
-        Combination.Due due = due(combination, chosen, count, isFreed, isShadowed, about);
-        if (due != Combination.Due.NOTHING && !isSaid) {
+                || (isPlaced && isAlsoUnplaced(cell, chosen, reads, count, spelt) && combination.isSpeltOneWay());
+        if (!isSaid) {
             RowId parent = head.rule.group() == null ? null : row;
             Delivery delivery = run.work()
                     .mail
                     .to(program.target, parent == null ? row : holder(parent, chosen, reads, count, spelt));
-            if (due == Combination.Due.EVERYTHING) {
+            if (combination.derives()) {
                 Derivation next = derive(fact, cell, carrier, chosen, reads, count, combination);
                 next.parent = parent;
                 next.introduces = introduces;
                 delivery.derivations.add(next);
                 context.following().sent(next, row, program.target);
             }
-            combination.sendEnds(due, delivery, parent);
+            combination.sendEnds(delivery, parent);
         }
-        if (due != Combination.Due.NOTHING && isPlaced) {
-            pairNames(cell, fact.source(), carrier, spelt, slots, due, run);
+        if (isPlaced) {
+            pairNames(cell, fact.source(), carrier, spelt, slots, run);
         }
     }
 
@@ -139,17 +114,6 @@ final class Conclusions {
             }
         }
         return !home.equals(chosen[0].row.id);
-    }
-
-    private static Combination.Due due(
-            Combination combination, Premise[] chosen, int count, boolean isFreed, boolean isShadowed, RowId about) {
-        Combination.Due due = combination.weigh(chosen, count, isFreed, about);
-        if (!isShadowed || due == Combination.Due.NOTHING) {
-            return due;
-        }
-        return combination.hasFreshPremise()
-                ? Combination.Due.NOTHING
-                : due == Combination.Due.EVERYTHING ? Combination.Due.ALL_ENDS : due;
     }
 
     /** Whether the conditions hold. It forgets what it had worked out for other structural premises. */
@@ -438,41 +402,26 @@ final class Conclusions {
 
     /** What is made from a placeholder is the same as what is made from its binding. */
     private void pairNames(
-            Program.Cell cell,
-            Stamp source,
-            Premise carrier,
-            Value[] spelt,
-            Value[] slots,
-            Combination.Due due,
-            Firing.Run run) {
+            Program.Cell cell, Stamp source, Premise carrier, Value[] spelt, Value[] slots, Firing.Run run) {
         List<Term> terms = new ArrayList<>(head.rule.key());
         terms.add(cell.rule.term());
         for (int i = 0; i < terms.size(); i++) {
             Term term = terms.get(i);
             Bindings.Pair pair = term.converts() ? Bindings.unify(evaluate(term, spelt), evaluate(term, slots)) : null;
             if (pair != null) {
-                bind(pair, term, source, carrier.derivation, due, run);
+                bind(pair, term, source, carrier.derivation, run);
             }
         }
     }
 
     /** With a carrier, it is one of many matches that may give the binding. */
-    private void bind(
-            Bindings.Pair pair,
-            Term term,
-            Stamp source,
-            @Nullable Derivation carrier,
-            Combination.Due due,
-            Firing.Run run) {
-        if (due == Combination.Due.NOTHING) {
-            return;
-        }
+    private void bind(Bindings.Pair pair, Term term, Stamp source, @Nullable Derivation carrier, Firing.Run run) {
         RowId alias = RowId.alias(pair.high());
         RowId parent = carrier == null ? null : alias;
         Delivery delivery = run.work()
                 .mail
                 .to(program.target, carrier == null ? alias : holder(alias, Tokens.writeOf(carrier.root())));
-        if (due == Combination.Due.EVERYTHING) {
+        if (run.combination().derives()) {
             // The heads and cells of a firing mostly give the same pairs, and then the same derivation.
             long step = Tokens.mix(
                     Tokens.mix(
@@ -489,7 +438,7 @@ final class Conclusions {
                 delivery.derivations.add(next);
             }
         }
-        run.combination().sendEnds(due, delivery, parent);
+        run.combination().sendEnds(delivery, parent);
     }
 
     private @Nullable Value evaluate(Term term, Value[] slots) {

@@ -38,6 +38,9 @@ public final class Derivation {
     /** It has come back under an own transaction, and stays hidden until that is complete. */
     static final int RETURNED = 256;
 
+    /** It was picked beside another, and no step has used it yet. */
+    static final int SPARE = 512;
+
     static final int[] NO_ROUTE = {};
 
     final Fact fact;
@@ -198,6 +201,15 @@ public final class Derivation {
     /** Whether rules read it for this cell of the row that keeps it. */
     boolean isPickedFor(int column) {
         return fact.column() == column && parent == null && is(PICKED);
+    }
+
+    /** Whether it could be one of those that rules read before the disk was lost. */
+    boolean mayHaveBeenRead() {
+        return !is(LOCAL | COPY);
+    }
+
+    int witnessLength() {
+        return shared.length + own.length;
     }
 
     boolean restsOn(long other) {

@@ -90,6 +90,19 @@ public final class End {
         return token == other.token && other.version != 0 && version > other.version;
     }
 
+    /** Whether nobody to whom this work sent it would see it without a revision that reaches as far back. */
+    boolean isSuperseded(List<End> others, Work work) {
+        for (int i = 0; version != 0 && i < others.size(); i++) {
+            End other = others.get(i);
+            if (other.revises(this)
+                    && !from.isBefore(other.from)
+                    && work.marks.areAmong(other.needs, work.with(needs))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Whether every reader who sees this cut sees one of those that is no later, as when one marker cuts two derivations. */
     boolean isMatchedAmong(List<End> others, Marks marks) {
         for (int i = 0; version == 0 && i < others.size(); i++) {
@@ -130,10 +143,11 @@ public final class End {
         for (End end : ends) {
             boolean putsOff = false;
             for (int i = 0; end.addedAt > since && end.version != 0 && !putsOff && i < ends.size(); i++) {
-                End other = ends.get(i);
-                putsOff = end.revises(other)
-                        ? other.time.isBefore(end.time)
-                        : end.isWithdrawal && other.addedAt <= since && other.mayBeLiftedAmong(ends);
+                End old = ends.get(i);
+                putsOff = old.addedAt <= since
+                        && (end.revises(old)
+                                ? old.time.isBefore(end.time)
+                                : end.isWithdrawal && old.mayBeLiftedAmong(ends));
             }
             found = putsOff ? Row.plus(found, end) : found;
         }
@@ -155,6 +169,37 @@ public final class End {
         return first == null ? Time.NEVER : first.time;
     }
 
+    /** From when on the ends that had come by then, and are not revised now, hold for every reader who shows the carrier. */
+    static Time gone(List<End> ends, long addedBy, Work work) {
+        Time gone = Time.NEVER;
+        for (int i = 0; i < ends.size(); i++) {
+            End end = ends.get(i);
+            if (end.addedAt <= addedBy
+                    && end.time.isBefore(gone)
+                    && work.marks.areAmong(end.needs, work.needs)
+                    && !end.isRevisedAmong(ends, Long.MAX_VALUE)) {
+                gone = end.time;
+            }
+        }
+        return gone;
+    }
+
+    /** The earliest time of these that a reader who shows the carrier may see, with or without those that came after a count. */
+    static Time soonest(List<End> ends, long addedBy, Work work) {
+        Time soonest = Time.NEVER;
+        for (int i = 0; i < ends.size(); i++) {
+            End end = ends.get(i);
+            boolean counts = end.time.isBefore(soonest);
+            for (int k = 0; counts && end.version != 0 && k < ends.size(); k++) {
+                End other = ends.get(k);
+                counts =
+                        !other.revises(end) || other.addedAt > addedBy || !work.marks.areAmong(other.needs, work.needs);
+            }
+            soonest = counts ? end.time : soonest;
+        }
+        return soonest;
+    }
+
     static @Nullable End earlier(@Nullable End one, @Nullable End other) {
         return other != null && other.precedes(one) ? other : one;
     }
@@ -164,7 +209,7 @@ public final class End {
         return other == null || order < 0 || (order == 0 && needs.length < other.needs.length);
     }
 
-    private boolean isRevisedAmong(List<End> ends, long addedBy) {
+    boolean isRevisedAmong(List<End> ends, long addedBy) {
         for (int i = 0; version != 0 && i < ends.size(); i++) {
             if (ends.get(i).addedAt <= addedBy && ends.get(i).revises(this)) {
                 return true;

@@ -1,8 +1,6 @@
 package org.crosswalk.exchange;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -168,27 +166,25 @@ public final class Exchange {
         return finish(work);
     }
 
-    /** Fires the next slice of a row's matches. {@code horizon} is this peer's clock when that was cut off. */
+    /** Fires the next slice of matches. {@code horizon} is this peer's clock when that was cut off. */
     public Result goOn(FanOut fanOut, Stamp carrier, long horizon) {
         Work work = begin(carrier, false);
         work.horizon = horizon;
+        work.fanOut = fanOut;
         work.quota.beginRow(true);
         Firing.Run run = new Firing.Run(work, work.startedAt, false);
-        Row row = rows.get(fanOut.row);
-        rows.thaw(row, fanOut.since);
-        fanOut.refresh(row, work);
-        Deque<Matcher.Rest> rests = fanOut.rests;
-        if (rests == null) {
-            rests = new ArrayDeque<>();
-            remote.fire(row, Change.ALL, fanOut.since, run);
+        while (!fanOut.isDone() && !work.quota.isSpent()) {
+            Matcher.Rest rest = fanOut.rests.poll();
+            if (rest != null) {
+                firings.get(programs.indexOf(rest.program())).goOn(rest, run);
+            } else {
+                FanOut.Changed next = fanOut.unbegun.remove();
+                remote.fire(rows.get(next.row()), next.columns(), next.since(), run);
+            }
         }
-        while (!rests.isEmpty() && !work.quota.isSpent()) {
-            Matcher.Rest next = rests.remove();
-            firings.get(programs.indexOf(next.program())).goOn(next, fanOut.since, run);
-        }
-        work.quota.rests.reversed().forEach(rests::addFirst);
+        work.quota.rests.reversed().forEach(fanOut.rests::addFirst);
         work.quota.rests.clear();
-        fanOut.rests = rests;
+        work.fanOut = null;
         return finish(work);
     }
 
@@ -231,13 +227,16 @@ public final class Exchange {
         } while (verdicts.reviseEarliest(work));
         Firing.Run run = new Firing.Run(work, work.startedAt, false);
         List<RowId> arrivals = new ArrayList<>(work.changes.size());
-        List<FanOut> unfinished = new ArrayList<>(0);
+        // Only a wave that is awaited can be kept open for the rest of a fan-out.
+        for (int i = 0; work.needs.length > 0 && !work.carrier.isRepair() && i < work.changes.size(); i++) {
+            work.changes.get(i).mayWait = FanOut.canWait(work.changes.get(i).row, work.startedAt);
+        }
         for (Change change : work.changes) {
             Row row = change.row;
             if (change.forRemote != 0 && row.id.isOfTable()) {
                 scouts.follow(row, work.startedAt, work.mail);
                 if (!isMuted) {
-                    fireRemote(change, run, unfinished);
+                    fireRemote(change, run);
                 }
             } else if (change.forRemote != 0 && !isMuted) {
                 following.send(row, run, _ -> true);
@@ -250,6 +249,7 @@ public final class Exchange {
                 arrivals.add(row.id);
             }
         }
+        List<FanOut> unfinished = work.quota.rests.isEmpty() ? List.of() : List.of(FanOut.of(work));
         following.introduce(work);
         work.close();
         count = work.count();
@@ -260,18 +260,12 @@ public final class Exchange {
         return new Result(isMuted ? Map.of() : outgoing, work.reliances, arrivals, work.earlier, unfinished);
     }
 
-    /** Only a wave that is awaited can be kept open for the rest of a fan-out. */
-    private void fireRemote(Change change, Firing.Run run, List<FanOut> unfinished) {
-        Work work = run.work();
-        work.quota.beginRow(
-                work.needs.length > 0 && !work.carrier.isRepair() && FanOut.canWait(change, work.startedAt));
+    private void fireRemote(Change change, Firing.Run run) {
+        Quota quota = run.work().quota;
+        int before = quota.rests.size();
+        quota.beginRow(change.mayWait);
         remote.fire(change.row, change.forRemote, change.since, run);
-        if (!work.quota.rests.isEmpty()) {
-            unfinished.add(FanOut.of(change, work.startedAt, work.quota.rests));
-            work.quota.rests.clear();
-            // Later rows must find the matches that they share with it.
-            change.forRemote = 0;
-        }
+        change.isCutOff = quota.rests.size() > before;
     }
 
     private void commit(Transaction transaction, int position, Work work) {

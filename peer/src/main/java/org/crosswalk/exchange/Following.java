@@ -3,7 +3,9 @@ package org.crosswalk.exchange;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.crosswalk.plan.Names;
 import org.crosswalk.value.Value;
@@ -82,34 +84,33 @@ final class Following {
     }
 
     private void send(Row alias, int neighbour, Firing.Run run) {
-        Combination combination = run.combination();
+        if (!parts.catalogue().hasPeer(neighbour)) {
+            return;
+        }
         String peer = parts.catalogue().peer(neighbour);
+        List<Premise> premises = new ArrayList<>();
         for (Derivation binding : alias.derivations) {
             boolean isEcho = binding.echo != 0 && binding.sender == neighbour && binding.value.isReal();
-            if (!binding.isPickedFor(Fact.BINDING)
-                    || isEcho
-                    || !parts.catalogue().hasPeer(neighbour)
-                    || parts.policy().distrusts(peer, binding.fact.source())) {
-                continue;
+            if (binding.isPickedFor(Fact.BINDING)
+                    && !isEcho
+                    && !parts.policy().distrusts(peer, binding.fact.source())) {
+                premises.add(Premise.carrying(alias, binding, run));
             }
-            Combination.Due due = combination.weigh(
-                    new Premise[] {Premise.carrying(alias, binding, run.since())}, 1, false, alias.id);
-            if (due == Combination.Due.EVERYTHING) {
+        }
+        Choice.Step step = combination -> {
+            Delivery delivery = run.work().mail.to(neighbour, alias.id);
+            if (combination.derives()) {
+                Derivation binding = combination.premises()[0].derivation;
                 Stamp sender = new Stamp(0, parts.policy().self());
                 Fact fact = new Fact(FOLLOWED, binding.value, binding.fact.source(), sender, 0, 0, 0);
-                run.work()
-                        .mail
-                        .to(neighbour, alias.id)
-                        .derivations
-                        .add(combination.conclude(fact, Tokens.mix(Tokens.mix(STEP, sender), neighbour)));
+                delivery.derivations.add(combination.conclude(fact, Tokens.mix(Tokens.mix(STEP, sender), neighbour)));
                 if (Names.isBindable(binding.value)) {
                     sent.add(new Name(binding.value, neighbour));
                 }
             }
-            if (due != Combination.Due.NOTHING) {
-                combination.sendEnds(due, run.work().mail.to(neighbour, alias.id), null);
-            }
-        }
+            combination.sendEnds(delivery, null);
+        };
+        bindings.take(step, alias.id, run, new Candidates(premises, Bindings.SAME_VALUE_AND_SOURCE));
     }
 
     /** Looks at what a row has got from neighbours, before the picker does. */
@@ -143,25 +144,34 @@ final class Following {
 
     /** Makes bindings of what has followed. */
     void accept(Row alias, Firing.Run run) {
-        for (Derivation followed : alias.derivations) {
-            for (Derivation introduction : followed.isPickedFor(FOLLOWED) ? alias.derivations : List.<Derivation>of()) {
-                if (introduction.isPickedFor(INTRODUCED) && introduction.sender == followed.sender) {
-                    Derivation binding = bindings.step(
-                            alias.id,
-                            alias.id,
-                            Fact.binding(followed.value, followed.fact.source()),
-                            STEP,
-                            run,
-                            Premise.carrying(alias, followed, run.since()),
-                            Premise.carrying(alias, introduction, run.since()));
-                    if (binding != null) {
-                        binding.sender = followed.sender;
-                        binding.echo = alias.fingerprint();
-                        binding.introduces = Names.isBindable(binding.value) ? 1 : 0;
-                    }
-                }
+        Map<Integer, List<Premise>> bySender = new TreeMap<>();
+        for (Derivation next : alias.derivations) {
+            if (next.isPickedFor(FOLLOWED)) {
+                bySender.computeIfAbsent(next.sender, _ -> new ArrayList<>()).add(Premise.carrying(alias, next, run));
             }
         }
+        Choice.Step step = combination -> {
+            Derivation followed = combination.premises()[0].derivation;
+            Fact fact = Fact.binding(followed.value, followed.fact.source());
+            Derivation binding = bindings.send(alias.id, fact, STEP, combination, run);
+            if (binding != null) {
+                binding.sender = followed.sender;
+                binding.echo = alias.fingerprint();
+                binding.introduces = Names.isBindable(binding.value) ? 1 : 0;
+            }
+        };
+        bySender.forEach((sender, followed) -> {
+            List<Premise> introductions = alias.derivations.stream()
+                    .filter(next -> next.isPickedFor(INTRODUCED) && next.sender == sender)
+                    .map(next -> Premise.carrying(alias, next, run))
+                    .toList();
+            bindings.take(
+                    step,
+                    alias.id,
+                    run,
+                    new Candidates(followed, Bindings.SAME_VALUE_AND_SOURCE),
+                    new Candidates(introductions, Bindings.SAME_VALUE));
+        });
     }
 
     private static boolean hasFollowed(Row alias, int sender) {

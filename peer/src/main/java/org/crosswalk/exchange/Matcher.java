@@ -21,11 +21,19 @@ final class Matcher {
      * A search that has run out of its quota.
      *
      * @param trigger the atom of the changed row
+     * @param since what had ended before this transaction is left out
      * @param matched the rows that were chosen before this step, by atom
      * @param next the first row that it has not visited
      */
     @SuppressWarnings("ArrayRecordComponent")
-    record Rest(Program program, int trigger, int step, Map<Integer, RowId> matched, Value[] slots, RowId next) {}
+    record Rest(
+            Program program,
+            int trigger,
+            Stamp since,
+            int step,
+            Map<Integer, RowId> matched,
+            Value[] slots,
+            RowId next) {}
 
     private final Program program;
     private final Rows store;
@@ -55,8 +63,8 @@ final class Matcher {
         visit(0, atom, row, program.constants);
     }
 
-    void goOn(Rest rest, Stamp from, Quota allowed) {
-        begin(rest.trigger(), from, allowed);
+    void goOn(Rest rest, Quota allowed) {
+        begin(rest.trigger(), rest.since(), allowed);
         rest.matched().forEach((atom, id) -> {
             rows[atom] = store.get(id);
             store.thaw(rows[atom], since);
@@ -151,7 +159,7 @@ final class Matcher {
         }
         Map<Integer, RowId> matched = new TreeMap<>(Map.of(trigger, rows[trigger].id));
         lookups.subList(0, step).forEach(done -> matched.put(done.atom(), rows[done.atom()].id));
-        quota.rests.add(new Rest(program, trigger, step, matched, slots.clone(), id));
+        quota.rests.add(new Rest(program, trigger, since, step, matched, slots.clone(), id));
         return false;
     }
 }

@@ -1,9 +1,11 @@
 package org.crosswalk.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.crosswalk.plan.Relation;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +27,6 @@ final class Picker {
 
     /** A copy is cheap, and a transaction that relied on one which does not show yet would wait for as long as that does. */
     private static final int SPARE_COPIES = 64;
-
-    private static final Comparator<Derivation> BEST_FIRST = (a, b) -> {
-        int order = a.born.compareTo(b.born);
-        order = order != 0 ? order : Integer.compare(a.fact.conversions(), b.fact.conversions());
-        order = order != 0 ? order : Integer.compare(a.needs.length, b.needs.length);
-        return order != 0 ? order : Integer.compare(a.shared.length + a.own.length, b.shared.length + b.own.length);
-    };
 
     private final Rows rows;
     private final Index index;
@@ -59,11 +54,11 @@ final class Picker {
                     // Whoever shows this end and not the earlier one needs what was sent for that.
                     work.rely(next.needs, row.id);
                 }
-            } else if (next.isNew || since(next, ends) != null || isDominated(next, shortened)) {
+            } else if (next.isNew || isRevised(next, ends) || isExposed(row, next, shortened, since, work)) {
                 open.add(next);
             }
         }
-        open.sort(BEST_FIRST);
+        open.sort((a, b) -> compare(a, b, row));
         for (Derivation next : open) {
             boolean isLate = !next.isNew;
             next.isNew = false;
@@ -76,6 +71,16 @@ final class Picker {
                 replace(row, ended, since, work);
             }
         }
+    }
+
+    /** What may cover the other comes first. */
+    private static int compare(Derivation a, Derivation b, Row row) {
+        int order = row.death(b).compareTo(row.death(a));
+        order = order != 0 ? order : a.born.compareTo(b.born);
+        order = order != 0 ? order : Integer.compare(a.fact.conversions(), b.fact.conversions());
+        order = order != 0 ? order : Integer.compare(a.fact.depth(), b.fact.depth());
+        order = order != 0 ? order : Integer.compare(a.needs.length, b.needs.length);
+        return order != 0 ? order : Integer.compare(a.witnessLength(), b.witnessLength());
     }
 
     /** Adds a derivation that is kept elsewhere, or can be found again, if the row needs it. */
@@ -137,11 +142,29 @@ final class Picker {
 
     private void pick(Row row, Derivation next, boolean isLate, Work work) {
         next.state |= Derivation.PICKED | (isLate ? Derivation.LATE : 0);
+        if (!work.isExhaustive && (next.is(Derivation.COPY) || hasOtherPick(row, next))) {
+            next.state |= Derivation.SPARE;
+        }
         next.pickedAt = work.next();
         if (isLate) {
             next.needs = work.with(next.needs);
         }
         announce(row, next, next.born.stamp(), isLate, work);
+    }
+
+    /** The first pick of a cell is taken to be in use, which spares writing its row again when it is. */
+    private static boolean hasOtherPick(Row row, Derivation next) {
+        for (int i = 0; i < row.derivations.size(); i++) {
+            Derivation other = row.derivations.get(i);
+            if (other.fact.column() == next.fact.column()
+                    && other.is(Derivation.PICKED)
+                    && other.token != next.token
+                    && other.value.equals(next.value)
+                    && Objects.equals(other.parent, next.parent)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void announce(Row row, Derivation pick, Stamp since, boolean isLate, Work work) {
@@ -197,10 +220,10 @@ final class Picker {
         RowId subject = next.parent == null ? row.id : next.parent;
         End killer = End.deciding(itsEnds, Long.MAX_VALUE);
         Time death = killer == null ? Time.NEVER : killer.time;
-        if (killer != null
+        boolean isStillborn = killer != null
                 && !next.born.isBefore(death)
-                && (!work.isExhaustive || End.isStillborn(next.born, itsEnds, work.marks))) {
-            work.rely(killer.needs, subject);
+                && (!work.isExhaustive || End.isStillborn(next.born, itsEnds, work.marks));
+        if (isStillborn && work.marks.areAmong(requireNonNull(killer).needs, work.needs)) {
             return false;
         }
         Stamp[] fewestDoubts = null;
@@ -235,6 +258,10 @@ final class Picker {
                     coverShows = old.isVisible();
                 }
             }
+        }
+        if (isStillborn) {
+            work.rely(requireNonNull(killer).needs, subject);
+            return false;
         }
         int spares = next.is(Derivation.COPY) && !coverShows ? SPARE_COPIES : SPARES;
         if (fewestDoubts == null || picks < spares || work.avoidsReliance) {
@@ -317,6 +344,31 @@ final class Picker {
             }
         }
         return since;
+    }
+
+    private static boolean isRevised(Derivation derivation, List<End> ends) {
+        for (int i = 0; i < ends.size(); i++) {
+            if (ends.get(i).version != 0 && derivation.restsOn(ends.get(i).token)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether some reader may still have it when a new end takes away a pick that could stand in for it. */
+    private static boolean isExposed(Row row, Derivation next, List<Derivation> shortened, long since, Work work) {
+        Time gone = null;
+        for (int i = 0; i < shortened.size(); i++) {
+            for (End end : shortened.get(i).dominates(next) ? row.endsOf(shortened.get(i)) : List.<End>of()) {
+                if (end.addedAt > since && !next.restsOn(end.token)) {
+                    gone = gone == null ? End.gone(row.endsOf(next), Long.MAX_VALUE, work) : gone;
+                    if (end.time.max(next.born).isBefore(gone)) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
     }
 
     private static boolean isDominated(Derivation derivation, List<Derivation> others) {

@@ -1,52 +1,62 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.crosswalk.plan.Relation;
 import org.jspecify.annotations.Nullable;
 
 /** A derivation as a step reads it: if the step tests it, with one of the passes of its fact. */
 final class Premise {
+    /** What rests on another has the longer witness, and so comes after it. */
     private static final Comparator<Premise> OLDEST_FIRST = (a, b) -> {
         int order = a.born.compareTo(b.born);
-        order = order != 0 ? order : Boolean.compare(a.derivation.spelt != null, b.derivation.spelt != null);
-        return order != 0 ? order : Long.compare(a.derivation.token, b.derivation.token);
+        order = order != 0 ? order : Integer.compare(a.derivation.witnessLength(), b.derivation.witnessLength());
+        order = order != 0 ? order : Long.compare(a.derivation.token, b.derivation.token);
+        return order != 0 ? order : Long.compare(a.hash(), b.hash());
     };
 
-    /** The row that it is read for, though a child may keep it. */
+    /** The row that it is read for, and the one that keeps it, which may be a child of that. */
     final Row row;
 
+    final Row keeper;
     final Derivation derivation;
     final @Nullable Pass pass;
     final List<End> ends;
     final Time born;
     final boolean isFresh;
+
+    /** The time of its earliest fresh end. */
+    final Time endsFreshly;
+
     final boolean hasFreshEnd;
 
-    /** Whether an end has been put off. One that is brought forward is like any new end. */
-    final boolean isRevised;
-
-    final boolean isMerged;
-
-    /** Its {@link End#reprieves}, and the latest of their times. */
+    /** Its {@link End#reprieves}. They may have brought it back to life from the first time on, and reach up to the second. */
     final List<End> reprieves;
 
-    final Time reprieve;
+    final Time reprievedFrom;
+    final Time reprievedUntil;
 
     /** The end that decides its life, and the one that did before the fresh ones came. */
     final @Nullable End killer;
 
     final @Nullable End oldKiller;
 
-    /** The places of the candidates that give the same as this one, and the read for which they were found. */
-    int[] covers = {};
+    /** From when on it is dead for every reader who shows the carrier, and from when on it was so without the fresh ends. */
+    final Time gone;
 
-    Program.@Nullable Read coversFor;
+    final Time goneBefore;
+
+    /** Up to when every such reader has it, both now and without the fresh items. */
+    final Time safeUntil;
+
     private Stamp @Nullable [] unstable;
+    private @Nullable List<End> telling;
 
-    private Premise(Row row, Derivation derivation, @Nullable Pass pass, List<End> ends, long since) {
+    private Premise(Row keeper, Row row, Derivation derivation, @Nullable Pass pass, List<End> ends, Firing.Run run) {
+        long since = run.since();
+        this.keeper = keeper;
         this.row = row;
         this.derivation = derivation;
         this.pass = pass;
@@ -54,55 +64,43 @@ final class Premise {
         born = pass == null ? derivation.born : derivation.born.max(pass.start);
         isFresh = derivation.pickedAt > since || (pass != null && pass.addedAt > since);
         boolean isAnyFresh = false;
+        Time freshly = Time.NEVER;
         for (int i = 0; i < ends.size(); i++) {
-            isAnyFresh |= ends.get(i).addedAt > since;
+            End end = ends.get(i);
+            isAnyFresh |= end.addedAt > since;
+            freshly = end.addedAt > since ? freshly.min(end.time) : freshly;
         }
         hasFreshEnd = isAnyFresh;
-        reprieves = isAnyFresh ? End.reprieves(ends, since) : List.of();
-        isRevised = !reprieves.isEmpty();
-        reprieve = latest(reprieves);
-        isMerged = false;
+        endsFreshly = freshly;
+        gone = End.gone(ends, Long.MAX_VALUE, run.work());
+        goneBefore = isAnyFresh ? End.gone(ends, since, run.work()) : gone;
+        reprieves = isAnyFresh && !isFresh ? End.reprieves(ends, since) : List.of();
+        Time from = Time.NEVER;
+        Time until = Time.ALWAYS;
+        for (int i = 0; i < reprieves.size(); i++) {
+            until = until.max(reprieves.get(i).reach());
+            for (End end : ends) {
+                from = end.addedAt <= since && reprieves.get(i).revises(end) ? from.min(end.time) : from;
+            }
+        }
+        reprievedFrom = from;
+        reprievedUntil = until;
         killer = End.deciding(ends, Long.MAX_VALUE);
         oldKiller = isAnyFresh ? End.deciding(ends, since) : killer;
+        boolean isCertain = !isFresh && run.work().marks.areAmong(needs(run.work().marks), run.work().needs);
+        safeUntil = isCertain ? End.soonest(ends, since, run.work()) : Time.ALWAYS;
     }
 
-    /** One that stands for the {@link Remains} of all these. It has only their killers and reprieves. */
-    Premise(List<Premise> alike) {
-        row = alike.getFirst().row;
-        derivation = alike.getFirst().derivation;
-        pass = null;
-        born = alike.stream().map(each -> each.born).reduce(Time.NEVER, Time::min);
-        reprieves = alike.stream()
-                .flatMap(each -> each.reprieves.stream())
-                .distinct()
-                .toList();
-        reprieve = latest(reprieves);
-        ends = Stream.concat(reprieves.stream(), alike.stream().flatMap(each -> Stream.ofNullable(each.killer)))
-                .distinct()
-                .toList();
-        isFresh = false;
-        hasFreshEnd = !reprieves.isEmpty();
-        isRevised = hasFreshEnd;
-        isMerged = true;
-        killer = null;
-        oldKiller = null;
-    }
-
-    private static Time latest(List<End> ends) {
-        return ends.isEmpty() ? Time.ALWAYS : ends.stream().map(End::reach).reduce(Time.ALWAYS, Time::max);
-    }
-
-    static Premise carrying(Row row, Derivation derivation, long since) {
-        return new Premise(row, derivation, null, row.endsOf(derivation), since);
+    static Premise carrying(Row row, Derivation derivation, Firing.Run run) {
+        return new Premise(row, row, derivation, null, row.endsOf(derivation), run);
     }
 
     /**
      * Adds what a row keeps for a cell of a row, which is itself or a parent. They come in an order that does not depend on
      * when they arrived.
-     *
-     * @param since what has a later count is fresh
      */
-    static void collect(Row keeper, Row row, int column, boolean tests, long since, Rows rows, List<Premise> found) {
+    static void collect(
+            Row keeper, Row row, int column, boolean tests, Firing.Run run, Rows rows, List<Premise> found) {
         int first = found.size();
         RowId parent = keeper.id.equals(row.id) ? null : row.id;
         for (int i = 0, count = keeper.derivations.size(); i < count; i++) {
@@ -112,7 +110,7 @@ final class Premise {
             }
             List<End> ends = keeper.endsOf(next);
             if (column == Relation.EXISTS || next.fact.is(Fact.ERASURE) || !(tests || next.fact.is(Fact.STOPGAP))) {
-                found.add(new Premise(row, next, null, ends, since));
+                found.add(new Premise(keeper, row, next, null, ends, run));
                 continue;
             }
             Row home = next.spelt == null ? row : rows.get(next.spelt);
@@ -123,7 +121,7 @@ final class Premise {
                     for (End end : ends) {
                         all = Row.plus(all, end);
                     }
-                    found.add(new Premise(row, next, pass, all, since));
+                    found.add(new Premise(keeper, row, next, pass, all, run));
                 }
             }
         }
@@ -137,8 +135,46 @@ final class Premise {
         return isFresh || hasFreshEnd;
     }
 
+    /** Whether something that was sent before may rest on it. */
+    boolean mayBeInUse() {
+        return !isFresh && !derivation.is(Derivation.IDLE | Derivation.SPARE);
+    }
+
+    /** From when on no reader has it, whether with the fresh ends or without. */
+    Time lastsUntil() {
+        return isFresh ? gone : goneBefore;
+    }
+
+    /** The ends that can make a difference before that. */
+    List<End> tellingEnds() {
+        if (telling == null) {
+            List<End> early = new ArrayList<>(2);
+            for (End end : ends) {
+                if (!lastsUntil().isBefore(end.time) && !end.time.equals(Time.NEVER)) {
+                    early.add(end);
+                }
+            }
+            int count = early.size();
+            for (End end : ends) {
+                boolean isLate = lastsUntil().isBefore(end.time) || end.time.equals(Time.NEVER);
+                for (int i = 0; isLate && end.version != 0 && i < count; i++) {
+                    if (end.revises(early.get(i))) {
+                        early.add(end);
+                        break;
+                    }
+                }
+            }
+            telling = early;
+        }
+        return telling;
+    }
+
     Time died() {
         return killer == null ? Time.NEVER : killer.time;
+    }
+
+    Time diedBefore() {
+        return oldKiller == null ? Time.NEVER : oldKiller.time;
     }
 
     Fact fact() {
@@ -155,14 +191,15 @@ final class Premise {
         return derivation.restsOn(token) || (pass != null && pass.token == token);
     }
 
-    Stamp[] addNeeds(Stamp[] needs, Marks marks) {
+    /** The unstable transactions that it needs. */
+    Stamp[] needs(Marks marks) {
         Stamp[] own = unstable;
         if (own == null) {
             own = marks.union(Marks.NO_NEEDS, derivation.needs);
             own = pass == null ? own : marks.union(own, pass.needs);
             unstable = own;
         }
-        return Marks.joined(needs, own);
+        return own;
     }
 
     long hash() {

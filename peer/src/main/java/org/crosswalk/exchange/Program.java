@@ -82,7 +82,7 @@ final class Program {
         /** Changes with all of the rule but its conditions, so the rows that pass a changed filter keep their tokens. */
         final long hash;
 
-        /** If the head is gathered, the atoms in which its matches differ. */
+        /** If the head is gathered, the atoms by which its matches are spread over holders. */
         final BitSet varying = new BitSet();
 
         /** And the head that keeps its derivations, if the mapping has one for each match. */
@@ -155,12 +155,6 @@ final class Program {
                     && written.contains(
                             List.of(target, body.atoms().get(atom).relation().id()));
         }
-        heads = rules.stream().map(rule -> compile(rule, rules)).toArray(Head[]::new);
-        for (Head head : heads) {
-            IntStream.range(0, atoms).filter(atom -> varies(head.rule, atom)).forEach(head.varying::set);
-            Rule child = childOf(head.rule, rules);
-            head.child = child == null ? null : heads[rules.indexOf(child)];
-        }
         driver = rules.stream()
                 .filter(rule -> rule.group() == null)
                 .findFirst()
@@ -169,6 +163,14 @@ final class Program {
                 .getFirst()
                 .carrier()
                 .atom();
+        heads = rules.stream().map(rule -> compile(rule, rules)).toArray(Head[]::new);
+        for (Head head : heads) {
+            IntStream.range(0, atoms)
+                    .filter(atom -> namesHolder(head.rule, atom))
+                    .forEach(head.varying::set);
+            Rule child = childOf(head.rule, rules);
+            head.child = child == null ? null : heads[rules.indexOf(child)];
+        }
     }
 
     static List<Program> of(Plan plan, Catalogue catalogue, String self) {
@@ -297,7 +299,7 @@ final class Program {
                             || (sent.contains(read.slot()) && read.equals(spellers.get(read.slot()))),
                     read.equals(cell.carrier())
                             || (isChildless
-                                    && varies(rule, read.atom())
+                                    && namesHolder(rule, read.atom())
                                     && (i == 0 || reads[i - 1].atom() != read.atom())));
             columns[read.atom()] |= Change.bit(read.column());
         }
@@ -317,6 +319,11 @@ final class Program {
                     .forEach(read -> spellers.putIfAbsent(read.slot(), read));
         }
         return spellers;
+    }
+
+    /** A row of the driver has few matches, so those can share a holder, in which one covers another. */
+    private boolean namesHolder(Rule rule, int atom) {
+        return varies(rule, driver) ? atom == driver : varies(rule, atom);
     }
 
     private boolean varies(Rule rule, int atom) {

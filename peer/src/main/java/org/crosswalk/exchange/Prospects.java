@@ -1,124 +1,83 @@
 package org.crosswalk.exchange;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** Tells early that the premises chosen so far can lead to nothing that is due, so that a firing does not multiply their histories. */
+/** Tells early that the leads chosen so far can give nothing that is due, so that a step does not multiply their histories. */
 final class Prospects {
-    /** For each read, the earliest time that anything fresh in it or a later one is about. */
-    private final Time[] ahead;
+    // For each read, what it or a later one may bring.
+    private final Time[] dueAhead;
+    private final Time[] reprievedAhead;
 
-    /** For each read, the latest {@link Premise#reprieve} in it or a later one. */
-    private final Time[] reprieveAhead;
-
-    private final boolean[] endsFreshly;
-
-    // By how many premises are chosen.
+    // By how many leads are chosen.
+    private final Time[] due;
+    private final Time[] reprieved;
     private final Time[] born;
-    private final Time[] reprieves;
-    private final @Nullable End[] oldKillers;
-    private final @Nullable End[] killers;
-    private final boolean[] isStirred;
-    private final boolean[] isFresh;
+    private final Time[] gone;
+    private final Lead[] firstToDie;
 
-    private Firing.Run run;
-    private boolean hasRevision;
-    private boolean hasSkippedRemains;
-    private List<End> stillborn = List.of();
+    private RowId about;
+    private Work work;
+    private boolean isForEnds;
 
-    @SuppressWarnings("NullAway") // Each cell begins by setting the run.
+    @SuppressWarnings("NullAway") // Each search begins by setting the row and the work.
     Prospects(int mostReads) {
-        ahead = new Time[mostReads + 1];
-        reprieveAhead = new Time[mostReads + 1];
-        endsFreshly = new boolean[mostReads];
+        dueAhead = new Time[mostReads + 1];
+        reprievedAhead = new Time[mostReads + 1];
+        due = new Time[mostReads + 1];
+        reprieved = new Time[mostReads + 1];
         born = new Time[mostReads + 1];
-        reprieves = new Time[mostReads + 1];
-        oldKillers = new End[mostReads + 1];
-        killers = new End[mostReads + 1];
-        isStirred = new boolean[mostReads + 1];
-        isFresh = new boolean[mostReads + 1];
+        gone = new Time[mostReads + 1];
+        firstToDie = new Lead[mostReads + 1];
+        due[0] = Time.NEVER;
+        reprieved[0] = Time.ALWAYS;
         born[0] = Time.ALWAYS;
-        reprieves[0] = Time.ALWAYS;
+        gone[0] = Time.NEVER;
     }
 
-    void begin(Program.Read[] reads, List<List<Premise>> lists, Firing.Run current, boolean isRevised) {
-        run = current;
-        hasRevision = isRevised;
-        hasSkippedRemains = false;
-        Time earliest = Time.NEVER;
-        Time latest = Time.ALWAYS;
-        ahead[reads.length] = earliest;
-        reprieveAhead[reads.length] = latest;
-        for (int read = reads.length - 1; read >= 0; read--) {
-            List<Premise> candidates = lists.get(reads[read].list());
-            endsFreshly[read] = false;
-            for (int k = 0; k < candidates.size(); k++) {
-                Premise premise = candidates.get(k);
-                endsFreshly[read] |= premise.hasFreshEnd;
-                earliest = premise.isFresh ? earliest.min(premise.born) : earliest;
-                latest = premise.isRevised ? latest.max(premise.reprieve) : latest;
-                for (int i = 0; premise.hasFreshEnd && i < premise.ends.size(); i++) {
-                    End end = premise.ends.get(i);
-                    earliest = end.addedAt > run.since() ? earliest.min(Time.of(end.from)) : earliest;
-                }
-            }
-            ahead[read] = earliest;
-            reprieveAhead[read] = latest;
+    void begin(int reads, RowId row, Work current, boolean forEnds) {
+        about = row;
+        work = current;
+        isForEnds = forEnds;
+        dueAhead[reads] = Time.NEVER;
+        reprievedAhead[reads] = Time.ALWAYS;
+    }
+
+    /** To be called for each read, from the last to the first. */
+    void expect(int read, List<Lead> leads) {
+        Time earliest = dueAhead[read + 1];
+        Time latest = reprievedAhead[read + 1];
+        for (int i = 0; i < leads.size(); i++) {
+            earliest = earliest.min(leads.get(i).due);
+            latest = latest.max(leads.get(i).reprievedUntil);
         }
+        dueAhead[read] = earliest;
+        reprievedAhead[read] = latest;
     }
 
-    /** The ends for which the premise that was last refused would have been dead at birth, if that was the reason. */
-    List<End> stillborn() {
-        return stillborn;
-    }
-
-    /** Whether it has refused premises whose {@link Remains} are due. */
-    boolean hasSkippedRemains() {
-        return hasSkippedRemains;
-    }
-
-    /** Adds a premise for a read to the first so many. Returns false if nothing can come of them. */
-    boolean take(Premise premise, int read, int count) {
-        int taken = count + 1;
-        // Whatever has a fresh end beside it may have to stand in for that.
-        isStirred[taken] = isStirred[count] || premise.isFresh || endsFreshly[read];
-        isFresh[taken] = isFresh[count] || premise.isFresh;
-        born[taken] = born[count].max(premise.born);
-        reprieves[taken] = premise.isRevised ? reprieves[count].max(premise.reprieve) : reprieves[count];
-        End oldKiller = End.earlier(oldKillers[count], premise.oldKiller);
-        End killer = End.earlier(killers[count], premise.killer);
-        oldKillers[taken] = oldKiller;
-        killers[taken] = killer;
-        stillborn = List.of();
-        if (!isStirred[taken] && ahead[read + 1].equals(Time.NEVER)) {
+    /** Adds a lead for a read to those before. Returns false if nothing can come of them. */
+    boolean take(int read, Lead lead) {
+        int taken = read + 1;
+        due[taken] = due[read].min(lead.due);
+        reprieved[taken] = reprieved[read].max(lead.reprievedUntil);
+        born[taken] = born[read].max(lead.born);
+        gone[taken] = gone[read].min(lead.gone);
+        firstToDie[taken] = read == 0 || lead.died.isBefore(firstToDie[read].died) ? lead : firstToDie[read];
+        if (born[taken].stamp().clock() > work.horizon) {
             return false;
         }
-        if (!hasRevision && kills(oldKiller, taken)) {
-            stillborn = List.of(requireNonNull(oldKiller));
-        } else if (isFresh[taken] && kills(killer, taken)) {
-            stillborn = List.of(requireNonNull(killer));
-        } else if (kills(killer, taken) && kills(oldKiller, taken)) {
-            hasSkippedRemains |= born[taken].isBefore(reprieves[taken].max(reprieveAhead[read + 1]));
-            stillborn = List.of(requireNonNull(oldKiller), requireNonNull(killer));
+        if (born[taken].isBefore(reprieved[taken].max(reprievedAhead[taken]))) {
+            return true;
         }
-        return stillborn.isEmpty()
-                && (oldKiller == null
-                        || hasRevision
-                        || isStirred[taken]
-                        || ahead[read + 1].isBefore(oldKiller.time)
-                        || !run.work().marks.areStable(oldKiller.needs));
-    }
-
-    /** What ends the first so many premises, if that cannot be revised. */
-    @Nullable
-    End cut(int count) {
-        End killer = killers[count];
-        return killer != null && killer.version == 0 ? killer : null;
-    }
-
-    private boolean kills(@Nullable End end, int count) {
-        return end != null && !born[count].isBefore(end.time);
+        if (!born[taken].max(due[taken].min(dueAhead[taken])).isBefore(gone[taken])) {
+            return false;
+        }
+        if (born[taken].isBefore(firstToDie[taken].died) || (work.isSupply() && !isForEnds)) {
+            return true;
+        }
+        // It is dead at birth, so not even its key may leave.
+        for (End killer : firstToDie[taken].killers(born[taken])) {
+            work.rely(killer.needs, about);
+        }
+        return false;
     }
 }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,7 +49,12 @@ public final class Verdicts {
     }
 
     /** A token is to stop at another time than was said, or is to be made. It has been wrong from {@code time} on. */
-    private record Revision(Time time, long token, @Nullable Pass made, Time stop, Time stated) {}
+    private record Revision(Time time, long token, @Nullable Pass made, Time stop, Time stated) {
+        /** A later stop is only a guess, since what comes of the pass meanwhile is not there yet. */
+        Revision upTo(Time now) {
+            return now.isBefore(stop) && made != null ? new Revision(time, token, made, Time.NEVER, stated) : this;
+        }
+    }
 
     private final Exchange.Parts parts;
     private final Rows rows;
@@ -154,7 +160,7 @@ public final class Verdicts {
             first.getValue()
                     .forEach((cell, since) -> judge(cell, since, work).stream()
                             .filter(revision -> !first.getKey().isBefore(revision.time()))
-                            .forEach(revision -> apply(cell, revision, work)));
+                            .forEach(revision -> apply(cell, revision.upTo(first.getKey()), work)));
             // A fact that had no verdict is judged from its birth, which may be before the change.
             first.getValue()
                     .forEach((cell, since) ->
@@ -353,9 +359,13 @@ public final class Verdicts {
         List<Timeline.Moment> moments = timeline.play(
                 near, floor, passedThen, passes.stream().map(pass -> pass.start).toList());
         List<Time[]> stretches = new ArrayList<>();
+        passes.sort(Comparator.comparing(pass -> pass.start));
         for (Pass pass : passes) {
             Time stated = End.death(home.endsOf(pass.token));
-            Time stop = stated.isBefore(atFloor) ? stated : stop(moments, pass.start);
+            Time due = stated.isBefore(atFloor) ? stated : stop(moments, pass.start);
+            // One that an earlier pass has grown over stays stopped, or all that rests on either would be there twice.
+            boolean isSpare = stated.isBefore(due) && stretches.stream().anyMatch(each -> !each[1].isBefore(due));
+            Time stop = isSpare ? stated : due;
             stretches.add(new Time[] {pass.start, stop});
             // A stop that the fact no longer lives to see does no harm, and taking it back would keep it from the
             // archive.

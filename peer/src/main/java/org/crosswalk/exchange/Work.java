@@ -42,7 +42,7 @@ final class Work {
     long horizon = Long.MAX_VALUE;
 
     final Quota quota;
-    /** The fan-out of ends that it goes on with. */
+    /** The fan-out that it goes on with. */
     @Nullable
     FanOut fanOut;
 
@@ -55,6 +55,7 @@ final class Work {
     final Set<Stamp> earlier = new LinkedHashSet<>(2);
 
     private final Rows rows;
+    private List<Stamp> relied = List.of();
     private long count;
 
     Work(Stamp carrier, boolean avoidsReliance, long startedAt, Marks marks, Rows rows, Quota quota) {
@@ -90,6 +91,7 @@ final class Work {
         for (Stamp other : others) {
             if (!other.equals(carrier) && !marks.isStable(other)) {
                 reliances.add(new Exchange.Reliance(other, row, isRestated));
+                relied = relied.contains(other) ? relied : Row.plus(relied, other);
             }
         }
     }
@@ -105,27 +107,20 @@ final class Work {
                         .toArray(Stamp[]::new);
     }
 
-    /**
-     * Whether it may leave out what has these needs for an end that kills it at birth. A supply has no carrier to rely on the end,
-     * so it gives whatever some reader may show.
-     */
-    boolean mayLeaveOut(Stamp[] given, End killer) {
-        return !isExhaustive
-                || needs.length > 0
-                || Arrays.stream(marks.without(killer.needs, given))
-                        .allMatch(need -> Arrays.stream(given).anyMatch(other -> isAfter.test(other, need)));
+    /** Whether it has no carrier that could rely on anything, and so gives whatever some reader may show. */
+    boolean isSupply() {
+        return isExhaustive && needs.length == 0;
     }
 
-    /** Whether relying on them for this row would add nothing. */
-    boolean hasRelied(Stamp[] others, RowId row) {
-        for (Stamp other : others) {
-            if (!other.equals(carrier)
-                    && !marks.isStable(other)
-                    && !reliances.contains(new Exchange.Reliance(other, row, false))) {
-                return false;
-            }
-        }
-        return true;
+    /** Whether a supply may leave out what has these needs for an end that kills it at birth. */
+    boolean mayLeaveOut(Stamp[] given, End killer) {
+        return Arrays.stream(marks.without(killer.needs, given))
+                .allMatch(need -> Arrays.stream(given).anyMatch(other -> isAfter.test(other, need)));
+    }
+
+    /** Those on which it has relied already, for whatever row. */
+    Stamp[] reliedAmong(Stamp[] others) {
+        return Arrays.stream(others).filter(relied::contains).toArray(Stamp[]::new);
     }
 
     /** Takes note of what an item for the reader needs. */

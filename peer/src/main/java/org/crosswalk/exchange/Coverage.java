@@ -1,0 +1,237 @@
+package org.crosswalk.exchange;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses, from leads that leave a choice, the few combinations of members that are due. At each point of some {@link Worlds} a lead
+ * is stood for by its first living member, and a combination is due where that has changed in any lead.
+ */
+final class Coverage {
+    /** With more unstable transactions that make a difference, the carrier relies on some of them. */
+    private static final int MOST_DOUBTS = 2;
+
+    private static final int MOST_DOUBTS_TO_AVOID_RELIANCE = 4;
+
+    private static final int MOST_DOUBTS_IN_A_SUPPLY = 7;
+
+    /** An inventory gives what each member of a lead would give only if there are no more than this. */
+    private static final int MOST_GIVEN = 3;
+
+    private final Lead[] leads;
+    private final int count;
+    private final RowId about;
+    private final Firing.Run run;
+    private final Work work;
+    private final List<List<Premise>> members = new ArrayList<>();
+    private final List<List<Premise>> betters = new ArrayList<>();
+    private final Time from;
+    private final Time until;
+
+    /** What every reader shows to whom this matters. */
+    private Stamp[] certain;
+
+    Coverage(Lead[] leads, int count, RowId about, Firing.Run run) {
+        this.leads = leads;
+        this.count = count;
+        this.about = about;
+        this.run = run;
+        work = run.work();
+        certain = work.needs;
+        Time born = Time.ALWAYS;
+        Time due = Time.NEVER;
+        Time dueUntil = Time.ALWAYS;
+        Time gone = Time.NEVER;
+        for (int i = 0; i < count; i++) {
+            dueUntil = dueUntil.max(leads[i].dueUntil);
+            born = born.max(leads[i].born);
+            due = due.min(leads[i].due);
+            gone = gone.min(leads[i].gone);
+        }
+        from = born.max(due);
+        until = gone.min(dueUntil);
+    }
+
+    void choose(Consumer<Premise[]> sink) {
+        for (int i = 0; i < count; i++) {
+            members.add(near(leads[i].contenders));
+            betters.add(near(leads[i].betters));
+        }
+        Worlds worlds = from.isBefore(until) ? narrow() : null;
+        if (worlds == null) {
+            return;
+        }
+        BitSet[][] firsts = new BitSet[count][];
+        BitSet due = worlds.all();
+        BitSet living = worlds.all();
+        BitSet unchanged = worlds.all();
+        for (int i = 0; i < count; i++) {
+            firsts[i] = new BitSet[members.get(i).size()];
+            sort(i, worlds, firsts[i], due, living, unchanged);
+        }
+        due.andNot(unchanged);
+        for (int point = due.nextSetBit(0); point >= 0; point = due.nextSetBit(point + 1)) {
+            Premise[] chosen = new Premise[count];
+            BitSet covered = (BitSet) due.clone();
+            Time born = Time.ALWAYS;
+            End killer = null;
+            for (int i = 0; i < count; i++) {
+                int first = 0;
+                while (!firsts[i][first].get(point)) {
+                    first++;
+                }
+                chosen[i] = members.get(i).get(first);
+                covered.and(firsts[i][first]);
+                born = born.max(chosen[i].born);
+                killer = End.earlier(killer, chosen[i].killer);
+            }
+            // What is dead at birth may leave if the same is concluded from other members.
+            if (killer == null
+                    || born.isBefore(killer.time)
+                    || living.get(worlds.inWhole(point))
+                    || work.isSupply()) {
+                due.andNot(covered);
+                sink.accept(chosen);
+                giveOthers(chosen, sink);
+            } else {
+                work.rely(killer.needs, about);
+                due.andNot(worlds.lacking(killer.needs));
+            }
+        }
+    }
+
+    /** Finds where each member of a lead is the first, and narrows where all leads are wanted, living, and as they were. */
+    private void sort(int read, Worlds worlds, BitSet[] firsts, BitSet wanted, BitSet living, BitSet unchanged) {
+        BitSet taken = new BitSet();
+        BitSet takenBefore = new BitSet();
+        for (Premise better : betters.get(read)) {
+            taken.or(worlds.life(better));
+            takenBefore.or(worlds.lifeBefore(better, Time.NEVER));
+        }
+        wanted.andNot(taken);
+        BitSet any = new BitSet();
+        BitSet same = new BitSet();
+        for (int k = 0; k < firsts.length; k++) {
+            Premise member = members.get(read).get(k);
+            BitSet life = worlds.life(member);
+            firsts[k] = (BitSet) life.clone();
+            firsts[k].andNot(any);
+            any.or(life);
+            BitSet before =
+                    member.isStirred() ? worlds.lifeBefore(member, member.reprievedFrom) : (BitSet) life.clone();
+            before.andNot(takenBefore);
+            before.and(firsts[k]);
+            same.or(before);
+            takenBefore.or(member.isStirred() ? worlds.lifeBefore(member, Time.NEVER) : life);
+        }
+        wanted.and(any);
+        living.and(any);
+        unchanged.and(same);
+    }
+
+    private List<Premise> near(List<Premise> premises) {
+        List<Premise> near = new ArrayList<>(premises.size());
+        for (Premise premise : premises) {
+            if (premise.born.isBefore(until) && from.isBefore(premise.lastsUntil())) {
+                near.add(premise);
+            }
+        }
+        return near;
+    }
+
+    /** Leaves out the members that another outlasts, and relies on transactions until few are in doubt. Null if a lead has none left. */
+    private @Nullable Worlds narrow() {
+        while (true) {
+            for (List<Premise> ofLead : members) {
+                if (ofLead.isEmpty()) {
+                    return null;
+                }
+                certain = Marks.joined(certain, Lead.commonNeeds(ofLead, work.marks));
+            }
+            int most = work.isSupply() ? MOST_DOUBTS_IN_A_SUPPLY : work.avoidsReliance ? MOST_DOUBTS_TO_AVOID_RELIANCE : MOST_DOUBTS;
+            Stamp[] doubts = Worlds.doubts(all(), certain, until, work.marks);
+            if (doubts.length > most) {
+                for (int i = 0; i < count; i++) {
+                    dropOutlasted(members.get(i), betters.get(i));
+                }
+                if (members.stream().anyMatch(List::isEmpty)) {
+                    return null;
+                }
+                doubts = Worlds.doubts(all(), certain, until, work.marks);
+            }
+            if (doubts.length <= most) {
+                return new Worlds(all(), doubts, from, until, run.since());
+            }
+            Stamp[] relied = work.reliedAmong(doubts);
+            relied = relied.length > 0 ? relied : new Stamp[] {doubts[0]};
+            work.rely(relied, about);
+            certain = Marks.joined(certain, relied);
+        }
+    }
+
+    private List<Premise> all() {
+        List<Premise> all = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            all.addAll(betters.get(i));
+            all.addAll(members.get(i));
+        }
+        return all;
+    }
+
+    private void dropOutlasted(List<Premise> ofLead, List<Premise> itsBetters) {
+        for (int k = ofLead.size() - 1; k >= 0; k--) {
+            Premise member = ofLead.get(k);
+            boolean isOutlasted = false;
+            for (int j = 0; j < itsBetters.size() + k && !isOutlasted && (member.isFresh || !member.hasFreshEnd); j++) {
+                isOutlasted =
+                        outlasts(j < itsBetters.size() ? itsBetters.get(j) : ofLead.get(j - itsBetters.size()), member);
+            }
+            if (isOutlasted) {
+                ofLead.remove(k);
+            }
+        }
+    }
+
+    private boolean outlasts(Premise one, Premise other) {
+        if (from.max(other.born).isBefore(one.born)
+                || !work.marks.areAmong(one.needs(work.marks), Marks.joined(certain, other.needs(work.marks)))) {
+            return false;
+        }
+        for (End end : one.tellingEnds()) {
+            boolean isShared = !end.time.isBefore(until.min(other.gone))
+                    || other.restsOn(end.token)
+                    || end.isMatchedAmong(other.ends, work.marks);
+            for (int i = 0; i < count && !isShared; i++) {
+                isShared = leads[i].restsOn(end.token);
+            }
+            if (!isShared) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Another member may have been chosen before the disk was lost. Whatever is not given again is ended, with all that rests on it. */
+    private void giveOthers(Premise[] chosen, Consumer<Premise[]> sink) {
+        for (int i = 0; work.isExhaustive && i < count; i++) {
+            for (Premise other : leads[i].members.size() <= MOST_GIVEN ? leads[i].members : List.<Premise>of()) {
+                if (!other.equals(chosen[i]) && other.derivation.mayHaveBeenRead()) {
+                    Premise[] variant = chosen.clone();
+                    variant[i] = other;
+                    Time born = Time.ALWAYS;
+                    Time gone = Time.NEVER;
+                    for (Premise premise : variant) {
+                        born = born.max(premise.born);
+                        gone = gone.min(premise.gone);
+                    }
+                    if (born.isBefore(gone)) {
+                        sink.accept(variant);
+                    }
+                }
+            }
+        }
+    }
+}

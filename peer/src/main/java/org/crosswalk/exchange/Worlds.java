@@ -1,0 +1,130 @@
+package org.crosswalk.exchange;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * What readers may see of some premises. A <em>world</em> lacks some of a few unstable transactions, and shows all others. A
+ * <em>point</em> is a stretch of time in one world, in which none of the premises comes or goes. The first points are those of the
+ * world that lacks nothing.
+ */
+final class Worlds {
+    private final Stamp[] doubts;
+    private final Time[] times;
+    private final Time until;
+    private final long since;
+
+    /** It covers the time between these two. What has a later count than {@code since} is fresh. */
+    Worlds(List<Premise> premises, Stamp[] doubts, Time from, Time until, long since) {
+        this.doubts = doubts;
+        this.until = until;
+        this.since = since;
+        TreeSet<Time> all = new TreeSet<>();
+        all.add(from);
+        for (Premise premise : premises) {
+            all.add(premise.born);
+            premise.tellingEnds().forEach(end -> all.add(end.time));
+        }
+        times = all.subSet(from, until).toArray(Time[]::new);
+    }
+
+    /** The unstable transactions, besides the certain ones, that decide whether these are there before a time. */
+    static Stamp[] doubts(List<Premise> premises, Stamp[] certain, Time until, Marks marks) {
+        Stamp[] all = certain;
+        for (Premise premise : premises) {
+            all = Marks.joined(all, premise.needs(marks));
+            Time gone = until.min(premise.lastsUntil());
+            for (End end : premise.tellingEnds()) {
+                if (end.time.isBefore(gone) || (end.version != 0 && putsOff(end, premise.tellingEnds(), gone))) {
+                    all = marks.union(all, end.needs);
+                }
+            }
+        }
+        return Arrays.copyOfRange(all, certain.length, all.length);
+    }
+
+    private static boolean putsOff(End end, List<End> others, Time before) {
+        for (End other : others) {
+            if (end.revises(other) && other.time.isBefore(before)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The point of the same time in the world that lacks nothing. */
+    int inWhole(int point) {
+        return point % times.length;
+    }
+
+    BitSet all() {
+        BitSet all = new BitSet();
+        all.set(0, times.length << doubts.length);
+        return all;
+    }
+
+    /** The points of the worlds that lack any of these. */
+    BitSet lacking(Stamp[] needs) {
+        BitSet points = new BitSet();
+        for (int world = 0; world < 1 << doubts.length; world++) {
+            points.set(world * times.length, (world + 1) * times.length, (bits(needs) & world) != 0);
+        }
+        return points;
+    }
+
+    BitSet life(Premise premise) {
+        return life(premise, Long.MAX_VALUE, Time.NEVER);
+    }
+
+    /** Where it was before the fresh items came, up to a time. */
+    BitSet lifeBefore(Premise premise, Time last) {
+        return premise.isFresh ? new BitSet() : life(premise, since, last);
+    }
+
+    private BitSet life(Premise premise, long addedBy, Time last) {
+        BitSet points = new BitSet();
+        int needed = bits(premise.derivation.needs) | (premise.pass == null ? 0 : bits(premise.pass.needs));
+        List<End> ends = doubts.length == 0 ? List.of() : premise.tellingEnds();
+        int[] needsOfEnds = new int[ends.size()];
+        int anyNeeds = 0;
+        for (int i = 0; i < needsOfEnds.length; i++) {
+            needsOfEnds[i] = bits(ends.get(i).needs);
+            anyNeeds |= needsOfEnds[i];
+        }
+        int first = index(premise.born);
+        for (int world = 0; world < 1 << doubts.length; world++) {
+            if ((needed & world) == 0) {
+                Time died = (anyNeeds & world) != 0
+                        ? death(ends, needsOfEnds, world, addedBy)
+                        : addedBy == Long.MAX_VALUE ? premise.died() : premise.diedBefore();
+                int start = world * times.length;
+                points.set(start + first, start + Math.max(first, index(died.min(last))));
+            }
+        }
+        return points;
+    }
+
+    private static Time death(List<End> ends, int[] needs, int world, long addedBy) {
+        List<End> seen = List.of();
+        for (int i = 0; i < needs.length; i++) {
+            seen = (needs[i] & world) == 0 && ends.get(i).addedAt <= addedBy ? Row.plus(seen, ends.get(i)) : seen;
+        }
+        return End.death(seen);
+    }
+
+    private int bits(Stamp[] needs) {
+        int bits = 0;
+        for (int i = 0; i < doubts.length; i++) {
+            bits |= Marks.contains(needs, doubts[i]) ? 1 << i : 0;
+        }
+        return bits;
+    }
+
+    /** Of the first stretch that does not start before this. */
+    private int index(Time time) {
+        int found = time.isBefore(until) ? Arrays.binarySearch(times, time) : times.length;
+        return found < 0 ? -found - 1 : found;
+    }
+}
