@@ -66,7 +66,10 @@ final class Bindings {
         if (row.id.kind() == RowId.Kind.HOLDER) {
             return;
         }
-        if (!nullable.isEmpty() && nullable.containsKey(row.id.owner())) {
+        long columns = (change.inRound & Change.OWN_STEPS) != 0 ? Change.ALL : change.inRound;
+        if (!nullable.isEmpty()
+                && nullable.containsKey(row.id.owner())
+                && (columns & Change.bit(Relation.EXISTS)) != 0) {
             giveNulls(row, run);
         }
         boolean hasNames = false;
@@ -75,7 +78,7 @@ final class Bindings {
             hasNames |= next.parent == null && Names.isBindable(next.value);
         }
         if (hasNames) {
-            findEvidence(row, run);
+            findEvidence(row, columns, run);
         }
         if (!row.id.isOfTable()) {
             followAlias(row, change.since, run);
@@ -89,7 +92,7 @@ final class Bindings {
             if (row.places.isEmpty() && !row.derivations.isEmpty()) {
                 lead(row, run.work());
             }
-            place(row, change.since, run);
+            place(row, columns, change.since, run);
         }
     }
 
@@ -118,12 +121,13 @@ final class Bindings {
         take(step, row.id, run, new Candidates(existences, SAME_FACT));
     }
 
-    private void findEvidence(Row row, Firing.Run run) {
+    private void findEvidence(Row row, long columns, Firing.Run run) {
         Map<Integer, List<Premise>> losers = new TreeMap<>();
         for (Derivation loser : row.derivations) {
             Value name = loser.value;
             int column = loser.fact.column();
             if (loser.isPickedFor(column)
+                    && (columns & Change.bit(column)) != 0
                     && isAsSpelt(loser)
                     && (row.id.isOfTable()
                             ? Policy.isLinked(name) && !row.id.key().contains(name)
@@ -184,7 +188,7 @@ final class Bindings {
                 if (id.isOfTable()) {
                     Row row = rows.get(id);
                     rows.thaw(row, since);
-                    place(row, name, values, picks(row, name, run), run);
+                    place(row, name, values, picks(row, Change.ALL, name, run), run);
                 }
             }
         }
@@ -212,9 +216,10 @@ final class Bindings {
             addReachable(row.id.key().get(choices.size()), values);
             choices.add(values.stream().map(table.type(column)::fitOrKeep).toList());
         }
+        Set<RowId> known = new HashSet<>(row.places);
         for (List<Value> key : Lists.cartesianProduct(choices)) {
             RowId id = RowId.of(table, List.copyOf(key));
-            if (!id.equals(row.id) && !row.places.contains(id)) {
+            if (!id.equals(row.id) && known.add(id)) {
                 Row place = rows.get(id);
                 row.places = Row.plus(row.places, id);
                 place.members = Row.plus(place.members, row.id);
@@ -244,7 +249,7 @@ final class Bindings {
     }
 
     /** Places what is new in a row by the bindings of all its names. */
-    private void place(Row row, Stamp since, Firing.Run run) {
+    private void place(Row row, long columns, Stamp since, Firing.Run run) {
         rows.thaw(row, since);
         Set<Value> names = new LinkedHashSet<>(row.id.key());
         for (Derivation next : row.derivations) {
@@ -256,7 +261,7 @@ final class Bindings {
             Row alias = Names.isBindable(name) ? rows.get(RowId.alias(name)) : null;
             if (alias != null && !alias.places.isEmpty()) {
                 rows.thaw(alias, since);
-                List<Premise> facts = picks(row, name, run);
+                List<Premise> facts = picks(row, columns, name, run);
                 if (facts.stream().anyMatch(Premise::isStirred)) {
                     List<Premise> bindings = new ArrayList<>();
                     Premise.collect(alias, alias, Fact.BINDING, true, run, rows, bindings);
@@ -267,11 +272,13 @@ final class Bindings {
     }
 
     /** The picked derivations of a row that have a name in their key or as their value. */
-    private static List<Premise> picks(Row row, Value name, Firing.Run run) {
+    private static List<Premise> picks(Row row, long columns, Value name, Firing.Run run) {
         boolean isInKey = row.id.key().contains(name);
         List<Premise> found = new ArrayList<>();
         for (Derivation next : row.derivations) {
-            if (next.isPickedFor(next.fact.column()) && (isInKey || next.value.equals(name))) {
+            if (next.isPickedFor(next.fact.column())
+                    && (columns & Change.bit(next.fact.column())) != 0
+                    && (isInKey || next.value.equals(name))) {
                 found.add(Premise.carrying(row, next, run));
             }
         }

@@ -34,6 +34,8 @@ final class Change {
 
     boolean isCutOff;
 
+    boolean hasRevisableEnd;
+
     /** Whether the reader has something new. */
     boolean hasArrivals;
 

@@ -89,10 +89,7 @@ final class Coverage {
                 killer = End.earlier(killer, chosen[i].killer);
             }
             // What is dead at birth may leave if the same is concluded from other members.
-            if (killer == null
-                    || born.isBefore(killer.time)
-                    || living.get(worlds.inWhole(point))
-                    || work.isSupply()) {
+            if (killer == null || born.isBefore(killer.time) || living.get(worlds.inWhole(point)) || work.isSupply()) {
                 due.andNot(covered);
                 sink.accept(chosen);
                 giveOthers(chosen, sink);
@@ -151,7 +148,9 @@ final class Coverage {
                 }
                 certain = Marks.joined(certain, Lead.commonNeeds(ofLead, work.marks));
             }
-            int most = work.isSupply() ? MOST_DOUBTS_IN_A_SUPPLY : work.avoidsReliance ? MOST_DOUBTS_TO_AVOID_RELIANCE : MOST_DOUBTS;
+            int most = work.isSupply()
+                    ? MOST_DOUBTS_IN_A_SUPPLY
+                    : work.avoidsReliance ? MOST_DOUBTS_TO_AVOID_RELIANCE : MOST_DOUBTS;
             Stamp[] doubts = Worlds.doubts(all(), certain, until, work.marks);
             if (doubts.length > most) {
                 for (int i = 0; i < count; i++) {

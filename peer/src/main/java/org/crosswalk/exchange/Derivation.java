@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One way in which a fact comes about: from when on, and the tokens that it rests on, its <em>witness</em>. It is true for
  * ever, and lives until the first {@link End} of its own token or of one in its witness.
  */
-public final class Derivation {
+public final class Derivation extends Mortal {
     /** Rules read it. Any other is covered by one that they read. */
     static final int PICKED = 1;
 
@@ -89,15 +89,14 @@ public final class Derivation {
     /** When it was picked, by this process's count. */
     long pickedAt;
 
+    /** How the current work has last read it, as a carrier and in tests, if that was dear and can be used again. */
+    @Nullable
+    Premise carried;
+
+    List<Premise> tested = List.of();
+
     /** The picker has yet to look at it. */
     boolean isNew;
-
-    /** Its ends among the first so many of a row's list, which only ever grows or is replaced. */
-    private List<End> ends = List.of();
-
-    private List<End> searched = List.of();
-    private int searchedCount;
-    private @Nullable Time death = Time.NEVER;
 
     Derivation(Fact fact, long token, Time born, long[] shared, long[] own, Stamp[] needs) {
         this.fact = fact;
@@ -212,34 +211,9 @@ public final class Derivation {
         return shared.length + own.length;
     }
 
+    @Override
     boolean restsOn(long other) {
         return token == other || Tokens.indexOf(own, other) >= 0 || Tokens.indexOf(shared, other) >= 0;
-    }
-
-    /** Those of these ends that it rests on. The result cannot be changed. */
-    @SuppressWarnings("ReferenceEquality")
-    List<End> endsAmong(List<End> all) {
-        if (all != searched) {
-            searched = all;
-            searchedCount = 0;
-            ends = List.of();
-            death = Time.NEVER;
-        }
-        List<End> found = ends;
-        for (; searchedCount < all.size(); searchedCount++) {
-            found = restsOn(all.get(searchedCount).token) ? Row.plus(found, all.get(searchedCount)) : found;
-        }
-        if (found != ends) {
-            ends = List.copyOf(found);
-            death = null;
-        }
-        return ends;
-    }
-
-    Time deathAmong(List<End> all) {
-        List<End> own = endsAmong(all);
-        death = death == null ? End.death(own) : death;
-        return death;
     }
 
     /** Whether it can stand in for the other, for as long as it lives. A value's verdict goes by all of its own placements. */

@@ -90,6 +90,15 @@ public final class End {
         return token == other.token && other.version != 0 && version > other.version;
     }
 
+    boolean revisesAny(List<End> others) {
+        for (int i = 0; version != 0 && i < others.size(); i++) {
+            if (revises(others.get(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Whether nobody to whom this work sent it would see it without a revision that reaches as far back. */
     boolean isSuperseded(List<End> others, Work work) {
         for (int i = 0; version != 0 && i < others.size(); i++) {

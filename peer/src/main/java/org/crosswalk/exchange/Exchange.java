@@ -346,6 +346,7 @@ public final class Exchange {
     void repeatLocalSteps(Row row, Firing.Run run) {
         Change change = new Change(row, count);
         change.since = Stamp.FIRST;
+        change.inRound = Change.ALL;
         bindings.follow(change, run);
         if (row.id.kind() == RowId.Kind.ALIAS) {
             following.accept(row, run);

@@ -1,7 +1,7 @@
 package org.crosswalk.exchange;
 
 /** A stretch of time in which a fact that is spelt in this row passes tests. It lasts until an {@link End} of its token. */
-final class Pass {
+final class Pass extends Mortal {
     final Fact fact;
     final long token;
     final Time start;
@@ -15,5 +15,10 @@ final class Pass {
         this.token = token;
         this.start = start;
         this.needs = needs;
+    }
+
+    @Override
+    boolean restsOn(long other) {
+        return token == other;
     }
 }

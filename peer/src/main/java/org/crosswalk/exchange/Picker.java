@@ -42,10 +42,10 @@ final class Picker {
     void settle(Change change, Work work) {
         Row row = change.row;
         long since = change.settledAt;
-        List<End> ends = row.endsSince(since);
+        boolean hasEnds = !row.endsSince(since).isEmpty();
         change.settledAt = work.count();
         change.isUnsettled = false;
-        List<Derivation> shortened = ends.isEmpty() ? List.of() : follow(row, ends, work);
+        List<Derivation> shortened = hasEnds ? follow(row, since, work) : List.of();
         List<Derivation> open = new ArrayList<>(row.derivations.size());
         for (int i = 0; i < row.derivations.size(); i++) {
             Derivation next = row.derivations.get(i);
@@ -54,7 +54,9 @@ final class Picker {
                     // Whoever shows this end and not the earlier one needs what was sent for that.
                     work.rely(next.needs, row.id);
                 }
-            } else if (next.isNew || isRevised(next, ends) || isExposed(row, next, shortened, since, work)) {
+            } else if (next.isNew
+                    || (hasEnds && isRevised(row.endsOf(next), since))
+                    || isExposed(row, next, shortened, since, work)) {
                 open.add(next);
             }
         }
@@ -128,10 +130,10 @@ final class Picker {
     }
 
     /** Has all that rests on new ends read again, and returns the picks among it. */
-    private List<Derivation> follow(Row row, List<End> ends, Work work) {
+    private List<Derivation> follow(Row row, long settledAt, Work work) {
         List<Derivation> shortened = new ArrayList<>();
         for (Derivation pick : List.copyOf(row.derivations)) {
-            Stamp since = pick.is(Derivation.PICKED) ? since(pick, ends) : null;
+            Stamp since = pick.is(Derivation.PICKED) ? since(row.endsOf(pick), settledAt, work) : null;
             if (since != null) {
                 shortened.add(pick);
                 announce(row, pick, since, false, work);
@@ -335,20 +337,25 @@ final class Picker {
         return false;
     }
 
-    /** From which transaction on these ends change a derivation; null if they do not. */
-    private static @Nullable Stamp since(Derivation derivation, List<End> ends) {
+    /** From which transaction on those of a derivation's ends that came after a count change it; null if they do not. */
+    private static @Nullable Stamp since(List<End> ends, long count, Work work) {
         Stamp since = null;
+        Time gone = null;
         for (int i = 0; i < ends.size(); i++) {
-            if (derivation.restsOn(ends.get(i).token)) {
-                since = since == null ? ends.get(i).from : since.min(ends.get(i).from);
+            End end = ends.get(i);
+            if (end.addedAt > count) {
+                gone = gone == null ? End.gone(ends, count, work) : gone;
+                if (end.time.isBefore(gone) || end.isWithdrawal || end.revisesAny(ends)) {
+                    since = since == null ? end.from : since.min(end.from);
+                }
             }
         }
         return since;
     }
 
-    private static boolean isRevised(Derivation derivation, List<End> ends) {
+    private static boolean isRevised(List<End> ends, long count) {
         for (int i = 0; i < ends.size(); i++) {
-            if (ends.get(i).version != 0 && derivation.restsOn(ends.get(i).token)) {
+            if (ends.get(i).addedAt > count && ends.get(i).revisesAny(ends)) {
                 return true;
             }
         }

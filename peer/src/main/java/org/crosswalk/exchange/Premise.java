@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.crosswalk.plan.Relation;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,13 @@ final class Premise {
     final Derivation derivation;
     final @Nullable Pass pass;
     final List<End> ends;
+
+    /** Those of the derivation and those of the pass, as their rows had them. */
+    private final List<End> ownEnds;
+
+    private final List<End> passEnds;
+    private final long since;
+
     final Time born;
     final boolean isFresh;
 
@@ -54,13 +62,18 @@ final class Premise {
     private Stamp @Nullable [] unstable;
     private @Nullable List<End> telling;
 
-    private Premise(Row keeper, Row row, Derivation derivation, @Nullable Pass pass, List<End> ends, Firing.Run run) {
-        long since = run.since();
+    private Premise(
+            Row keeper, Row row, Derivation derivation, @Nullable Pass pass, List<End> passEnds, Firing.Run run) {
+        since = run.since();
         this.keeper = keeper;
         this.row = row;
         this.derivation = derivation;
         this.pass = pass;
-        this.ends = ends;
+        this.passEnds = passEnds;
+        ownEnds = keeper.endsOf(derivation);
+        ends = passEnds.isEmpty()
+                ? ownEnds
+                : Stream.concat(passEnds.stream(), ownEnds.stream()).toList();
         born = pass == null ? derivation.born : derivation.born.max(pass.start);
         isFresh = derivation.pickedAt > since || (pass != null && pass.addedAt > since);
         boolean isAnyFresh = false;
@@ -92,7 +105,49 @@ final class Premise {
     }
 
     static Premise carrying(Row row, Derivation derivation, Firing.Run run) {
-        return new Premise(row, row, derivation, null, row.endsOf(derivation), run);
+        return carrying(row, row, derivation, run);
+    }
+
+    private static Premise carrying(Row keeper, Row row, Derivation derivation, Firing.Run run) {
+        Premise premise = derivation.carried;
+        if (premise == null || !premise.isCurrent(List.of(), run)) {
+            premise = new Premise(keeper, row, derivation, null, List.of(), run);
+            derivation.carried = premise.remember(run.work()) ? premise : null;
+        }
+        return premise;
+    }
+
+    private static Premise tested(
+            Row keeper, Row row, Derivation derivation, Pass pass, List<End> passEnds, Firing.Run run) {
+        List<Premise> known = derivation.tested;
+        for (int i = 0; i < known.size(); i++) {
+            if (pass.equals(known.get(i).pass)) {
+                if (!known.get(i).isCurrent(passEnds, run)) {
+                    known.set(i, new Premise(keeper, row, derivation, pass, passEnds, run));
+                }
+                return known.get(i);
+            }
+        }
+        Premise premise = new Premise(keeper, row, derivation, pass, passEnds, run);
+        derivation.tested = premise.remember(run.work()) ? Row.plus(known, premise) : known;
+        return premise;
+    }
+
+    /** Returns whether it is worth keeping. A slice of a fan-out makes items fresh as it goes. */
+    private boolean remember(Work work) {
+        boolean isWorthIt = !ends.isEmpty() && work.fanOut == null;
+        if (isWorthIt && derivation.carried == null && derivation.tested.isEmpty()) {
+            work.remembered.add(derivation);
+        }
+        return isWorthIt;
+    }
+
+    /** Whether it would be made the same now. What was not fresh stays so in later rounds. */
+    @SuppressWarnings("ReferenceEquality") // A list of ends is replaced when it changes.
+    private boolean isCurrent(List<End> passEndsNow, Firing.Run run) {
+        return (since == run.since() || (since < run.since() && !isStirred()))
+                && ownEnds == keeper.endsOf(derivation)
+                && passEnds == passEndsNow;
     }
 
     /**
@@ -108,20 +163,15 @@ final class Premise {
             if (next.fact.column() != column || !next.is(Derivation.PICKED) || !Objects.equals(next.parent, parent)) {
                 continue;
             }
-            List<End> ends = keeper.endsOf(next);
             if (column == Relation.EXISTS || next.fact.is(Fact.ERASURE) || !(tests || next.fact.is(Fact.STOPGAP))) {
-                found.add(new Premise(keeper, row, next, null, ends, run));
+                found.add(carrying(keeper, row, next, run));
                 continue;
             }
             Row home = next.spelt == null ? row : rows.get(next.spelt);
             for (int p = 0; p < home.passes.size(); p++) {
                 Pass pass = home.passes.get(p);
                 if (pass.fact.saysSame(next.fact)) {
-                    List<End> all = home.endsOf(pass.token);
-                    for (End end : ends) {
-                        all = Row.plus(all, end);
-                    }
-                    found.add(new Premise(keeper, row, next, pass, all, run));
+                    found.add(tested(keeper, row, next, pass, home.endsOf(pass), run));
                 }
             }
         }

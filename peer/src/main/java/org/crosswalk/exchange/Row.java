@@ -163,8 +163,17 @@ public final class Row {
         return ends.isEmpty() ? Time.NEVER : derivation.deathAmong(ends);
     }
 
-    List<End> endsOf(Derivation derivation) {
-        return ends.isEmpty() ? List.of() : derivation.endsAmong(ends);
+    List<End> endsOf(Mortal mortal) {
+        return ends.isEmpty() ? List.of() : mortal.endsAmong(ends);
+    }
+
+    void remove(Set<End> gone) {
+        List<End> before = ends;
+        List<End> after = new ArrayList<>(before);
+        after.removeAll(gone);
+        derivations.forEach(next -> next.forget(gone, before, after));
+        passes.forEach(pass -> pass.forget(gone, before, after));
+        ends = after;
     }
 
     /** Those that were added after this count. */

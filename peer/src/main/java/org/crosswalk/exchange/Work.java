@@ -3,8 +3,11 @@ package org.crosswalk.exchange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -51,6 +54,9 @@ final class Work {
     final Queue<Change> unsettled = new ArrayDeque<>();
     final List<Change> stirred = new ArrayList<>();
     final Set<Exchange.Reliance> reliances = new LinkedHashSet<>(2);
+
+    /** The derivations that remember how this work has read them. */
+    final List<Derivation> remembered = new ArrayList<>(0);
 
     final Set<Stamp> earlier = new LinkedHashSet<>(2);
 
@@ -178,35 +184,50 @@ final class Work {
         end.addedAt = next();
         row.ends = Row.plus(row.ends, end);
         arrived(row);
+        change(row).hasRevisableEnd |= end.version != 0;
         return end;
     }
 
-    /** No reader will see an end without the one that has revised it. */
-    private void dropRevised(Row row) {
-        List<End> all = row.ends;
-        for (int i = 0; i < all.size(); i++) {
-            End fresh = all.get(i);
-            if (fresh.addedAt > startedAt && fresh.version != 0) {
-                List<End> left = new ArrayList<>(row.ends);
-                // Derivations search a list again once it is replaced.
-                if (left.removeIf(old ->
-                        fresh.revises(old) && old.state == fresh.state && marks.areAmong(fresh.needs, old.needs))) {
-                    row.ends = left;
+    /** Drops the ends that no reader will see without another that says the same, or has revised them. */
+    private void dropNeedless(Row row) {
+        Map<Long, List<End>> byToken = new HashMap<>();
+        row.ends.forEach(end ->
+                byToken.computeIfAbsent(end.token, _ -> new ArrayList<>(2)).add(end));
+        Set<End> needless = new HashSet<>();
+        for (List<End> ofToken : byToken.values()) {
+            for (End old : ofToken) {
+                for (End other : ofToken) {
+                    if (!other.equals(old)
+                            && !needless.contains(other)
+                            && (other.revises(old) || other.saysSame(old))
+                            && other.state == old.state
+                            && marks.areAmong(other.needs, old.needs)) {
+                        needless.add(old);
+                    }
                 }
             }
+        }
+        if (!needless.isEmpty()) {
+            row.remove(needless);
         }
     }
 
     void close() {
         for (Change change : changes) {
             change.row.change = null;
-            dropRevised(change.row);
+            if (change.hasRevisableEnd) {
+                dropNeedless(change.row);
+            }
             Archive.Top top = change.row.archived;
             if (top.needs().length > 1 && needs.length > 0 && change.row.isDirty) {
                 // The carrier is after them all, so it can stand for them.
                 rely(top.needs(), change.row.id);
                 change.row.archived = top.needing(needs);
             }
+        }
+        for (Derivation next : remembered) {
+            next.carried = null;
+            next.tested = List.of();
         }
         rows.work = null;
     }
