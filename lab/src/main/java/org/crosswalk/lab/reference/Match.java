@@ -1,8 +1,10 @@
 package org.crosswalk.lab.reference;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Fact;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param slots the placed values
  */
 record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nullable Value> slots) {
-    /** Tries every choice of facts in the given row of each atom. */
+    /** Tries every choice of facts in the given row of each atom, but only one of those that look the same. */
     static List<Match> all(Rule rule, List<Row> rows, Budget budget) {
         Body body = rule.body();
         List<@Nullable Value> slots = new ArrayList<>(body.constants());
@@ -123,8 +125,11 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
             with(null, slots).complete(rows, budget, found);
             return;
         }
+        Set<Reading.Look> tried = new HashSet<>();
         for (Reading reading : rows.get(read.atom()).readings()) {
-            if (reading.fact().column() == read.column() && mayMeet(read, reading)) {
+            if (reading.fact().column() == read.column()
+                    && mayMeet(read, reading)
+                    && (met.isEmpty() || tried.add(reading.look()))) {
                 budget.spend(1);
                 List<@Nullable Value> bound = new ArrayList<>(slots);
                 if (read.column() == Relation.EXISTS || bind(read, reading.placement(), bound)) {

@@ -1,9 +1,18 @@
 package org.crosswalk.lab.reference;
 
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.RowId;
+import org.crosswalk.value.Value;
 
 /** All that a rule can learn of one placement. {@code passes} is true too if no rule would ask. */
 record Reading(Placement placement, int depth, boolean passes) {
+    /** All that a rule can learn of it beside a carrier. */
+    record Look(RowId spelt, Value asSpelt, Value placed, boolean isFailed, int depth) {}
+
+    Look look() {
+        return new Look(placement.statement().row(), fact().value(), placement.value(), fact().is(Fact.FAILED), depth);
+    }
+
     Fact fact() {
         return placement.fact();
     }
