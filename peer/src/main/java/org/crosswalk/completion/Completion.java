@@ -264,7 +264,7 @@ public final class Completion {
             if (connection != null && (sends || turn.nowMs >= link.dueAtMs(connection))) {
                 Frame frame = framer.frame(link, connection, sends, escort);
                 frame.clock = clock;
-                wire.accept(link.name, frame.toBytes());
+                wire.accept(link.name, frame.toBytes(connection.packer));
             }
         }
         save();

@@ -13,6 +13,9 @@ final class Frame {
     /** The claim on a message that a neighbour is to publish, should the origin vanish before it seals. */
     record Will(Stamp carrier, int addressee, long number) {}
 
+    /** A row that takes more has long witnesses, most of which the link has carried before. */
+    private static final int WORDY_ROW_BYTES = 256;
+
     /** The sender's clock, which the receiver's stamps must follow. */
     long clock;
 
@@ -36,7 +39,8 @@ final class Frame {
     List<Acknowledgement> acknowledgements = new ArrayList<>(0);
     List<Message> messages = new ArrayList<>(0);
 
-    static Frame read(Decoder in) {
+    static Frame read(Decoder whole, Unpacker unpacker) {
+        Decoder in = new Decoder(unpacker.read(whole));
         Frame frame = new Frame();
         frame.clock = in.number();
         frame.taken = in.number();
@@ -50,14 +54,19 @@ final class Frame {
         frame.seals = in.list(() -> Stamp.read(in));
         frame.wills = in.list(() -> new Will(Stamp.read(in), in.fixed32(), in.number()));
         frame.acknowledgements = in.list(() -> new Acknowledgement(in.fixed32(), in.number()));
-        frame.messages = in.list(() -> Message.read(in));
+        frame.messages = in.list(() -> Message.read(in, whole));
         return frame;
     }
 
-    byte[] toBytes() {
+    /** The messages' data comes last, and is never packed. */
+    byte[] toBytes(Packer packer) {
         int bytes = 256;
+        int dataBytes = 0;
+        boolean isWordy = notices.size() > 1;
         for (Message message : messages) {
-            bytes += message.body().length + 32;
+            bytes += message.outline().length + 32;
+            dataBytes += message.data().length + 4;
+            isWordy |= message.outline().length > WORDY_ROW_BYTES * message.rows();
         }
         Encoder out =
                 new Encoder(bytes).number(clock).number(taken).number(backlog).flag(hasUnsent);
@@ -68,6 +77,10 @@ final class Frame {
                 wills,
                 will -> will.carrier().write(out).fixed32(will.addressee()).number(will.number()));
         out.list(acknowledgements, each -> out.fixed32(each.origin()).number(each.number()));
-        return out.list(messages, message -> message.write(out)).toBytes();
+        Encoder data = new Encoder(dataBytes);
+        out.list(messages, message -> message.write(out, data));
+        return packer.write(out.toBytes(), isWordy, new Encoder(out.size() + data.size() + 16))
+                .raw(data.toBytes())
+                .toBytes();
     }
 }

@@ -54,7 +54,7 @@ final class Intake {
     }
 
     Consumer<LongConsumer> read(Link link, Decoder in, Escort escort) {
-        Frame frame = Frame.read(in);
+        Frame frame = Frame.read(in, link.unpacker);
         List<Runnable> messages = new ArrayList<>(frame.messages.size());
         for (Message message : frame.messages) {
             List<Delivery> deliveries = message.deliveries();
@@ -62,7 +62,7 @@ final class Intake {
                 customs.check(link.id, delivery);
             }
             BooleanSupplier errand = message.isErrand()
-                    ? escort.read(link.name, message.carrier(), message.depth(), message.body())
+                    ? escort.read(link.name, message.carrier(), message.depth(), message.data())
                     : null;
             messages.add(() -> receive(link, message, deliveries, errand, escort));
         }

@@ -30,6 +30,7 @@ public final class Link {
     /** What lasts as long as one connection. */
     static final class Connection {
         final Gossip gossip;
+        final Packer packer = new Packer();
         final Feed feed;
         final List<Frame.Acknowledgement> acknowledgements = new ArrayList<>();
         final Queue<BooleanSupplier> errands = new ArrayDeque<>();
@@ -58,6 +59,7 @@ public final class Link {
     public final boolean isLaptop;
 
     final Outbox outbox;
+    final Unpacker unpacker = new Unpacker();
 
     /** The neighbour's wills, by which this peer seals for it if it vanishes. Losing them costs only time. */
     final NavigableMap<Long, List<Frame.Will>> wills = new TreeMap<>();
@@ -182,6 +184,9 @@ public final class Link {
     }
 
     void connect(@Nullable Connection next, long nowMs) {
+        if (connection != null) {
+            connection.packer.close();
+        }
         connection = next;
         changedBeforeMs = changedAtMs;
         changedAtMs = nowMs;
@@ -200,7 +205,7 @@ public final class Link {
         current.taken++;
         current.owed++;
         current.untoldSinceMs = current.untoldBytes == 0 ? nowMs : current.untoldSinceMs;
-        current.untoldBytes += 1 + message.body().length;
+        current.untoldBytes += 1 + message.size();
         if (message.inventory() > 0) {
             batch.setCounter(seenCounter, Math.max(inventorySeen(), message.inventory()));
         }

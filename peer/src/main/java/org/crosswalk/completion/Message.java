@@ -10,6 +10,7 @@ import org.crosswalk.exchange.Reader;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Writer;
+import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +22,27 @@ import org.jspecify.annotations.Nullable;
  * @param depth how many hops the wave has made
  * @param inventory the sender's latest for this link, when it made the message
  * @param needs the other transactions that its items need
- * @param body its deliveries, or an errand of recovery
+ * @param outline its deliveries, but for their real values
+ * @param data those values, or an errand of recovery
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Message(Stamp carrier, long number, int depth, int inventory, List<Stamp> needs, boolean isErrand, byte[] body) {
+record Message(
+        Stamp carrier,
+        long number,
+        int depth,
+        int inventory,
+        List<Stamp> needs,
+        boolean isErrand,
+        byte[] outline,
+        byte[] data) {
+    /** One that is all data, as an errand is. */
+    Message(Stamp carrier, long number, int depth, int inventory, List<Stamp> needs, boolean isErrand, byte[] data) {
+        this(carrier, number, depth, inventory, needs, isErrand, Batch.NOTHING, data);
+    }
+
     static Message of(Stamp carrier, int depth, int inventory, List<Delivery> deliveries, Marks marks) {
-        Encoder out = new Encoder(256 * deliveries.size());
+        Encoder values = new Encoder(32 * deliveries.size());
+        Encoder out = new Encoder(256 * deliveries.size()).puttingValuesIn(values);
         Writer writer = new Writer(out, marks);
         Set<Stamp> needs = new LinkedHashSet<>(2);
         Consumer<Stamp> need = needs::add;
@@ -36,25 +52,25 @@ record Message(Stamp carrier, long number, int depth, int inventory, List<Stamp>
             delivery.forEachNeed(need);
         }
         needs.remove(carrier);
-        return new Message(carrier, 0, depth, inventory, List.copyOf(needs), false, out.toBytes());
+        return new Message(carrier, 0, depth, inventory, List.copyOf(needs), false, out.toBytes(), values.toBytes());
     }
 
     Message numbered(long next) {
-        return new Message(carrier, next, depth, inventory, needs, isErrand, body);
+        return new Message(carrier, next, depth, inventory, needs, isErrand, outline, data);
     }
 
     List<Delivery> deliveries() {
-        Decoder in = new Decoder(body);
+        Decoder in = decoder();
         return isErrand ? List.of() : in.list(new Reader(in)::delivery);
     }
 
     int rows() {
-        return isErrand ? 1 : new Decoder(body).integer();
+        return isErrand ? 1 : new Decoder(outline).integer();
     }
 
     @Nullable
     RowId firstRow() {
-        Decoder in = new Decoder(body);
+        Decoder in = decoder();
         return isErrand || in.integer() == 0 ? null : RowId.read(in);
     }
 
@@ -62,7 +78,16 @@ record Message(Stamp carrier, long number, int depth, int inventory, List<Stamp>
         return new Wave(carrier, depth);
     }
 
+    int size() {
+        return outline.length + data.length;
+    }
+
     static Message read(Decoder in) {
+        return read(in, in);
+    }
+
+    /** Its data may come from elsewhere than the rest. */
+    static Message read(Decoder in, Decoder dataIn) {
         return new Message(
                 Stamp.read(in),
                 in.number(),
@@ -70,11 +95,22 @@ record Message(Stamp carrier, long number, int depth, int inventory, List<Stamp>
                 in.integer(),
                 in.list(() -> Stamp.read(in)),
                 in.flag(),
-                in.bytes());
+                in.bytes(),
+                dataIn.bytes());
     }
 
     Encoder write(Encoder out) {
+        return write(out, out);
+    }
+
+    Encoder write(Encoder out, Encoder dataOut) {
         carrier.write(out).number(number).number(depth).number(inventory);
-        return out.list(needs, need -> need.write(out)).flag(isErrand).bytes(body);
+        out.list(needs, need -> need.write(out)).flag(isErrand).bytes(outline);
+        dataOut.bytes(data);
+        return out;
+    }
+
+    private Decoder decoder() {
+        return new Decoder(outline).takingValuesFrom(new Decoder(data));
     }
 }

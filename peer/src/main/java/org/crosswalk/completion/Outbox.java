@@ -135,9 +135,7 @@ final class Outbox {
     }
 
     void add(Message message, long nowMs) {
-        batch.put(
-                key(message.carrier().origin(), message.number()),
-                message.write(new Encoder(message.body().length + 64)));
+        batch.put(key(message.carrier().origin(), message.number()), message.write(new Encoder(message.size() + 64)));
         list(message, nowMs);
     }
 
@@ -187,8 +185,8 @@ final class Outbox {
             Message next = next(lane);
             lane.sentUpTo = next == null ? lane.last : next.number();
             if (next != null) {
-                untaken.add(new Sent(next.body().length, nowMs));
-                untakenBytes += next.body().length;
+                untaken.add(new Sent(next.size(), nowMs));
+                untakenBytes += next.size();
                 frame.accept(next);
             }
             if (lane.sentUpTo < lane.last) {

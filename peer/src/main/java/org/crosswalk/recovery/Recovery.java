@@ -125,7 +125,9 @@ public final class Recovery {
         }
         checkArgument(frame[0] == Envelope.KIND);
         Envelope envelope = Envelope.read(in);
-        Consumer<LongConsumer> rest = in.hasMore() ? completion.read(name, in, escort) : _ -> {};
+        // What was meant for an earlier session may be packed against frames that went with that.
+        boolean isCurrent = envelope.session() == start.session();
+        Consumer<LongConsumer> rest = isCurrent && in.hasMore() ? completion.read(name, in, escort) : _ -> {};
         return current -> {
             if (envelope.session() == current.start.session()) {
                 take(neighbour(name), envelope, rest);

@@ -1,5 +1,7 @@
 package org.crosswalk.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what an {@link Encoder} wrote. Malformed input ends in a runtime exception, never in a huge allocation. */
 public final class Decoder {
@@ -19,6 +22,7 @@ public final class Decoder {
 
     private final byte[] bytes;
     private int position;
+    private @Nullable Decoder aside;
 
     public Decoder(byte[] bytes) {
         this(bytes, 0);
@@ -32,6 +36,12 @@ public final class Decoder {
     /** Reads a key from just after its key space. */
     public static Decoder ofKey(byte[] key) {
         return new Decoder(key, 1);
+    }
+
+    /** For what was written with {@link Encoder#puttingValuesIn}. */
+    public Decoder takingValuesFrom(Decoder other) {
+        aside = other;
+        return this;
     }
 
     public boolean hasMore() {
@@ -122,6 +132,8 @@ public final class Decoder {
             case Encoder.TIMESTAMP ->
                 new Value.Timestamp(LocalDateTime.ofEpochSecond(signed(), integer(), ZoneOffset.UTC));
             case Encoder.PLACEHOLDER -> new Value.Placeholder(fixed64(), fixed64());
+            case Encoder.ASIDE ->
+                requireNonNull(aside, "no values are set aside").value();
             default -> throw new IllegalArgumentException("no value has the tag " + tag);
         };
     }

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Writes keys, records and frames. No encoding is a prefix of another, and fixed-width numbers sort by size. */
 public final class Encoder {
@@ -20,9 +21,11 @@ public final class Encoder {
     static final int DATE = 7;
     static final int TIMESTAMP = 8;
     public static final int PLACEHOLDER = 9;
+    static final int ASIDE = 10;
 
     private byte[] bytes;
     private int size;
+    private @Nullable Encoder aside;
 
     public Encoder() {
         this(64);
@@ -30,6 +33,12 @@ public final class Encoder {
 
     public Encoder(int expectedBytes) {
         bytes = new byte[expectedBytes];
+    }
+
+    /** From now on it writes real values to another encoder, and only marks their places. */
+    public Encoder puttingValuesIn(Encoder other) {
+        aside = other;
+        return this;
     }
 
     public Encoder octet(int octet) {
@@ -89,6 +98,10 @@ public final class Encoder {
     }
 
     public Encoder value(Value value) {
+        if (aside != null && value.isReal()) {
+            aside.value(value);
+            return octet(ASIDE);
+        }
         return switch (value) {
             case Value.Null _ -> octet(NULL);
             case Value.Int v -> octet(INT).signed(v.value());

@@ -30,6 +30,10 @@ public final class Samples {
                 Stream.generate(each).limit(random.nextInt(most + 1)).toList());
     }
 
+    public static Delivery deliveryFor(RowId row) {
+        return new Delivery(row);
+    }
+
     public Delivery delivery() {
         Delivery delivery = new Delivery(rowId());
         delivery.derivations.addAll(some(6, this::derivation));
