@@ -48,7 +48,7 @@ Three real peers in a chain, with 100,000 rows and a client that never retried, 
 | a new `CHECK` | 6 s | 1.9 s | 2.0 s |
 
 The first core kept the derivation of each cell that a changed formula left alone. Here the cells of a firing share one hash, so all rows of that mapping get new tokens and travel on.
-A hash for each cell would cost every ordinary row some bytes on each hop, and was not tried. Conditions are left out of the hash, so a changed filter does send only the difference.
+A hash of its own for a computed cell was measured on a chain of three hops, with one such cell in a row of three: 113, 117 and 144 bytes a row against 97, 93 and 112, for every row at all times. The row would still travel on for that cell. Conditions are left out of the hash, so a changed filter does send only the difference.
 
 ## Wrong guesses
 
@@ -60,10 +60,43 @@ The simulator, with definitions that differ and mean the same, first failed 7 of
 | A withdrawal need only wait for the derivations beside it | A mapping was changed back, and the replacement was an old derivation with a revised end | It waits for the row's ends too |
 | A repair that brings a known derivation relies on nothing | Its end showed before the other repair that had brought the replacement | With an end, it waits for that repair |
 | A withdrawal needs only its repair | Late parts of the row's transaction hid the replacement, and not the end: 38 of 200 timings of one case | It needs what the old derivation needed: 0 of 200 |
-| A token that comes back is simply revived | Its issuer had lost its disk, and with it the end, so the row stayed dead further on. Random seeds never showed it; a test written for it failed at once | A stable end that a sender does not know is *doubted*, back along the way to its issuer |
+| A token that comes back is simply revived | Its issuer had lost its disk, and with it the end, so the row stayed dead further on. Random seeds never showed it; a test written for it failed at once | See [below](#ends-that-a-lost-disk-forgets) |
 | A supposed default is one conversion worse than its row | A stopgap then does not stand, and the row was held for `NOT NULL` | As many as the existence |
 | An edit always ends some derivation | One that cut only a supposed default never reached the table | A new marker opens its row |
 | A cell is tested from the start, or never | A newly tested one had no verdict from before its row was archived, and never passed | Its whole history is judged |
 | A child shows only if its parent does | Not under a new foreign key, so an appeal overlooked the child | Admission knows when rows are stale |
 
-One seed in 1,000 still has a wrong read while a change is followed, and its cause is not known. A doubt is raised only against a stable end. If a disk is lost and the mapping comes back while an outage still keeps the withdrawal unstable, the row stays dead downstream.
+## Ends that a lost disk forgets
+
+A withdrawal ends a token, and a mapping that is put back makes the same token again. Only the issuer may lift the end, and after a lost disk it does not know that there is one.
+At first the peer that still had the end *doubted* it: the doubt went back to the issuer, which searched all its rows for the token. That came after the step in which the row's twin was withdrawn,
+so the row was missing for a moment. No doubt was raised against an unstable end, or one whose token also had a cut, so the row could stay missing. All but the last option were weighed on paper.
+
+| option | why not, or why |
+|---|---|
+| Keep the doubts, and hold the seal until they are answered | A search of all rows for each 500 that come back |
+| Neighbours return the ends at the recovery | One that has lost its own disk no longer has them, while peers further on do |
+| A recovered peer says "no end" of every token that it takes | In the recovery itself that is every row, and all of it would travel on |
+| All peers hear of each recovery, and lift its older ends when a derivation comes | A message that was made before the end, and is late, would lift it too |
+| **A derivation names the life of each recovered peer that it has passed** | Whoever has the end lifts it, in the same wave. It costs 14 bytes a row behind a recovered peer. An end names its issuer where it used to repeat its token, and is 3 bytes shorter |
+
+Reasoning about that turned up a fault that needs no lost disk. A withdrawal was not sent on for what another peer's withdrawal had already killed. If that one was then lifted by another route,
+the copy came back to life. A withdrawal now follows whatever is dead only by an end that can be lifted.
+
+## Other wrong answers under faults
+
+| guess | what happened | remedy |
+|---|---|---|
+| Only the peer that withdraws must wait for other repairs | Further on, the twin was alive only by a revival that another repair had brought | A repair that ends something in a row waits for the repairs that the rest of it needs, at every peer |
+| A repair never relies on a transaction for a derivation that is there | A later delete had brought the twin first, with itself among the needs | It does if it also ends something there |
+| A sealed transaction with no rows here has shown | It was in line behind a large one, so what needed it stayed hidden | It is decided with those that are after it |
+| A neighbour gives its rows again when its rules change | One was away through a removal and its undoing, and the receiver had recovered without it | A peer asks every new giver for an inventory, and goes on from the number that a neighbour has seen |
+| A lifting can be skipped if the sender names an end of that token | The end that it named was a cut | Only the same end counts |
+| Excuses work for repairs as they do for transactions | On real processes a new peer held every edit while a peer on a cycle was away. Its rows came by a repair that was after those edits, and a value that had ended since was never excused | A repair lists its rows under the transactions that they need, and any value of a history excuses its copy |
+
+The last was found only by `ChangesUnderLoadTest`. The simulator judges outages by what is shown, and not by what waits.
+
+## Streams
+
+Old rows gain a column by no step, so a mirror that resumed its stream kept them without it. One event for every row would be a step as large as the table, and a new series of steps would rebuild the SQLite copy.
+So the ids of events also count the widenings, and a client that resumes across one gets a 410.
