@@ -57,3 +57,19 @@ Now a receiver of a large transaction puts a claim on itself, which concerns nob
 
 The merge is one write to the store: 0.3 to 0.5 s for 100,000 rows on a crowded machine, and 0.2 s more at the origin, which encodes its messages then. Most other long turns are the garbage collector's, at up to 1.8 s there,
 since a job keeps all its rows in the heap. [Performance](../docs/performance.md#large-work) lists the work that is not sliced.
+
+## A backlog
+
+With `week --peers 14 --rows 100000 --rate 200 --seconds 30 --laptop-edits 20000` on a crowded machine, live edits took 7 to 13 s at p99, and 1.6 s without the laptop. The lanes of
+the outboxes were fair, but a peer takes in all that has come in one turn, and the laptop sent 4,000 rows at once. Its seals came in bursts of 160 transactions. The worst turns, of 4 to 5 s,
+were not at its campus. They were further on, where two thirds of the time went into `Firing.shadow`: each unstable transaction brings a derivation of its course, so a row costs more the more is under way.
+
+| option | outcome |
+|---|---|
+| Receivers take in a slice a turn, origins in turn | Not built. Seals and receipts go by the order of a link, and the rows would be as dear. |
+| A smaller fixed window | Not built. 200 rows for each seal of a second would take hours over two million edits, and throttle a busy campus. |
+| Pace all that queues at an origin | Not built. Under overload a campus would fall behind its own clients. |
+| **Pace what was committed offline, by the time that its seals take** | Live p99 2.0 s, and the backlog through in 24 s in place of 36 to 60. |
+
+The first controller multiplied the window by the ratio of one seal's time to the target, though that seal was of an earlier window. It now goes by what was under way then. The price is the start:
+in `BacklogTest`, 10,000 rows on an idle way of 0.7 s take several seconds longer than at once.

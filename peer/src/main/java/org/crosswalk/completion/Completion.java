@@ -280,7 +280,7 @@ public final class Completion {
     }
 
     public long wakeAtMs() {
-        long wakeMs = dispatch.hasWork() || mustList() ? 0 : visibility.wakeAtMs();
+        long wakeMs = mustList() ? 0 : Math.min(dispatch.dueAtMs(), visibility.wakeAtMs());
         for (Link link : links.values()) {
             Link.Connection connection = link.connection;
             wakeMs = Math.min(
@@ -313,7 +313,7 @@ public final class Completion {
                 return false;
             }
         }
-        return !dispatch.hasWork() && !mustList() && visibility.wakeAtMs() == Long.MAX_VALUE;
+        return dispatch.dueAtMs() == Long.MAX_VALUE && !mustList() && visibility.wakeAtMs() == Long.MAX_VALUE;
     }
 
     public List<Status.Link> status() {

@@ -88,15 +88,15 @@ final class Dispatch {
     /** Makes a slice of a fan-out, seals what has ended, and launches what there is room for. */
     void work() {
         fanOuts.advance(this::maySend, this::sendSlice);
-        board.seal(launcher.seal(), null);
-        if (mayLaunch()) {
+        board.seal(launcher.seal(turn.nowMs), null);
+        if (launchAtMs() <= turn.nowMs) {
             launcher.launchQueued(turn.nowMs);
             turn.changed();
         }
     }
 
-    boolean hasWork() {
-        return mayLaunch() || fanOuts.hasAny(this::maySend);
+    long dueAtMs() {
+        return fanOuts.hasAny(this::maySend) ? 0 : launchAtMs();
     }
 
     boolean isConnected() {
@@ -148,7 +148,8 @@ final class Dispatch {
         }
     }
 
-    private boolean mayLaunch() {
-        return launcher.mayLaunch(turn.nowMs) && (isConnected() || links.isEmpty());
+    private long launchAtMs() {
+        long dueMs = launcher.dueAtMs(turn.nowMs);
+        return dueMs == Long.MAX_VALUE || isConnected() || links.isEmpty() ? dueMs : Long.MAX_VALUE;
     }
 }

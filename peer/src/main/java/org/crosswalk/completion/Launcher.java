@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends own transactions on their way, and seals them in order. Only so much is unsealed at a time, and the rest waits on
- * disk, so a backlog or a bulk import is ordinary traffic to everybody else.
+ * disk, so a bulk import is ordinary traffic to everybody else. What has piled up while nobody was connected leaves at its {@link Pace}.
  */
 final class Launcher {
     record Letter(int neighbour, Message message) {}
@@ -34,6 +34,8 @@ final class Launcher {
         final Map<Integer, Long> last = new LinkedHashMap<>(4);
 
         int rows;
+
+        Pace.@Nullable Launch paced;
 
         /** The first row that it sends, which stands for what it edits. */
         @Nullable
@@ -66,6 +68,10 @@ final class Launcher {
     private int rows;
     private final Multiset<RowId> subjects = HashMultiset.create();
     private @Nullable RowId lastSubject;
+    private Pace pace;
+
+    /** The rows that were queued while it was connected. As many leave unpaced, so that a busy origin works its backlog off too. */
+    private long liveRows;
 
     Launcher(Batch batch, int self, Debts debts, int window, Post post, FanOuts fanOuts) {
         this.fanOuts = fanOuts;
@@ -74,6 +80,7 @@ final class Launcher {
         this.debts = debts;
         this.window = window;
         this.post = post;
+        pace = new Pace(window);
     }
 
     /** After a restart, takes note of a message of an own transaction that is still awaited. */
@@ -108,6 +115,11 @@ final class Launcher {
         if (queued() == 0 && (letters.isEmpty() || (isConnected && hasRoom(nowMs)))) {
             launch(transaction.clock(), letters, nowMs);
         } else if (!letters.isEmpty()) {
+            if (queued() == 0) {
+                liveRows = 0;
+                pace = flights.isEmpty() ? new Pace(window) : pace;
+            }
+            liveRows += isConnected ? rowsOf(letters) : 0;
             Encoder out = new Encoder();
             batch.put(
                     Space.LAUNCH.key().fixed64(transaction.clock()),
@@ -122,29 +134,42 @@ final class Launcher {
         flights.computeIfAbsent(repair.clock(), _ -> new Flight()).isHeld = isHeld;
     }
 
-    boolean mayLaunch(long nowMs) {
-        return queued() > 0 && hasRoom(nowMs);
+    /** When the next transaction that waits may be launched; never, if there is none or that takes a seal. */
+    long dueAtMs(long nowMs) {
+        return queued() == 0 || !hasRoom(nowMs) ? Long.MAX_VALUE : liveRows > 0 ? 0 : pace.dueAtMs();
     }
 
     void launchQueued(long nowMs) {
-        if (mayLaunch(nowMs)) {
+        if (dueAtMs(nowMs) <= nowMs) {
             batch.scan(Space.LAUNCH.key(), Space.LAUNCH.key().fixed64(batch.counter(LAUNCHED) + 1), (key, value) -> {
                 Decoder in = new Decoder(value);
-                launch(Decoder.ofKey(key).fixed64(), in.list(() -> new Letter(in.fixed32(), Message.read(in))), nowMs);
+                long clock = Decoder.ofKey(key).fixed64();
+                List<Letter> letters = in.list(() -> new Letter(in.fixed32(), Message.read(in)));
+                launch(clock, letters, nowMs);
+                int size = rowsOf(letters);
+                if (liveRows > 0) {
+                    liveRows -= size;
+                } else {
+                    requireNonNull(flights.get(clock)).paced = pace.launch(size, nowMs);
+                }
                 batch.delete(key);
-                return batch.count(QUEUED, -1) > 0 && hasRoom(nowMs);
+                batch.count(QUEUED, -1);
+                return dueAtMs(nowMs) <= nowMs;
             });
         }
     }
 
     /** The stamp up to which all own transactions are now sealed. */
-    Stamp seal() {
+    Stamp seal(long nowMs) {
         while (!flights.isEmpty()
                 && !flights.firstEntry().getValue().isHeld
                 && !debts.isOpen(new Wave(new Stamp(flights.firstKey(), self), 1))) {
             Flight sealed = flights.pollFirstEntry().getValue();
             rows -= sealed.rows;
             subjects.remove(sealed.subject);
+            if (sealed.paced != null) {
+                pace.sealed(sealed.paced, nowMs);
+            }
         }
         long clock = flights.isEmpty() ? batch.counter(queued() > 0 ? LAUNCHED : COMMITTED) : flights.firstKey() - 1;
         return new Stamp(Math.min(clock, fanOuts.firstOwn() - 1), self);
@@ -176,6 +201,10 @@ final class Launcher {
         boolean isCongested = !flights.isEmpty() && nowMs - flights.firstEntry().getValue().launchedAtMs > CONGESTED_MS;
         return (long) rows * (isCongested ? CONGESTED_SHRINKAGE : 1) < window
                 && subjects.count(lastSubject) < MOST_OF_ONE_ROW;
+    }
+
+    private static int rowsOf(List<Letter> letters) {
+        return letters.stream().mapToInt(letter -> letter.message().rows()).sum();
     }
 
     private void launch(long clock, List<Letter> letters, long nowMs) {
