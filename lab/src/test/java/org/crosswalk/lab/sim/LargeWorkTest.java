@@ -251,6 +251,41 @@ class LargeWorkTest {
         assertThat(areGone).containsOnly(true);
     }
 
+    /** Side's updates of a row get no further than the large delete of it, so they must not overtake that. */
+    @Test
+    void whatOvertakesALargeTransactionLacksNoEditOfARowThatItDeletes() {
+        cluster.commit("side", null, List.of(insert("side", "exam", 0, 0)));
+        cluster.commit("origin", null, exams("origin", 1, ROWS));
+        settle();
+        cluster.host("far").lag(80);
+        cluster.submit(
+                "origin",
+                null,
+                IntStream.rangeClosed(0, ROWS)
+                        .mapToObj(id -> delete("origin", id))
+                        .toList(),
+                answers::add);
+        List<Value> key = List.of(new Value.Int(0));
+        int notes = 0;
+        while (count("far", "exam") > 0) {
+            Edit update = new Edit.Update(
+                    requireNonNull(network.peer("side").tables().get("exam")), key, Map.of(1, new Value.Int(++notes)));
+            cluster.submit("side", null, List.of(update, insert("side", "note", notes, 0)), _ -> {});
+            for (int look = 0; look < 50; look++) {
+                cluster.runFor(10);
+                for (String peer : List.of("relay", "far")) {
+                    List<Value> exam = cluster.host(peer).tables().rows("exam").get(key);
+                    assertThat(exam == null || exam.getLast().equals(new Value.Int(count(peer, "note"))))
+                            .as("%s shows %s beside %d notes", peer, exam, count(peer, "note"))
+                            .isTrue();
+                }
+            }
+        }
+        cluster.runUntilQuiet();
+
+        assertThat(count("far", "note")).isEqualTo(notes).isGreaterThan(5);
+    }
+
     /** Each edit is answered within 100 ms, and one from the head of the chain shows at its end within 2 s. */
     private void keepEditingUntil(BooleanSupplier isDone) {
         long startMs = cluster.nowMs();
