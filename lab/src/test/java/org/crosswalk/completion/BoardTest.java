@@ -139,6 +139,8 @@ class BoardTest {
             board.add(new Notice.After(new Stamp(clock / 2 + 1, NORTH), held.carrier(), WEST, PARTS), null);
             board.seal(carrier, null);
             board.save();
+            // The second turn uses nothing.
+            board.save();
             assertThat(board.heapBytes()).isLessThanOrEqualTo(CRAMPED.boardBytes());
         }
         assertThat(board.page(NORTH).notices.all()).hasSize(2 * 2_000 - 1);

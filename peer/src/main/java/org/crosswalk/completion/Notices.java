@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The notices of one origin, by their carriers' clocks. All are on disk, and the heap has only as many as its {@link Room} allows. */
 final class Notices {
-    /** The heap that all origins share. What has been there longest leaves it first. */
+    /** The heap that all origins share. What has been unused longest leaves it first. */
     static final class Room {
         private final long mostBytes;
         private final SequencedSet<OfCarrier> kept = new LinkedHashSet<>();
@@ -35,6 +35,7 @@ final class Notices {
                 new MapMaker().concurrencyLevel(1).weakValues().makeMap();
 
         private long bytes;
+        private long turn;
 
         Room(long mostBytes) {
             this.mostBytes = mostBytes;
@@ -44,14 +45,22 @@ final class Notices {
             return bytes;
         }
 
-        /** To be called between turns. */
+        /** To be called between turns. What the last one has used stays, or a large transaction would be read again in each. */
         void trim() {
-            while (bytes > mostBytes) {
+            while (bytes > mostBytes && kept.getFirst().usedInTurn < turn) {
                 OfCarrier oldest = kept.getFirst();
                 oldest.notices.forEach(
                         notice -> held.put(ByteBuffer.wrap(key(notice).toBytes()), notice));
                 oldest.owner.onDiskUpTo = Math.max(oldest.owner.onDiskUpTo, oldest.clock);
                 oldest.owner.forget(oldest);
+            }
+            turn++;
+        }
+
+        private void use(OfCarrier ofCarrier) {
+            if (ofCarrier.usedInTurn < turn) {
+                ofCarrier.usedInTurn = turn;
+                kept.addLast(ofCarrier);
             }
         }
     }
@@ -61,6 +70,7 @@ final class Notices {
         final long clock;
         final List<Notice> notices = new ArrayList<>(1);
         long bytes;
+        long usedInTurn = -1;
 
         OfCarrier(Notices owner, long clock) {
             this.owner = owner;
@@ -208,7 +218,7 @@ final class Notices {
         if (found == null) {
             found = new OfCarrier(this, notice.carrier().clock());
             kept.put(found.clock, found);
-            room.kept.add(found);
+            room.use(found);
         }
         return found;
     }
@@ -216,6 +226,9 @@ final class Notices {
     private @Nullable OfCarrier find(long clock) {
         if (lastFound == null || lastFound.clock != clock) {
             lastFound = kept.isEmpty() ? null : kept.get(clock);
+        }
+        if (lastFound != null) {
+            room.use(lastFound);
         }
         return lastFound;
     }
