@@ -85,7 +85,11 @@ final class Trial {
 
     Set<RowId> rowsOf(Stamp stamp) {
         Set<RowId> rows = new LinkedHashSet<>();
-        touchedBy(stamp).values().forEach(some -> scene.histories.addAffected(some, rows));
+        for (Set<RowId> some : touchedBy(stamp).values()) {
+            scene.histories.addAffected(some, rows);
+            // Its spells in aliases count too, even in one that no row resolves by, so their past has to be thawed.
+            some.forEach(scene.histories::of);
+        }
         return rows;
     }
 
