@@ -122,7 +122,7 @@ final class Following {
             if (next.isNew
                     && row.id.kind() == RowId.Kind.ALIAS
                     && next.fact.column() == FOLLOWED
-                    && introduction(row, next.sender) == null) {
+                    && (isFirstToFollow(row, next) || introduction(row, next.sender) == null)) {
                 search(row, next.sender, work);
             }
             if (next.introduces == 0) {
@@ -177,6 +177,13 @@ final class Following {
     private static boolean hasFollowed(Row alias, int sender) {
         return alias.archived.segments() > 0
                 || alias.derivations.stream().anyMatch(any -> any.fact.column() == FOLLOWED && any.sender == sender);
+    }
+
+    /** What came before it has not been weighed, and may be older than what has come with it. */
+    private static boolean isFirstToFollow(Row alias, Derivation followed) {
+        return alias.derivations.stream()
+                .takeWhile(other -> !other.equals(followed))
+                .noneMatch(other -> other.fact.column() == FOLLOWED && other.sender == followed.sender);
     }
 
     private static @Nullable Derivation introduction(Row alias, int sender) {

@@ -290,10 +290,24 @@ final class Picker {
         return all.length == certain.length ? Marks.NO_NEEDS : Arrays.copyOfRange(all, certain.length, all.length);
     }
 
-    /** Looks among the children for what a derivation has covered until its end. */
+    /** A reader may see a fresh end and not the earlier one that decides, so each needs its replacement. */
     private void replace(Row row, Derivation ended, long since, Work work) {
-        End end = End.deciding(row.endsOf(ended), Long.MAX_VALUE);
-        if (end == null || isReplaced(row, ended, end.time, work)) {
+        List<End> ends = row.endsOf(ended);
+        End first = End.deciding(ends, Long.MAX_VALUE);
+        if (first == null) {
+            return;
+        }
+        replace(row, ended, first, since, work);
+        for (End end : ends) {
+            if (end.addedAt > since && !end.time.equals(Time.NEVER) && !work.marks.areAmong(first.needs, end.needs)) {
+                replace(row, ended, end, since, work);
+            }
+        }
+    }
+
+    /** Looks among the children for what a derivation has covered until this end. */
+    private void replace(Row row, Derivation ended, End end, long since, Work work) {
+        if (isReplaced(row, ended, end.time, work)) {
             return;
         }
         if (end.addedAt <= since

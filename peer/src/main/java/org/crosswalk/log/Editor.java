@@ -2,6 +2,8 @@ package org.crosswalk.log;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +34,7 @@ final class Editor {
     final Overlay overlay;
     private final Tables tables;
     /** A row whose key is bound moves only once the transaction is logged, but later edits know it by its new key. */
-    private final Map<RowId, RowId> rekeyed = new HashMap<>();
+    private final BiMap<RowId, RowId> rekeyed = HashBiMap.create();
 
     private final Queue<Change> unfollowed = new ArrayDeque<>();
     private boolean isFollowing;
@@ -49,8 +51,8 @@ final class Editor {
         switch (edit) {
             case Edit.Insert insert -> insert(relation, insert.cells());
             case Edit.Upsert upsert -> upsert(relation, upsert.cells());
-            case Edit.Update update -> update(row(relation, update.key()), update.cells());
-            case Edit.Delete delete -> delete(row(relation, delete.key()));
+            case Edit.Update update -> update(named(relation, update.key()), update.cells());
+            case Edit.Delete delete -> delete(named(relation, delete.key()));
         }
         isFollowing = true;
         while (!unfollowed.isEmpty()) {
@@ -93,7 +95,7 @@ final class Editor {
     }
 
     private void upsert(Relation relation, Map<Integer, Value> cells) {
-        RowId row = row(relation, relation.keyOf(withDefaults(relation, cells)));
+        RowId row = named(relation, relation.keyOf(withDefaults(relation, cells)));
         if (get(row) == null) {
             insert(relation, cells);
         } else {
@@ -201,6 +203,17 @@ final class Editor {
             }
             update(child, cells);
         }
+    }
+
+    /** A placeholder still names its row once that has an id. A wrong id does not, and is free only after the transaction. */
+    private RowId named(Relation relation, List<Value> key) {
+        RowId row = RowId.of(relation, key);
+        if (!row.equals(rekeyed.inverse().getOrDefault(row, row))
+                && key.stream().allMatch(Value::isReal)) {
+            throw new RefusedException(
+                    "missing_row", describe(row) + " has been given another id by the same transaction");
+        }
+        return row(relation, key);
     }
 
     private RowId row(Relation relation, List<Value> key) {
