@@ -1,7 +1,10 @@
 package org.crosswalk.lab.simulation.check;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +20,7 @@ import org.crosswalk.protocol.Status;
 import org.crosswalk.protocol.Step;
 import org.jspecify.annotations.Nullable;
 
-/** Gives some checkers a {@link Sight} of a peer after each turn in which it takes a step or becomes exact. */
+/** Gives some checkers a {@link Sight} of a peer after each turn in which it takes a step, becomes exact or has recovered. */
 final class Lookout implements Checker {
     /** One peer, for as long as it neither recovers nor starts over. */
     private static final class Watch {
@@ -56,6 +59,11 @@ final class Lookout implements Checker {
     private final Committed committed;
     private final Map<String, Watch> watches = new HashMap<>();
 
+    /** What each peer had shown on the disks that it has lost. It must show that again once it has recovered. */
+    private final SetMultimap<String, Stamp> lost = HashMultimap.create();
+
+    private final Set<String> recovering = new HashSet<>();
+
     private final Stragglers stragglers = new Stragglers();
 
     Lookout(Scene scene, List<Checker> checkers) {
@@ -70,19 +78,25 @@ final class Lookout implements Checker {
         Status status = engine.status();
         committed.read(host, status.activity());
         stragglers.watch(scene.network(), status, scene.cluster().nowMs());
-        if (status.state().equals("recovering")) {
+        boolean isRecovering = status.state().equals("recovering");
+        Watch last = watches.get(peer);
+        if (last != null && (isRecovering || !last.disk.equals(host.disk()) || last.series != engine.stepSeries())) {
+            lost.putAll(peer, last.published);
             watches.remove(peer);
+        }
+        if (isRecovering) {
+            recovering.add(peer);
             return;
         }
-        Watch watch = watches.get(peer);
-        if (watch == null || !watch.disk.equals(host.disk()) || watch.series != engine.stepSeries()) {
-            watch = new Watch(host.disk(), engine.stepSeries());
-            watches.put(peer, watch);
+        Watch watch = watches.computeIfAbsent(peer, _ -> new Watch(host.disk(), engine.stepSeries()));
+        boolean hasRecovered = recovering.remove(peer);
+        if (hasRecovered) {
+            watch.published = Set.copyOf(lost.removeAll(peer));
         }
         watch.follow(engine);
         boolean isExact =
                 !committed.isMisled(host) && engine.isExact() && !stragglers.hasAny() && !committed.hasBackdated();
-        if (!steps.isEmpty() || (isExact && !watch.wasExact)) {
+        if (!steps.isEmpty() || hasRecovered || (isExact && !watch.wasExact)) {
             Sight sight = look(host, watch.latest, isExact);
             watch.latest = sight.shown().stream().map(Transaction::stamp).collect(Collectors.toSet());
             if (!steps.isEmpty()) {

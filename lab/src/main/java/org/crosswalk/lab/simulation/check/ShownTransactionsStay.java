@@ -2,7 +2,7 @@ package org.crosswalk.lab.simulation.check;
 
 import org.crosswalk.exchange.Transaction;
 
-/** Promise 2, under any fault but a lost disk: a transaction that has had its turn at a peer never waits there again. */
+/** Promise 2, under any fault: a transaction that has had its turn at a peer never waits there again. */
 record ShownTransactionsStay(Scene scene) implements Checker {
     @Override
     public void sighted(Sight sight) {

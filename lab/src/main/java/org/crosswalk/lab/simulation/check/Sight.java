@@ -15,7 +15,7 @@ import org.crosswalk.protocol.Hold;
  * @param shown those that have had their turn here, whether or not a constraint holds them
  * @param doubtful more of those, in order, that were on a lost disk. Any from some point on may have been lost with it.
  * @param pending those that have not had their turn
- * @param shownBefore those that it said it showed at its last sight, unless a crash or a lost disk may have undone that
+ * @param shownBefore those that it said it showed at its last sight, unless a crash or an old copy may have undone that
  * @param isExact whether it says that its tables are just the meaning of what it shows
  */
 public record Sight(
