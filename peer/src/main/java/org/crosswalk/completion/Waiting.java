@@ -61,7 +61,7 @@ record Waiting(Exchange.Parts parts, Holds holds) {
             holds.putWhole(next.stamp, Holds.WAITING, cause, RowId.of(obstacle.table(), List.of()));
             return;
         }
-        Set<RowId> inserted = before == null ? Set.of() : before.rows(parts.batch());
+        Set<RowId> inserted = before == null || before.stamp.isRepair() ? Set.of() : before.rows(parts.batch());
         RowId edited = rows.stream()
                 .filter(row -> inserted.contains(row) && parts.rows().get(row).shown() == null)
                 .findFirst()
