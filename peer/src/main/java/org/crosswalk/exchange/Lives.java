@@ -49,11 +49,10 @@ public final class Lives {
             return outgoing;
         }
         int self = parts.policy().self();
-        long began = parts.batch().counter(BEGAN);
-        List<Stamp> own = began == 0 ? List.of() : List.of(new Stamp(began, self));
+        List<Stamp> own = own();
         for (List<Delivery> deliveries : outgoing.values()) {
             for (Delivery delivery : deliveries) {
-                for (int i = 0; began != 0 && i < delivery.derivations.size(); i++) {
+                for (int i = 0; !own.isEmpty() && i < delivery.derivations.size(); i++) {
                     Derivation next = delivery.derivations.get(i);
                     next.lives = latest(next.lives, own);
                 }
@@ -68,21 +67,27 @@ public final class Lives {
 
     /** To be called when a row has got the ends of a delivery, and not yet its derivations. Either may be the first to come. */
     void liftForgotten(Row row, Delivery delivery, Work work) {
+        boolean hasRecovered = parts.batch().counter(BEGAN) != 0;
         for (int i = 0; !delivery.ends.isEmpty() && i < row.derivations.size(); i++) {
             Derivation old = row.derivations.get(i);
-            if (!old.lives.isEmpty()) {
+            if (hasRecovered || !old.lives.isEmpty()) {
                 lift(row, row.endsSince(work.startedAt), old, work);
             }
         }
         for (int i = 0; i < delivery.derivations.size(); i++) {
             Derivation next = delivery.derivations.get(i);
-            if (!next.lives.isEmpty()) {
+            if (hasRecovered || !next.lives.isEmpty()) {
                 liftUnsent(row, next, delivery, work);
                 if (next.parent != null) {
                     liftUnsent(parts.rows().get(next.parent), next, delivery, work);
                 }
             }
         }
+    }
+
+    private List<Stamp> own() {
+        long began = parts.batch().counter(BEGAN);
+        return began == 0 ? List.of() : List.of(new Stamp(began, parts.policy().self()));
     }
 
     /** An end that comes along has been round a cycle, and its derivation with it. */
@@ -96,9 +101,10 @@ public final class Lives {
         }
     }
 
-    private static void lift(Row row, List<End> ends, Derivation passed, Work work) {
+    private void lift(Row row, List<End> ends, Derivation passed, Work work) {
         for (End end : ends) {
-            for (Stamp life : passed.lives) {
+            // This peer's own end may have come back round a cycle, and then the derivation would never leave.
+            for (Stamp life : end.token == passed.token ? own() : passed.lives) {
                 if (life.origin() == end.issuer
                         && end.version < life.clock()
                         && passed.restsOn(end.token)

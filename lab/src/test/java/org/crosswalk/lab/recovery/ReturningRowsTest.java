@@ -45,6 +45,19 @@ class ReturningRowsTest {
         assertThat(cluster.hosts()).allMatch(host -> host.tables().rows("exam").equals(Map.of(KEY, ROW)));
     }
 
+    /** Dan gives bob his own end back, with the echo that it has ended. */
+    @Test
+    void theyComeBackThoughTheirEndHasComeHomeRoundACycle() {
+        String ring = ONWARD + mapping("back", "dan", "bob", "grade: g");
+        Cluster cluster = begin(FIRST + ring);
+        cluster.host("eve").setOffline(true);
+        redefine(cluster, ring);
+        wipe(cluster, "bob");
+        cluster.host("eve").setOffline(false);
+        redefine(cluster, FIRST + ring);
+        assertThat(cluster.hosts()).allMatch(host -> host.tables().rows("exam").equals(Map.of(KEY, ROW)));
+    }
+
     /** A renamed mapping gives the same rows, so nobody further on may see them go. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
