@@ -48,3 +48,11 @@ A gathered row has no origin row, or restating would make each exam a source aga
 A course that only held exams support is there while nothing is held, and gone afterwards, so every exam's dispute was tied to the first's. Each hold cost 566 reads
 at 200 holds and 2,091 at 800, counted over four peers in `FlatCostsTest`. A transaction whose insert breaks a rule by itself now watches only whether its parent is there
 with nothing held (`Doom`), and the children of a parent that did not show, or is lent, are not searched. That is 40 reads at 150 holds and at 600.
+
+## Edits under a changed mapping
+
+**Problem.** Swapping the two atoms of a join took a receiver's edits out of its rows, with a clean status: a row now came from another origin row, so its patches were stale.
+Renaming a mapping did the same to rows with invented keys, and to their fills. A change leaves no end, so there was no remover to call a renamer.
+
+Carrying such edits over would need the old definition at every peer that they reach. Naming placeholders without the mapping's name would rename those in stored data. So a patch or a
+fill whose row has no history at all is an orphan too. That listed no patch in the 189 scenarios or in 600 random runs without a change, with lost disks and invented ids among them.

@@ -91,8 +91,9 @@ public final class Admission {
                     && view.values() != null
                     && Loss.in(explain(view, Set.of())).stream().anyMatch(Loss::isCollision);
             collisions.note(view.relation.table(), view.id.key(), collides);
-            orphaned.note(view.relation.table(), view.id.key(), orphans.renamer(view) != null);
+            orphaned.note(view.relation.table(), view.id.key(), orphans.cause(view) != null);
         }
+        new OrphanedFills(court, orphaned).note(opened.keySet(), histories);
         return new Result(
                 authors(opened, changes, trial, views, wereHeld),
                 new ArrayList<>(changes.values()),
@@ -248,7 +249,7 @@ public final class Admission {
     }
 
     private Explanation explain(View view, Set<Long> witness) {
-        return new Explainer(view, parts, holds, witness, new Orphans(court).renamer(view)).explain();
+        return new Explainer(view, parts, holds, witness, new Orphans(court).cause(view)).explain();
     }
 
     private View shown(RowId row) {

@@ -25,14 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Says what has become of each value that reached a row, and why.
  *
  * @param witness of something that was made from this row; the values that it rests on are marked
- * @param renamer see {@link Orphans#renamer}
+ * @param orphaning see {@link Orphans#cause}
  */
-record Explainer(
-        View view,
-        Exchange.Parts parts,
-        Holds holds,
-        Set<Long> witness,
-        @Nullable Stamp renamer) {
+record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness, Orphans.@Nullable Cause orphaning) {
     Explanation explain() {
         Table table = view.relation.table();
         List<Explanation.Cell> cells = new ArrayList<>();
@@ -94,12 +89,8 @@ record Explainer(
     /** Null for a spell that is simply over. */
     private Explanation.@Nullable Fate fate(Spell spell) {
         Spell shown = shown(spell.column());
-        if (renamer != null && Orphans.isLeftBehind(spell, view)) {
-            return new Explanation.Fate(
-                    Explanation.State.ORPHANED,
-                    name(renamer),
-                    name(renamer)
-                            + " has renamed or replaced the row; make the edit under its new key, and undo this one");
+        if (orphaning != null && Orphans.isLeftBehind(spell, view)) {
+            return orphaned(orphaning.renamer());
         }
         if (view.isOn(spell) && view.isStale(spell)) {
             return null;
@@ -161,6 +152,19 @@ record Explainer(
         return spell.value() instanceof Value.Null
                 && spell.fact().is(Fact.PATCH)
                 && !spell.fact().is(Fact.STOPGAP);
+    }
+
+    private Explanation.Fate orphaned(@Nullable Stamp renamer) {
+        return renamer == null
+                ? new Explanation.Fate(
+                        Explanation.State.ORPHANED,
+                        null,
+                        "the mappings no longer give the row that it was made in; make the edit again where it belongs, and undo this one")
+                : new Explanation.Fate(
+                        Explanation.State.ORPHANED,
+                        name(renamer),
+                        name(renamer)
+                                + " has renamed or replaced the row; make the edit under its new key, and undo this one");
     }
 
     private Explanation.Fate overridden(Fact fact, Stamp cutter) {

@@ -9,6 +9,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Rows that somebody has to look at, listed so that the status can name them without a search. */
 public record Listing(Batch batch, Space space, String counter) {
@@ -26,14 +27,27 @@ public record Listing(Batch batch, Space space, String counter) {
 
     /** To be called whenever the values that have reached a row change, even if what it shows does not. */
     void note(Table table, List<Value> key, boolean isListed) {
-        if (!isListed && batch.hasNone(counter)) {
-            return;
+        if (isListed || !isEmpty()) {
+            note(space.key().text(table.name()).tuple(key), isListed ? table.describe(table.key(), key) : null);
         }
-        Encoder entry = space.key().text(table.name()).tuple(key);
-        if (isListed != (batch.get(entry) != null)) {
-            batch.count(counter, isListed ? 1 : -1);
-            if (isListed) {
-                batch.put(entry, new Encoder().text(table.describe(table.key(), key)));
+    }
+
+    /** The same for a placeholder, which is listed unless the words are null. No table has the empty name. */
+    void note(Value placeholder, @Nullable String words) {
+        if (words != null || !isEmpty()) {
+            note(space.key().text("").value(placeholder), words);
+        }
+    }
+
+    boolean isEmpty() {
+        return batch.hasNone(counter);
+    }
+
+    private void note(Encoder entry, @Nullable String words) {
+        if ((words != null) != (batch.get(entry) != null)) {
+            batch.count(counter, words != null ? 1 : -1);
+            if (words != null) {
+                batch.put(entry, new Encoder().text(words));
             } else {
                 batch.delete(entry);
             }
@@ -42,7 +56,7 @@ public record Listing(Batch batch, Space space, String counter) {
 
     public Status.Rows status() {
         List<String> rows = new ArrayList<>();
-        if (!batch.hasNone(counter)) {
+        if (!isEmpty()) {
             batch.scan(
                     space.key(),
                     space.key(),

@@ -4,6 +4,7 @@ import static org.crosswalk.plan.Relation.EXISTS;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -11,9 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds this peer's patches that their row may have left behind when it got another key. A rename arrives as the end of one row
- * and the start of another, so any transaction counts that does both in one table.
+ * and the start of another, so any transaction counts that does both in one table. A change of definition leaves no end: the
+ * row that the patch was made in is then as if it had never been.
  */
 final class Orphans {
+    /** {@code renamer} is null if no transaction has taken the row away, and it is just not derived any more. */
+    record Cause(@Nullable Stamp renamer) {}
+
     private record Removal(Stamp transaction, int table) {}
 
     private final Trial.Court court;
@@ -32,26 +37,30 @@ final class Orphans {
                 && (view.values() == null || view.isStale(spell));
     }
 
-    /** The transaction that has taken the row away from under this peer's patches; null if it has no orphans. */
+    /** What has taken the row away from under this peer's patches; null if it has no orphans. */
     @Nullable
-    Stamp renamer(View view) {
+    Cause cause(View view) {
         for (int i = 0; i < view.spells.size(); i++) {
             Spell spell = view.spells.get(i);
-            Stamp renamer = isLeftBehind(spell, view) ? renamer(view, spell.fact()) : null;
-            if (renamer != null) {
-                return renamer;
+            Cause cause = isLeftBehind(spell, view) ? cause(view, spell.fact()) : null;
+            if (cause != null) {
+                return cause;
             }
         }
         return null;
     }
 
-    private @Nullable Stamp renamer(View view, Fact patch) {
+    private @Nullable Cause cause(View view, Fact patch) {
         view.sources.forEach(source -> court.parts().rows().thaw(source.row));
-        Unit remover = new View(view.id, new Histories(court), view.isHeld, false)
-                .remover(spell -> spell.column() == EXISTS && patch.belongsTo(spell.fact()));
+        View whole = new View(view.id, new Histories(court), view.isHeld, false);
+        Predicate<Spell> isItsRow = spell -> spell.column() == EXISTS && patch.belongsTo(spell.fact());
+        if (whole.spells.stream().noneMatch(isItsRow)) {
+            return new Cause(null);
+        }
+        Unit remover = whole.remover(isItsRow);
         return remover != null
                         && bringsRows.computeIfAbsent(new Removal(remover.stamp(), view.id.owner()), this::brings)
-                ? remover.stamp()
+                ? new Cause(remover.stamp())
                 : null;
     }
 

@@ -80,7 +80,7 @@ final class StatusCommand implements Callable<Integer> {
             notes.add("following a change");
         }
         note("a value lost where two rows were inserted as ", status.collisions(), notes);
-        note("a rename has orphaned an edit of ", status.orphans(), notes);
+        note("a changed mapping or a rename has orphaned an edit of ", status.orphans(), notes);
         note(notes, "waits for", status.waitingFor());
         note(notes, "older definition at", behind(status, sweep));
         note(notes, "newer definition at", status.ahead());
