@@ -50,6 +50,7 @@ These describe the core of commit 8910e27, in its own words and with classes tha
 | [waiting](waiting.md) | which stuck rows to wait for |
 | [parking](parking.md) | what depended on a waiting transaction |
 | [renewals](renewals.md) | ends that outran their replacements |
+| [ends-and-replacements](ends-and-replacements.md) | wrong reads while an excuse was in use, and judging such reads |
 | [crowds](crowds.md) | many origins in one row |
 | [admission](admission.md) | deciding what to hold |
 | [fills-and-orphans](fills-and-orphans.md) | placeholders that users fill, and edits of renamed rows |

@@ -63,6 +63,18 @@ final class Claim implements Notice {
         return sender == from && addressee == to && number == message;
     }
 
+    /** Whether it is on the same link. */
+    boolean isBeside(Claim other) {
+        return sender == other.sender && addressee == other.addressee;
+    }
+
+    /** Whether it is still stuck, while its link has carried another stuck message of the carrier. */
+    boolean isTorn(List<Notice> ofCarrier) {
+        return stage == 0
+                && ofCarrier.stream()
+                        .anyMatch(notice -> notice instanceof Claim other && other.stage > 0 && isBeside(other));
+    }
+
     Claim at(int otherStage) {
         return new Claim(carrier, sender, addressee, number, depth, otherStage, parts);
     }

@@ -106,7 +106,7 @@ final class Dispatch {
     private void publish(Stamp carrier, Exchange.Result result) {
         turn.changed();
         if (!result.reliances().isEmpty()) {
-            new Reliances(board, self, exchange.sightings()).publish(carrier, result.reliances());
+            new Reliances(board, parts, exchange.sightings()).publish(carrier, result.reliances());
         }
     }
 

@@ -1,9 +1,12 @@
 package org.crosswalk.completion;
 
-import java.util.HashSet;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.End;
@@ -19,41 +22,66 @@ final class Excuses {
 
     private record Arrival(int table, int column, long edit) {}
 
-    private final Set<Arrival> arrivals = new HashSet<>();
+    /** Each with the routes that it came by. An end has none. */
+    private final SetMultimap<Arrival, List<Integer>> arrivals;
+
+    private final Predicate<List<Integer>> isLive;
+    private final Supplier<Boolean> mayEndBeLive;
+
+    private Excuses(
+            SetMultimap<Arrival, List<Integer>> arrivals,
+            Predicate<List<Integer>> isLive,
+            Supplier<Boolean> mayEndBeLive) {
+        this.arrivals = arrivals;
+        this.isLive = isLive;
+        this.mayEndBeLive = mayEndBeLive;
+    }
 
     Excuses(Stamp transaction, Stream<Row> rows) {
+        this(HashMultimap.create(), _ -> true, () -> true);
         rows.forEach(row -> {
             for (Derivation next : row.derivations()) {
                 int table = Objects.requireNonNullElse(next.parent(), row.id()).owner();
+                List<Integer> route = next.route();
                 // A repair brings whole histories, and so also values that have ended since.
                 Stamp at = transaction.isRepair() ? next.bornIn() : transaction;
                 for (long token : row.outlives(next, at) ? next.witness() : new long[0]) {
                     if (token == next.root() || Tokens.isEditOf(transaction, token) || Tokens.isOfExistence(token)) {
-                        arrivals.add(new Arrival(table, next.fact().column(), Part.editOf(transaction, token)));
-                        arrivals.add(new Arrival(table, ANY, Part.editOf(transaction, token)));
+                        arrivals.put(new Arrival(table, next.fact().column(), Part.editOf(transaction, token)), route);
+                        arrivals.put(new Arrival(table, ANY, Part.editOf(transaction, token)), route);
                     }
                 }
                 for (End end : next.parent() == null ? List.<End>of() : row.ends()) {
                     if (row.isEndedBy(next, end)) {
-                        arrivals.add(new Arrival(table, Part.END, Part.editOf(transaction, end.edit())));
+                        arrivals.put(new Arrival(table, Part.END, Part.editOf(transaction, end.edit())), List.of());
                     }
                 }
             }
             if (row.id().kind() != RowId.Kind.HOLDER) {
                 row.ends()
-                        .forEach(end -> arrivals.add(
-                                new Arrival(row.id().owner(), Part.END, Part.editOf(transaction, end.edit()))));
+                        .forEach(end -> arrivals.put(
+                                new Arrival(row.id().owner(), Part.END, Part.editOf(transaction, end.edit())),
+                                List.of()));
             }
         });
     }
 
+    /** Those that count for one claim among the notices of its carrier. */
+    Excuses beside(Claim claim, List<Notice> notices, Detours detours) {
+        return new Excuses(
+                arrivals,
+                route -> detours.avoids(route, claim),
+                Suppliers.memoize(() -> detours.mayHaveAvoided(claim, notices)));
+    }
+
     /** Whether a derivation that rests on the edit lives in this column. */
     boolean has(int table, int column, long edit) {
-        return arrivals.contains(new Arrival(table, column, edit));
+        return arrivals.get(new Arrival(table, column, edit)).stream().anyMatch(isLive);
     }
 
     /** Whether one lives anywhere in the table or, for an end, whether the edit has ended something there. */
     boolean hasAny(int table, Part.Effect effect) {
-        return has(table, ANY, effect.edit()) || (effect.column() == Part.END && has(table, Part.END, effect.edit()));
+        return has(table, ANY, effect.edit())
+                || (effect.column() == Part.END && has(table, Part.END, effect.edit()) && mayEndBeLive.get());
     }
 }

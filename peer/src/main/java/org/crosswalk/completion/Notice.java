@@ -44,6 +44,11 @@ sealed interface Notice permits Claim, Bounds, Notice.After {
             parts = Parts.of(parts);
         }
 
+        /** Whether the other has ended a value of the carrier that only its own stuck parts can bring anew. */
+        boolean isOwed() {
+            return parts.stream().anyMatch(part -> !part.effects().isEmpty());
+        }
+
         /** Few have the same transaction and peer, so the parts are seldom compared. */
         @Override
         public boolean isAmong(List<Notice> ofCarrier) {

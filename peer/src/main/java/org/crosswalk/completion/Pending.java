@@ -58,6 +58,9 @@ final class Pending {
     /** Whether a wave is bringing more of it now. */
     boolean isArriving;
 
+    /** Whether its late parts have overtaken the word that a peer is back. That peer has yet to close its claim. */
+    boolean isUnannounced;
+
     /** Whether it is kept back only so that it can be admitted in slices. */
     boolean isSetAside;
 
@@ -97,6 +100,7 @@ final class Pending {
         Decoder in = new Decoder(record);
         earlier.addAll(in.list(() -> Stamp.read(in)));
         records++;
+        isUnannounced = false;
         rows = null;
     }
 
@@ -126,6 +130,12 @@ final class Pending {
         obstacle = null;
         after = List.of();
         isArriving = isMoreArriving;
+    }
+
+    /** A claimed link has carried something of it after all. */
+    void hear(Claim moved) {
+        isUnannounced = false;
+        harmless.removeIf(notice -> notice instanceof Claim claim && claim.isOpen() && claim.isBeside(moved));
     }
 
     Set<RowId> rows(Batch batch) {

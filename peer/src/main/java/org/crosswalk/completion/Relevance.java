@@ -107,6 +107,12 @@ final class Relevance {
         return null;
     }
 
+    /** The same, were there no bounds and no excuses. */
+    @Nullable
+    Obstacle unexcused(Claim claim) {
+        return obstacle(claim, null, _ -> true, () -> new Excuses(claim.carrier(), Stream.of()));
+    }
+
     /**
      * What a stuck message may bring back of all that its transaction ends here; null if nothing. That is so if the same edit is
      * on its way to the only peer that has supplied it, or if it is about another subject, whose row has only lent it a parent.

@@ -8,33 +8,54 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Losses;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
 
 /** Puts on the board what a piece of work has relied on, but for what this peer has already said of those transactions in turn. */
-record Reliances(Board board, int self, Sightings tags) {
+record Reliances(Board board, Exchange.Parts parts, Sightings tags) {
     private static final int MOST_PARTS = 200;
 
     void publish(Stamp carrier, Set<Exchange.Reliance> reliances) {
         NavigableMap<Stamp, List<Part>> open = new TreeMap<>();
         for (Exchange.Reliance each : reliances) {
             open.computeIfAbsent(each.on(), _ -> new ArrayList<>())
-                    .add(Part.of(each.row(), each.isRestated(), List.of(), tags));
+                    .add(Part.of(each.row(), each.isRestated(), owed(carrier, each), tags));
         }
-        open.replaceAll((_, parts) -> parts.size() > MOST_PARTS ? Parts.NONE : Parts.of(parts));
+        open.replaceAll((_, rows) -> rows.size() > MOST_PARTS ? Parts.NONE : Parts.of(rows));
         dropImplied(carrier, open);
         while (!open.isEmpty()) {
             Map.Entry<Stamp, List<Part>> latest = open.pollLastEntry();
-            board.add(new Notice.After(carrier, latest.getKey(), self, latest.getValue()), null);
+            board.add(new Notice.After(carrier, latest.getKey(), self(), latest.getValue()), null);
             dropImplied(latest.getKey(), latest.getValue(), open);
         }
+    }
+
+    private int self() {
+        return parts.policy().self();
+    }
+
+    /** The other transaction may show by an excuse, but that does not make up for what its stuck parts owe the carrier. */
+    private List<Part.Effect> owed(Stamp carrier, Exchange.Reliance reliance) {
+        return board.of(reliance.on()).stream()
+                .flatMap(notice ->
+                        notice instanceof Claim claim && claim.isOpen() ? Stream.of(claim.addressee) : Stream.of())
+                .distinct()
+                .filter(parts.catalogue()::hasPeer)
+                .flatMap(peer ->
+                        Losses.owedBy(parts.catalogue().peer(peer), reliance.on(), carrier, reliance.row(), parts)
+                                .stream())
+                .map(lost -> new Part.Effect(lost.fact().column(), lost.root()))
+                .distinct()
+                .toList();
     }
 
     private void dropImplied(Stamp carrier, NavigableMap<Stamp, List<Part>> open) {
         for (Notice notice : board.of(carrier)) {
             if (notice instanceof Notice.After after
-                    && after.peer() == self
+                    && after.peer() == self()
                     && after.parts().equals(open.get(after.on()))) {
                 open.remove(after.on());
                 dropImplied(after.on(), after.parts(), open);
@@ -43,14 +64,14 @@ record Reliances(Board board, int self, Sightings tags) {
     }
 
     /** Only a notice about the same rows matters to the same readers. */
-    private void dropImplied(Stamp first, List<Part> parts, NavigableMap<Stamp, List<Part>> open) {
+    private void dropImplied(Stamp first, List<Part> rows, NavigableMap<Stamp, List<Part>> open) {
         for (Deque<Stamp> implied = new ArrayDeque<>(List.of(first)); !implied.isEmpty() && !open.isEmpty(); ) {
             for (Notice notice : board.of(implied.remove())) {
                 if (notice instanceof Notice.After after
-                        && after.peer() == self
+                        && after.peer() == self()
                         && open.containsKey(after.on())
-                        && after.parts().equals(parts)
-                        && open.remove(after.on(), parts)) {
+                        && after.parts().equals(rows)
+                        && open.remove(after.on(), rows)) {
                     implied.add(after.on());
                 }
             }

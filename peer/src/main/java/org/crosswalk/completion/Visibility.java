@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Opening;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Space;
@@ -43,6 +45,7 @@ public final class Visibility implements Opening.Shown {
     private final Relevance relevance;
     private final Waiting waiting;
     private final LateParts late;
+    private final Detours detours;
     private final Function<Stamp, List<RowId>> shownRows;
     private final Consumer<Stamp> ask;
     private final List<NavigableMap<Long, Pending>> pending = new ArrayList<>();
@@ -82,6 +85,7 @@ public final class Visibility implements Opening.Shown {
         batch = parts.batch();
         waiting = new Waiting(parts, holds);
         late = new LateParts(parts);
+        detours = new Detours(parts.catalogue(), parts.policy().self());
         board.pages().forEach(_ -> pending.add(new TreeMap<>()));
         waiting.forEach(stamp -> {
             Pending found = pending(stamp);
@@ -149,20 +153,13 @@ public final class Visibility implements Opening.Shown {
                 && (found == null || found.state != Pending.State.WAITING);
     }
 
-    /** Whether all that shows is complete, so that the tables are just its meaning. */
-    public boolean isExact() {
-        return allPending()
-                        .noneMatch(each -> each.state == Pending.State.LATE
-                                || parts.policy().isOwn(each.stamp))
-                && board.pages().stream()
-                        .flatMap(page -> page.notices.all())
-                        .filter(notice ->
-                                hasShown(notice.carrier()) || parts.policy().isOwn(notice.carrier()))
-                        .noneMatch(notice -> switch (notice) {
-                            case Claim claim -> claim.isOpen() && isAwaited(claim);
-                            case Bounds _ -> false;
-                            case Notice.After after -> !isComplete(after.on()) && relevance.matters(after);
-                        });
+    /** Where more may come of the transactions that show. It takes a way to get the own transactions after a clock. */
+    public List<Gap> gaps(LongFunction<List<Transaction>> ownAfter) {
+        long decided = requireNonNull(board.page(parts.policy().self())).decided;
+        return new Gaps(parts, board, relevance, this)
+                .among(Stream.concat(
+                        ownAfter.apply(decided).stream().map(Transaction::stamp),
+                        allPending().map(each -> each.stamp)));
     }
 
     /** Whether any of this peer's own repairs has yet to show. */
@@ -412,11 +409,15 @@ public final class Visibility implements Opening.Shown {
                             next.harmless.add(notice);
                         }
                     }
+                    if (next.obstacle == null && after.contains(reliance.on()) && reliance.isOwed()) {
+                        next.obstacle = anyObstacle(reliance.on());
+                    }
                 }
                 case Bounds _ -> {}
                 case Claim claim
                 when next.state == Pending.State.LATE -> {
-                    next.isArriving |= claim.isTaken();
+                    next.isArriving |=
+                            claim.isTaken() || (claim.isOpen() && (next.isUnannounced || claim.isTorn(notices)));
                     awaitRestorer(next, claim);
                 }
                 case Claim claim -> {
@@ -427,7 +428,9 @@ public final class Visibility implements Opening.Shown {
                                 claim,
                                 claim.isTaken() ? null : Bounds.of(claim, notices),
                                 isOutrun,
-                                claim.isTaken() ? () -> new Excuses(next.stamp, Stream.of()) : excuses);
+                                claim.isTaken()
+                                        ? () -> new Excuses(next.stamp, Stream.of())
+                                        : Suppliers.memoize(() -> excuses.get().beside(claim, notices, detours)));
                         awaitRestorer(next, claim);
                         if (next.obstacle == null) {
                             next.harmless.add(claim);
@@ -456,7 +459,11 @@ public final class Visibility implements Opening.Shown {
             next.state = Pending.State.WAITING;
             unsaved.add(next);
         }
-        if (next.obstacle == null && !next.isArriving) {
+        if (next.obstacle != null && !next.obstacle.claim().carrier().equals(next.stamp)) {
+            // No notice of its own will say when that ends.
+            next.isJudged = false;
+            polled.add(next);
+        } else if (next.obstacle == null && !next.isArriving) {
             if (before != null
                     && decision.of(before.stamp) == Decision.Outcome.WAITS
                     && !decision.hasTimedOut(next.stamp)) {
@@ -529,6 +536,7 @@ public final class Visibility implements Opening.Shown {
             pending.get(page.index).put(transaction.clock(), found);
             if (found.state == Pending.State.LATE) {
                 late.add(transaction);
+                found.isUnannounced = true;
                 reopened.add(found);
             }
         }
@@ -538,15 +546,20 @@ public final class Visibility implements Opening.Shown {
     /** Whether a peer that is back is at work on a part that may come here. */
     private boolean isArriving(Stamp transaction) {
         for (Notice notice : board.of(transaction)) {
-            if (notice instanceof Claim claim && claim.isTaken() && isAwaited(claim)) {
+            if (notice instanceof Claim claim && claim.isTaken() && relevance.unexcused(claim) != null) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean isAwaited(Claim claim) {
-        return relevance.obstacle(claim, null, _ -> true, () -> new Excuses(claim.carrier(), Stream.of())) != null;
+    private Relevance.@Nullable Obstacle anyObstacle(Stamp transaction) {
+        return board.of(transaction).stream()
+                .flatMap(notice -> notice instanceof Claim claim && claim.isOpen()
+                        ? Stream.ofNullable(relevance.unexcused(claim))
+                        : Stream.of())
+                .findFirst()
+                .orElse(null);
     }
 
     private final class Outside implements Decision.Context {
@@ -590,6 +603,9 @@ public final class Visibility implements Opening.Shown {
                 found.harmless.clear();
             } else if (found != null) {
                 found.harmless.remove(notice);
+            }
+            if (found != null && notice instanceof Claim claim && claim.stage > 0) {
+                found.hear(claim);
             }
             // One that is stuck stays so until that claim changes or is bounded, whatever else is said of it.
             if (found != null

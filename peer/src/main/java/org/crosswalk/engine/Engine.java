@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.crosswalk.admission.Listing;
+import org.crosswalk.completion.Gap;
 import org.crosswalk.completion.Limits;
 import org.crosswalk.exchange.NewColumns;
 import org.crosswalk.exchange.Row;
@@ -192,11 +193,9 @@ public final class Engine {
                 : core.visibility.hasShown(transaction);
     }
 
-    /** Whether all that it shows is complete, so that its tables are just the meaning of those transactions. */
-    public boolean isExact() {
-        return !core.recovery.isRecovering()
-                && core.visibility.isComplete(new Stamp(core.log.last(), Ids.of(self)))
-                && core.visibility.isExact();
+    /** Where more may come of what it shows. With none, its tables are just the meaning of what it shows. */
+    public List<Gap> gaps() {
+        return core.visibility.gaps(clock -> log(clock, Integer.MAX_VALUE));
     }
 
     /** Says how long the last turn took. A peer that is slow itself is more patient with its neighbours. */

@@ -55,6 +55,25 @@ public final class Losses {
                         .toList());
     }
 
+    /** The values that a carrier has brought to a row in vain: the transaction has ended them, and only this peer can replace them. */
+    public static List<Derivation> owedBy(
+            String peer, Stamp transaction, Stamp carrier, RowId id, Exchange.Parts parts) {
+        if (!id.isOfTable()) {
+            return List.of();
+        }
+        Losses losses = new Losses(parts, transaction);
+        Row row = parts.rows().get(id);
+        return row.derivations.stream()
+                .filter(next -> {
+                    End killer = Marks.contains(next.needs, carrier) ? losses.killer(row, next) : null;
+                    return killer != null
+                            && !isByDelete(row, next)
+                            && losses.peersOn(next).contains(peer)
+                            && !losses.isReplaced(row, next, killer);
+                })
+                .toList();
+    }
+
     private List<Loss> among(List<Row> rows) {
         List<Loss> losses = new ArrayList<>();
         Set<Place> living = null;
@@ -62,7 +81,10 @@ public final class Losses {
         for (Row row : rows) {
             for (Derivation next : row.ends.isEmpty() ? List.<Derivation>of() : row.derivations) {
                 End killer = killer(row, next);
-                if (killer != null && !deleted.contains(next.token) && !isReplaced(row, next, killer)) {
+                if (killer != null
+                        && row.visibleEnd(next).equals(Stamp.LAST)
+                        && !deleted.contains(next.token)
+                        && !isReplaced(row, next, killer)) {
                     living = living == null ? living(rows) : living;
                     if (!living.contains(place(row, next))) {
                         losses.add(loss(row, next, killer));
@@ -102,7 +124,6 @@ public final class Losses {
                 && next.parent == null
                 && (next.fact.column() == Relation.EXISTS ? !next.fact.is(Fact.ERASURE) : next.fact.statesValue())
                 && (next.isVisible() || !Marks.contains(next.needs, transaction))
-                && row.visibleEnd(next).equals(Stamp.LAST)
                 && ends.stream().noneMatch(end -> end.token == next.root() || end.token == next.token);
         return isTaken ? killer : null;
     }
@@ -135,13 +156,17 @@ public final class Losses {
         return new Loss(
                 catalogue.relation(row.id.owner()),
                 killer.version == 0 ? Tokens.writeOf(killer.edit) : null,
-                row.endsOf(lost).stream().anyMatch(end -> Tokens.isOfExistence(end.token)),
+                isByDelete(row, lost),
                 row.derivations.stream()
                         .filter(other -> other.parent == null && other.fact.isOfFamily(lost.fact))
                         .filter(other ->
                                 other.isVisible() && row.visibleEnd(other).equals(Stamp.LAST))
                         .map(this::peersOn)
                         .toList());
+    }
+
+    private static boolean isByDelete(Row row, Derivation lost) {
+        return row.endsOf(lost).stream().anyMatch(end -> Tokens.isOfExistence(end.token));
     }
 
     private Set<String> peersOn(Derivation derivation) {

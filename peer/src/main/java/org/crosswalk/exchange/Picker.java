@@ -234,7 +234,8 @@ final class Picker {
         int ofSender = 0;
         for (int i = 0; i < row.derivations.size(); i++) {
             Derivation old = row.derivations.get(i);
-            if (!old.is(Derivation.PICKED) || !old.dominates(next)) {
+            if (!old.is(Derivation.PICKED)
+                    || !(next.is(Derivation.COPY) ? speaksFor(old, next) : old.dominates(next))) {
                 continue;
             }
             if (next.restsOn(old.token)) {
@@ -341,7 +342,7 @@ final class Picker {
     private static boolean isReplaced(Row row, Derivation ended, Time from, Work work) {
         for (Derivation other : row.derivations) {
             if (other.is(Derivation.PICKED)
-                    && other.dominates(ended)
+                    && speaksFor(other, ended)
                     && !from.isBefore(other.born)
                     && work.marks.areAmong(other.needs, work.needs)
                     && row.endsOf(other).isEmpty()) {
@@ -349,6 +350,11 @@ final class Picker {
             }
         }
         return false;
+    }
+
+    /** A child's value is read with its parent's verdict on it, so the parent must have that very fact, and not just a better one. */
+    private static boolean speaksFor(Derivation inParent, Derivation copy) {
+        return inParent.dominates(copy) && (copy.fact.column() == Relation.EXISTS || inParent.fact.saysSame(copy.fact));
     }
 
     /** From which transaction on those of a derivation's ends that came after a count change it; null if they do not. */

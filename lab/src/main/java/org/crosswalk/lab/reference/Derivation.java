@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.plan.Names;
@@ -26,7 +26,7 @@ final class Derivation {
     private final State state;
     private final Site site;
     private final Chase.Setting setting;
-    private final Function<String, Derivation> peers;
+    private final Consumer<Chase.Shipment> links;
     private final Facts facts = new Facts();
 
     /** The least depth with which each fact has come. */
@@ -46,10 +46,10 @@ final class Derivation {
 
     private final Set<RowId> changed = new LinkedHashSet<>();
 
-    Derivation(State state, Chase.Setting setting, Function<String, Derivation> peers) {
+    Derivation(State state, Chase.Setting setting, Consumer<Chase.Shipment> links) {
         this.state = state;
         this.setting = setting;
-        this.peers = peers;
+        this.links = links;
         site = state.site();
         state.logged().forEach(statement -> arrive(statement, 0));
     }
@@ -81,7 +81,7 @@ final class Derivation {
         return true;
     }
 
-    private void arrive(Statement statement, int depth) {
+    void arrive(Statement statement, int depth) {
         setting.budget().spend(1);
         Integer known = depths.get(statement);
         if (known != null ? known <= depth : state.cuts().cuts(statement) || isUnobservable(statement, depth)) {
@@ -211,7 +211,7 @@ final class Derivation {
     }
 
     private void send(Firing.Made made, String receiver) {
-        peers.apply(receiver).arrive(made.statement(), made.depth());
+        links.accept(new Chase.Shipment(site.name(), receiver, made.statement(), made.depth()));
         made.introduced().forEach(placeholder -> introduce(placeholder, receiver));
     }
 
@@ -222,13 +222,14 @@ final class Derivation {
     }
 
     private void follow(Statement binding, String neighbour) {
-        Derivation there = peers.apply(neighbour);
-        if (!there.site
+        if (!site.catalogue()
+                .network()
+                .peer(neighbour)
                 .trust()
                 .general()
                 .distrust()
                 .contains(site.origin(binding.fact().source()))) {
-            there.arrive(binding, 0);
+            links.accept(new Chase.Shipment(site.name(), neighbour, binding, 0));
             if (Names.isBindable(binding.fact().value())) {
                 introduce(binding.fact().value(), neighbour);
             }

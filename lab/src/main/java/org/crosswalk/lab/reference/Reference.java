@@ -11,6 +11,7 @@ import org.crosswalk.exchange.Transaction;
 import org.crosswalk.network.Network;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
+import org.jspecify.annotations.Nullable;
 
 /** Gives every peer's tables and holds from the logs of all peers. It is not for use by several threads. */
 public final class Reference {
@@ -31,7 +32,7 @@ public final class Reference {
      * @throws TooLargeException if the chase takes too many tries
      */
     public Map<String, Meaning> of(Collection<Transaction> transactions) {
-        Chase chase = chase(transactions);
+        Chase chase = chase(transactions, null);
         Map<String, Meaning> meanings = new TreeMap<>();
         catalogue.network().peers().keySet().forEach(peer -> meanings.put(peer, chase.meaning(peer)));
         return meanings;
@@ -39,7 +40,17 @@ public final class Reference {
 
     /** As {@link #of}, for one peer. */
     public Meaning at(String peer, Collection<Transaction> transactions) {
-        return chase(transactions).meaning(peer);
+        return chase(transactions, null).meaning(peer);
+    }
+
+    /** The same, where some links have yet to carry what comes of some of the transactions. */
+    public Meaning at(String peer, Collection<Transaction> transactions, Absence absence) {
+        return chase(transactions, absence).meaning(peer);
+    }
+
+    /** Whether any placeholder has ever been bound at a peer. */
+    public boolean hasBindings(String peer, Collection<Transaction> transactions) {
+        return chase(transactions, null).hasBindings(peer);
     }
 
     /** The id by which clients know a transaction. */
@@ -47,11 +58,14 @@ public final class Reference {
         return id(catalogue, stamp);
     }
 
-    private Chase chase(Collection<Transaction> transactions) {
+    private Chase chase(Collection<Transaction> transactions, @Nullable Absence absence) {
         List<Transaction> inOrder = new ArrayList<>(transactions);
         inOrder.sort(Comparator.comparing(Transaction::stamp));
         Chase chase = beginning;
         for (Transaction transaction : inOrder) {
+            if (absence != null && absence.misses(transaction.stamp())) {
+                chase = chase.during(absence);
+            }
             chase = chase.then(transaction);
         }
         return chase;

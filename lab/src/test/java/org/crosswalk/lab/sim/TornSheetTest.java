@@ -2,11 +2,13 @@ package org.crosswalk.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.completion.Limits;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
@@ -39,7 +41,21 @@ class TornSheetTest implements Observer {
         assertOneStep(exams(), enrolment(), cutAtMs);
     }
 
+    @ParameterizedTest
+    @MethodSource("moments")
+    void andOneThatEndsManyRows(int cutAtMs) {
+        List<Edit> earlier =
+                Stream.concat(enrolment().stream(), exams().stream()).toList();
+        Edit withdrawal = new Edit.Delete(
+                network.peer("home").tables().get("enrolment"), List.of(STUDENT, new Value.Text("far")));
+        assertSteps(earlier, List.of(withdrawal), cutAtMs, 2);
+    }
+
     private void assertOneStep(List<Edit> earlier, List<Edit> torn, int cutAtMs) {
+        assertSteps(earlier, torn, cutAtMs, 1);
+    }
+
+    private void assertSteps(List<Edit> earlier, List<Edit> torn, int cutAtMs, int count) {
         Cluster cluster = new Cluster(network, 1, new Timing(2, 10, 10, 10, 8_000, ONE_BY_ONE), this);
         cluster.startAll();
         cluster.commit("home", null, forEachCourse(course -> insert("course", Map.of(0, course))));
@@ -55,7 +71,7 @@ class TornSheetTest implements Observer {
 
         assertThat(cluster.host("far").engine().steps(0, EXAMS).orElseThrow())
                 .map(step -> step.changes().size())
-                .containsExactly(2 * EXAMS);
+                .isEqualTo(Collections.nCopies(count, 2 * EXAMS));
     }
 
     private List<Edit> enrolment() {

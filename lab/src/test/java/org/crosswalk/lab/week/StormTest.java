@@ -61,6 +61,12 @@ class StormTest {
         play(new VirtualWeek(folder, 12, 1_000, 80, seed, small), seed, true);
     }
 
+    /** What has come over a link excuses nothing that is stuck behind it there, such as the other exams of a new faculty. */
+    @Test
+    void aLinkThatIsBackBringsAllOfAnEditFirst(@TempDir Path folder) throws IOException {
+        norDoesItInSmallPieces(501_596, folder);
+    }
+
     static void play(VirtualWeek week, long seed, boolean healsSlowly) {
         SplittableRandom random = new SplittableRandom(seed * 77 + 1);
         Queue<Runnable> heals = new ArrayDeque<>();

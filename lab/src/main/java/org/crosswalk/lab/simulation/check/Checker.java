@@ -23,7 +23,11 @@ public interface Checker extends Observer {
 
     /** Those that a {@link Lookout} tells what it sees. */
     static List<Checker> ofSights(Scene scene) {
-        return List.of(new ShownTransactionsStay(scene), new ReadsAreExact(scene), new NothingIsOvertaken(scene));
+        return List.of(
+                new ShownTransactionsStay(scene),
+                new ReadsAreExact(scene),
+                new ReadsKeepToTheLimit(scene),
+                new NothingIsOvertaken(scene));
     }
 
     /** A transaction is about to be sent for the first time. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.crosswalk.completion.Gap;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
@@ -36,6 +37,9 @@ final class Lookout implements Checker {
         @Nullable
         Engine engine;
 
+        @Nullable
+        Sight sight;
+
         boolean wasExact;
 
         Watch(MemoryStore disk, long series) {
@@ -47,6 +51,7 @@ final class Lookout implements Checker {
             if (!running.equals(engine)) {
                 engine = running;
                 wasExact = false;
+                sight = null;
                 // A step that was not published before the restart may have reached the disk, or not.
                 unpublished.clear();
                 latest = published;
@@ -64,12 +69,13 @@ final class Lookout implements Checker {
 
     private final Set<String> recovering = new HashSet<>();
 
-    private final Stragglers stragglers = new Stragglers();
+    private final Stragglers stragglers;
 
     Lookout(Scene scene, List<Checker> checkers) {
         this.scene = scene;
         this.checkers = checkers;
         committed = new Committed(scene);
+        stragglers = new Stragglers(scene);
     }
 
     @Override
@@ -77,7 +83,7 @@ final class Lookout implements Checker {
         Host host = scene.cluster().host(peer);
         Status status = engine.status();
         committed.read(host, status.activity());
-        stragglers.watch(scene.network(), status, scene.cluster().nowMs());
+        stragglers.watch(status, committed::all);
         boolean isRecovering = status.state().equals("recovering");
         Watch last = watches.get(peer);
         if (last != null && (isRecovering || !last.disk.equals(host.disk()) || last.series != engine.stepSeries())) {
@@ -94,14 +100,20 @@ final class Lookout implements Checker {
             watch.published = Set.copyOf(lost.removeAll(peer));
         }
         watch.follow(engine);
-        boolean isExact =
-                !committed.isMisled(host) && engine.isExact() && !stragglers.hasAny() && !committed.hasBackdated();
+        List<Gap> gaps = new ArrayList<>(engine.gaps());
+        stragglers.gaps().stream()
+                .filter(gap -> engine.shows(gap.transaction()))
+                .forEach(gaps::add);
+        boolean isMisled = committed.isMisled(host) || committed.hasBackdated();
+        boolean isExact = gaps.isEmpty() && !isMisled;
         if (!steps.isEmpty() || hasRecovered || (isExact && !watch.wasExact)) {
-            Sight sight = look(host, watch.latest, isExact);
+            Sight sight = look(host, watch, gaps, isMisled);
+            watch.sight = sight;
             watch.latest = sight.shown().stream().map(Transaction::stamp).collect(Collectors.toSet());
             if (!steps.isEmpty()) {
                 watch.unpublished.put(steps.getLast().number(), watch.latest);
-                scene.count(isExact ? "turns with steps that were exact" : "turns with steps that were not exact");
+                scene.count("turns with steps that were "
+                        + (isExact ? "judged exactly" : isMisled ? "not judged" : "judged within the limit"));
             }
             checkers.forEach(checker -> checker.sighted(sight));
         }
@@ -122,7 +134,7 @@ final class Lookout implements Checker {
         stragglers.forget();
     }
 
-    private Sight look(Host host, Set<Stamp> shownBefore, boolean isExact) {
+    private Sight look(Host host, Watch watch, List<Gap> gaps, boolean isMisled) {
         List<Transaction> shown = new ArrayList<>();
         List<Transaction> doubtful = new ArrayList<>();
         List<Transaction> pending = new ArrayList<>();
@@ -134,6 +146,15 @@ final class Lookout implements Checker {
                 doubtful.add(transaction);
             }
         }
-        return new Sight(host.read(), Scene.holds(host.engine()), shown, doubtful, pending, shownBefore, isExact);
+        return new Sight(
+                host.read(),
+                Scene.holds(host.engine()),
+                shown,
+                doubtful,
+                pending,
+                watch.latest,
+                gaps,
+                isMisled,
+                watch.sight);
     }
 }

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.crosswalk.engine.Engine;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
+import org.crosswalk.lab.reference.Absence;
 import org.crosswalk.lab.reference.Meaning;
 import org.crosswalk.lab.reference.Reference;
 import org.crosswalk.lab.sim.Cluster;
@@ -74,8 +76,20 @@ public final class Scene {
         return reference.id(transaction.stamp());
     }
 
+    String id(Stamp transaction) {
+        return reference.id(transaction);
+    }
+
     Meaning meaning(Collection<Transaction> transactions, String peer) {
         return reference.at(peer, transactions);
+    }
+
+    Meaning meaning(Collection<Transaction> transactions, String peer, Absence absence) {
+        return reference.at(peer, transactions, absence);
+    }
+
+    boolean hasBindings(Collection<Transaction> transactions, String peer) {
+        return reference.hasBindings(peer, transactions);
     }
 
     /** Whether the marks that an origin makes on one side are copied to a peer, by peers that all trust it. */

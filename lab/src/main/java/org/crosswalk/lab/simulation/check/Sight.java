@@ -4,10 +4,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.completion.Gap;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.protocol.Hold;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a peer has after one turn, and what it says of the transactions that have been committed anywhere.
@@ -16,7 +18,9 @@ import org.crosswalk.protocol.Hold;
  * @param doubtful more of those, in order, that were on a lost disk. Any from some point on may have been lost with it.
  * @param pending those that have not had their turn
  * @param shownBefore those that it said it showed at its last sight, unless a crash or an old copy may have undone that
- * @param isExact whether it says that its tables are just the meaning of what it shows
+ * @param gaps where more may come of those that it shows
+ * @param isMisled whether an old copy that nobody has noticed keeps it from knowing what it shows
+ * @param previous its last sight, on the same terms as {@code shownBefore}
  */
 public record Sight(
         Tables tables,
@@ -25,7 +29,14 @@ public record Sight(
         List<Transaction> doubtful,
         List<Transaction> pending,
         Set<Stamp> shownBefore,
-        boolean isExact) {
+        List<Gap> gaps,
+        boolean isMisled,
+        @Nullable Sight previous) {
+    /** Whether its tables must be just the meaning of what it shows. */
+    boolean isExact() {
+        return gaps.isEmpty() && !isMisled;
+    }
+
     String peer() {
         return tables.peer().name();
     }

@@ -1,37 +1,67 @@
 package org.crosswalk.lab.simulation.check;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.crosswalk.completion.Gap;
+import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
+import org.crosswalk.lab.sim.Host;
 import org.crosswalk.network.Network;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Status;
 
 /**
- * Notices when a laptop is left behind. Nobody waits for one, so what its mappings give back for another peer's transaction
- * then comes as a step of its own, and no peer can be exact until things have settled.
+ * Notices for which transactions a laptop is left behind. Nobody waits for one, so what its mappings give back for those comes
+ * as a step of its own.
  */
 final class Stragglers {
     private static final long BEHIND_MS = 1_000;
 
+    private final Scene scene;
     private final Map<String, Long> owedSinceMs = new HashMap<>();
-    private boolean hasAny;
+    private final Set<Gap> gaps = new LinkedHashSet<>();
 
-    void watch(Network network, Status campus, long nowMs) {
+    Stragglers(Scene scene) {
+        this.scene = scene;
+    }
+
+    void watch(Status campus, Supplier<List<Transaction>> committed) {
+        long nowMs = scene.cluster().nowMs();
         for (Status.Link link : campus.links()) {
+            if (!givesBack(scene.network(), link.peer())) {
+                continue;
+            }
             if (link.backlog() == 0) {
                 owedSinceMs.remove(link.peer());
-            } else if (givesBack(network, link.peer())) {
-                hasAny |=
-                        nowMs - owedSinceMs.computeIfAbsent(link.peer(), _ -> nowMs) >= BEHIND_MS || !link.connected();
+            } else if (nowMs - owedSinceMs.computeIfAbsent(link.peer(), _ -> nowMs) >= BEHIND_MS || !link.connected()) {
+                committed.get().forEach(transaction -> note(scene.cluster().host(link.peer()), transaction.stamp()));
             }
         }
     }
 
-    boolean hasAny() {
-        return hasAny;
+    /** What the laptops may have yet to give back. */
+    Set<Gap> gaps() {
+        return gaps;
     }
 
+    /** All have caught up. */
     void forget() {
-        hasAny = false;
+        gaps.clear();
+    }
+
+    private void note(Host laptop, Stamp transaction) {
+        if (transaction.origin() != Ids.of(laptop.name())
+                && !(laptop.isUp() && laptop.engine().shows(transaction))) {
+            gaps.add(new Gap(
+                    transaction,
+                    Optional.of(laptop.name()),
+                    scene.network().neighbours(laptop.name()).first()));
+        }
     }
 
     private static boolean givesBack(Network network, String peer) {

@@ -7,7 +7,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.crosswalk.completion.Gap;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.RowId;
@@ -25,6 +27,7 @@ import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Gives the checkers sights of west, right and wrong. North's rows above 0 go there, and those from 10 on break a CHECK. */
@@ -43,33 +46,62 @@ class SightTest {
     private final List<Transaction> doubtful = new ArrayList<>();
     private final List<Transaction> pending = new ArrayList<>();
     private final Set<Stamp> shownBefore = new HashSet<>();
+    private final List<Gap> gaps = new ArrayList<>();
+    private @Nullable Sight previous;
 
     @Test
-    void halfATransactionIsWrongUnlessThePeerSaysThatItIsNotExact() {
+    void halfATransactionIsWrongUnlessItsOwnPartsAreOnTheirWay() {
         shown.add(insert(1, 1, 2));
+        shown.add(insert(2, 3));
         show(1);
-        assertThat(objections(true)).containsExactly("ReadsAreExact");
-        assertThat(objections(false)).isEmpty();
+        assertThat(objections()).containsExactly("ReadsAreExact");
+        gaps.add(gap(2, "north"));
+        assertThat(objections()).containsExactly("ReadsKeepToTheLimit");
+        show(3);
+        gaps.set(0, gap(1, "east"));
+        assertThat(objections()).containsExactly("ReadsKeepToTheLimit");
+        gaps.add(gap(1, "north"));
+        assertThat(objections()).isEmpty();
+        gaps.clear();
         show(2);
-        assertThat(objections(true)).isEmpty();
+        assertThat(objections()).isEmpty();
+    }
+
+    @Test
+    void aGapExplainsNoRowThatItWillNotBring() {
+        shown.add(insert(1, 1));
+        gaps.add(gap(1, "north"));
+        show(2);
+        assertThat(objections()).containsExactly("ReadsKeepToTheLimit");
+    }
+
+    @Test
+    void whatHasComeOfAGapStays() {
+        shown.add(insert(1, 1));
+        gaps.add(gap(1, "north"));
+        assertThat(objections()).isEmpty();
+        Tables withRow = tables.copy();
+        withRow.apply(List.of(row(1)));
+        previous = new Sight(withRow, holds, shown, doubtful, pending, shownBefore, gaps, false, null);
+        assertThat(objections()).containsExactly("ReadsKeepToTheLimit");
     }
 
     @Test
     void aRowOfATransactionThatHasNotHadItsTurnIsWrong() {
         pending.add(insert(1, 1));
-        assertThat(objections(true)).isEmpty();
+        assertThat(objections()).isEmpty();
         show(1);
-        assertThat(objections(true)).containsExactly("ReadsAreExact");
+        assertThat(objections()).containsExactly("ReadsAreExact");
     }
 
     @Test
     void aBrokenConstraintMustBeListedAsSuch() {
         shown.add(insert(1, 1, 10));
         hold(1, "waiting_for_peer");
-        assertThat(objections(true)).containsExactly("ReadsAreExact");
+        assertThat(objections()).containsExactly("ReadsAreExact");
         holds.clear();
         hold(1, "check");
-        assertThat(objections(true)).isEmpty();
+        assertThat(objections()).isEmpty();
     }
 
     @Test
@@ -77,11 +109,11 @@ class SightTest {
         pending.add(insert(1, 0));
         shown.add(insert(3, 3));
         show(3);
-        assertThat(objections(true)).isEmpty();
+        assertThat(objections()).isEmpty();
         pending.add(insert(2, 2));
-        assertThat(objections(false)).containsExactly("NothingIsOvertaken");
+        assertThat(objections()).containsExactly("NothingIsOvertaken");
         hold(2, "waiting_for_peer");
-        assertThat(objections(true)).isEmpty();
+        assertThat(objections()).isEmpty();
     }
 
     @Test
@@ -89,24 +121,24 @@ class SightTest {
         pending.add(insert(1, 1));
         shownBefore.add(pending.getFirst().stamp());
         hold(1, "waiting_for_peer");
-        assertThat(objections(false)).containsExactly("ShownTransactionsStay");
+        assertThat(objections()).containsExactly("ShownTransactionsStay");
     }
 
     @Test
     void aLostDiskTakesOnlyTheEndOfItsLog() {
         doubtful.addAll(List.of(insert(1, 1), insert(2, 2)));
-        assertThat(objections(true)).isEmpty();
+        assertThat(objections()).isEmpty();
         show(2);
-        assertThat(objections(true)).containsExactly("ReadsAreExact");
+        assertThat(objections()).containsExactly("ReadsAreExact");
         show(1);
-        assertThat(objections(true)).isEmpty();
+        assertThat(objections()).isEmpty();
     }
 
-    private List<String> objections(boolean isExact) {
+    private List<String> objections() {
         List<String> found = new ArrayList<>();
         for (Checker checker : Checker.ofSights(scene)) {
             try {
-                checker.sighted(new Sight(tables, holds, shown, doubtful, pending, shownBefore, isExact));
+                checker.sighted(new Sight(tables, holds, shown, doubtful, pending, shownBefore, gaps, false, previous));
             } catch (Violation violation) {
                 found.add(violation.checker());
             }
@@ -127,8 +159,16 @@ class SightTest {
     }
 
     private void show(int key) {
+        tables.apply(List.of(row(key)));
+    }
+
+    private Step.Change row(int key) {
         List<Value> row = List.of(new Value.Int(key));
-        tables.apply(List.of(new Step.Change(table, row, row)));
+        return new Step.Change(table, row, row);
+    }
+
+    private static Gap gap(int clock, String sender) {
+        return new Gap(new Stamp(clock, Ids.of("north")), Optional.of(sender), "west");
     }
 
     private void hold(int clock, String reason) {
