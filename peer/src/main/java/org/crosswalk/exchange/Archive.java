@@ -116,7 +116,7 @@ final class Archive {
         Stamp horizon = Stream.concat(
                         row.ends.stream()
                                 .filter(end -> byToken.containsKey(end.token))
-                                .map(end -> end.time.stamp()),
+                                .map(end -> end.lastBirth),
                         segment.derivations.stream().map(Derivation::bornIn))
                 .reduce(row.archived.horizon(), Stamp::max);
         row.ends = without(row.ends, segment.ends);

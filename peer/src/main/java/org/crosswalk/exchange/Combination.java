@@ -131,7 +131,13 @@ final class Combination {
     }
 
     private void send(End end, Delivery delivery, @Nullable RowId parent) {
-        delivery.add(end, work.with(end.needs), parent);
+        Stamp lastBirth = end.time.stamp();
+        for (int i = 0; ends != null && i < count; i++) {
+            for (int k = 0; k < leads[i].members.size(); k++) {
+                lastBirth = lastBirth.max(leads[i].members.get(k).born.stamp());
+            }
+        }
+        delivery.add(end, work.with(end.needs), lastBirth, parent);
     }
 
     /** Adds a token to the witness that is being put together. */

@@ -49,7 +49,7 @@ public final class Delivery {
         }
     }
 
-    void add(End end, Stamp[] needs, @Nullable RowId parent) {
+    void add(End end, Stamp[] needs, Stamp lastBirth, @Nullable RowId parent) {
         if (parent != null && !parents.contains(parent)) {
             parents = Row.plus(parents, parent);
         }
@@ -57,11 +57,13 @@ public final class Delivery {
         for (int i = 0; i < ends.size(); i++) {
             if (ends.get(i).saysSame(end) && Arrays.equals(ends.get(i).needs, needs)) {
                 ends.get(i).state &= state;
+                ends.get(i).lastBirth = ends.get(i).lastBirth.max(lastBirth);
                 return;
             }
         }
         End copy = end.needing(needs);
         copy.state = state;
+        copy.lastBirth = lastBirth;
         ends = Row.plus(ends, copy);
     }
 }

@@ -39,6 +39,12 @@ public final class End {
     /** Whether it takes back a derivation that the rules no longer give. */
     boolean isWithdrawal;
 
+    /**
+     * The last transaction in which its sender, not yet knowing of it, may have made something that rests on it. That may come
+     * before or after the end, and has to meet it although it is born later.
+     */
+    Stamp lastBirth;
+
     Stamp[] needs;
     int state;
 
@@ -52,6 +58,7 @@ public final class End {
         this.from = from;
         this.edit = edit;
         this.needs = needs;
+        lastBirth = time.stamp();
     }
 
     /** Says anew when a token of this peer's stops. */
@@ -62,6 +69,7 @@ public final class End {
     End needing(Stamp[] otherNeeds) {
         End copy = new End(token, time, version, from, edit, otherNeeds);
         copy.issuer = issuer;
+        copy.lastBirth = lastBirth;
         copy.isWithdrawal = isWithdrawal;
         return copy;
     }

@@ -75,7 +75,8 @@ public final class Reader {
         End end = new End(token, time(), version, stamp(), edit, needs());
         end.issuer = issuer;
         end.isWithdrawal = isWithdrawal;
-        end.state = state;
+        end.state = state & ~Writer.LAST_BIRTH;
+        end.lastBirth = (state & Writer.LAST_BIRTH) == 0 ? end.lastBirth : stamp();
         return end;
     }
 

@@ -76,8 +76,8 @@ public final class Translator {
             }
             for (End end : all.ends) {
                 if (stamps.contains(end.from) || witnesses.contains(end.token)) {
-                    next.add(end, end.needs, null);
-                    all.parents.forEach(parent -> next.add(end, end.needs, parent));
+                    next.add(end, end.needs, end.lastBirth, null);
+                    all.parents.forEach(parent -> next.add(end, end.needs, end.lastBirth, parent));
                 }
             }
         }

@@ -174,6 +174,9 @@ final class Work {
     /** Adds an end to a row, unless that has it, and returns the one that it has then. */
     End add(Row row, End end) {
         rows.thaw(row, end.from);
+        if (end.time.stamp().isBefore(end.lastBirth)) {
+            catchUp(row, end);
+        }
         for (int i = 0; i < row.ends.size(); i++) {
             if (row.ends.get(i).saysSame(end) && marks.areAmong(row.ends.get(i).needs, end.needs)) {
                 return row.ends.get(i);
@@ -185,7 +188,33 @@ final class Work {
         row.ends = Row.plus(row.ends, end);
         arrived(row);
         change(row).hasRevisableEnd |= end.version != 0;
+        for (int i = 0; i < row.derivations.size(); i++) {
+            Derivation met = row.derivations.get(i);
+            if (end.lastBirth.isBefore(met.bornIn()) && met.restsOn(end.token)) {
+                end.lastBirth = met.bornIn();
+            }
+        }
         return end;
+    }
+
+    /** What was born after an end that the row had archived has been read without it, so that end is news again. */
+    private void catchUp(Row row, End again) {
+        Stamp met = Stamp.LAST;
+        for (End known : row.endsOf(again.token)) {
+            if (known.saysSame(again) && known.lastBirth.isBefore(again.lastBirth)) {
+                met = met.min(known.lastBirth);
+                known.lastBirth = again.lastBirth;
+                rows.touch(row);
+            }
+        }
+        for (Derivation late : row.derivations) {
+            if (late.is(Derivation.PICKED) && met.isBefore(late.bornIn()) && late.restsOn(again.token)) {
+                row.endsOf(late).forEach(end -> end.addedAt = next());
+                // Derivations search a list again once it is replaced.
+                row.ends = new ArrayList<>(row.ends);
+                arrived(row);
+            }
+        }
     }
 
     /** Drops the ends that no reader will see without another that says the same, or has revised them. */

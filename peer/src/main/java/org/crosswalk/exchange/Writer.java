@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes rows and deliveries. Each derivation says only how it differs from the last, so a firing's cells share one witness. */
 public final class Writer {
+    /** Beside the state of an end: its last birth is later than its time, and follows. */
+    static final int LAST_BIRTH = 128;
+
     // What differs from the derivation before.
     static final int STAMPS = 1;
     static final int KIND = 2;
@@ -82,7 +85,8 @@ public final class Writer {
         out.number(ends.size());
         for (int i = 0; i < ends.size(); i++) {
             End end = ends.get(i);
-            out.fixed64(end.token).number(end.version).octet(end.state);
+            boolean isOutlived = !end.lastBirth.equals(end.time.stamp());
+            out.fixed64(end.token).number(end.version).octet(end.state | (isOutlived ? LAST_BIRTH : 0));
             if (end.version == 0) {
                 out.fixed64(end.edit);
             } else {
@@ -91,6 +95,9 @@ public final class Writer {
             time(end.time);
             stamp(end.from);
             needs(end.needs);
+            if (isOutlived) {
+                stamp(end.lastBirth);
+            }
         }
     }
 
