@@ -285,10 +285,11 @@ final class Conclusions {
         long sum = 0;
         int lastAtom = -1;
         for (int i = 0; i < count; i++) {
-            if (reads[i].atom() != lastAtom && head.varying.get(reads[i].atom())) {
+            // A patch reads no existence, so its carrier stands for its row.
+            if (reads[i].namesHolder() && reads[i].atom() != lastAtom && head.varying.get(reads[i].atom())) {
                 sum += Tokens.writeOf(chosen[i].derivation.root());
+                lastAtom = reads[i].atom();
             }
-            lastAtom = reads[i].atom();
         }
         return holder(parent, sum);
     }

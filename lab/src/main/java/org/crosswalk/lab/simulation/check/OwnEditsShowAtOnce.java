@@ -186,7 +186,7 @@ final class OwnEditsShowAtOnce implements Checker {
                 .map(id -> corrections.getOrDefault(id, id))
                 .toList();
         return shows(tables, change)
-                || (change.op() == Change.Op.UPDATE
+                || (change.op() != Change.Op.DELETE
                         && !tables.rows(change.table()).containsKey(change.key())
                         && shows(tables, new Change(change.op(), change.table(), moved, change.cells())));
     }
