@@ -239,7 +239,9 @@ final class Conclusions {
                 flags,
                 conversions,
                 depth,
-                restates || isVouchedFor ? OriginRow.NONE : carrier.row());
+                restates || isVouchedFor
+                        ? OriginRow.NONE
+                        : cell.isCarriedByGuard && !carrier.is(Fact.PATCH) ? OriginRow.MENTIONED : carrier.row());
     }
 
     /** Whether a rule for a placeholder parent has a placeholder to make one for. */

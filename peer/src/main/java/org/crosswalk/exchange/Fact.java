@@ -62,12 +62,22 @@ public record Fact(
 
     /** Whether this patch can have been made in the row that has this existence. */
     public boolean belongsTo(Fact existence) {
-        return !reference.isBefore(existence.source) && !OriginRow.areRivals(row, existence.row);
+        return !reference.isBefore(existence.source)
+                && !OriginRow.areRivals(row, existence.row)
+                && !(existence.row == OriginRow.MENTIONED && OriginRow.isKnown(row));
     }
 
     public boolean isOfFamily(Fact other) {
+        return row == other.row && isKin(other);
+    }
+
+    /** Whether the other is of its family, or would be had it not been merely mentioned. */
+    private boolean speaksFor(Fact other) {
+        return (row == other.row || (other.row == OriginRow.MENTIONED && !other.is(PATCH))) && isKin(other);
+    }
+
+    private boolean isKin(Fact other) {
         return column == other.column
-                && row == other.row
                 && ((flags ^ other.flags) & KIND) == 0
                 && source.equals(other.source)
                 && reference.equals(other.reference);
@@ -76,7 +86,7 @@ public record Fact(
     /** Whether the other does not stand beside this one. A stopgap yields only to an existence that is spelt in its row. */
     public boolean outranks(Fact other, boolean areSpeltAlike) {
         return conversions < other.conversions
-                && (isOfFamily(other)
+                && (speaksFor(other)
                         || (areSpeltAlike
                                 && other.is(STOPGAP)
                                 && column == Relation.EXISTS
@@ -99,7 +109,7 @@ public record Fact(
             return depth <= other.depth && saysSame(other);
         }
         // Evidence binds a linked placeholder even in a worse copy, and a failed copy meets fewer reads.
-        return isOfFamily(other)
+        return speaksFor(other)
                 && (!Policy.isLinked(other.value) || value.equals(other.value))
                 && (other.is(FAILED) || !is(FAILED));
     }

@@ -8,6 +8,12 @@ public final class OriginRow {
     /** Of a fact that stands for no one row, or whose row is not known. */
     public static final long NONE = 0;
 
+    /**
+     * Of a fact that a guard has only mentioned, as an enrolment does its student. It yields to what the same transaction has said
+     * in a row of its own, or a parent would have a family for each guard that names it, and each child would carry them all.
+     */
+    public static final long MENTIONED = 1;
+
     private OriginRow() {}
 
     static long of(Transaction transaction, int write) {
@@ -16,8 +22,12 @@ public final class OriginRow {
         return row.isOfTable() ? (long) row.owner() << Integer.SIZE | place : NONE;
     }
 
+    public static boolean isKnown(long row) {
+        return row != NONE && row != MENTIONED;
+    }
+
     /** Whether they are two rows of one table. Rows of different tables may well be about the same thing. */
     public static boolean areRivals(long one, long other) {
-        return one != other && one != NONE && other != NONE && (one ^ other) >>> Integer.SIZE == 0;
+        return one != other && isKnown(one) && isKnown(other) && (one ^ other) >>> Integer.SIZE == 0;
     }
 }

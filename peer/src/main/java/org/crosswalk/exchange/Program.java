@@ -61,8 +61,10 @@ final class Program {
         final int flags;
 
         final boolean copies;
+        final boolean isCarriedByGuard;
 
-        Cell(Rule.Cell rule, Read[] reads, int carrier) {
+        Cell(Rule.Cell rule, Read[] reads, int carrier, boolean isCarriedByGuard) {
+            this.isCarriedByGuard = isCarriedByGuard;
             this.rule = rule;
             this.reads = reads;
             this.carrier = carrier;
@@ -303,7 +305,7 @@ final class Program {
                                     && (i == 0 || reads[i - 1].atom() != read.atom())));
             columns[read.atom()] |= Change.bit(read.column());
         }
-        return new Cell(cell, reads, ordered.indexOf(cell.carrier()));
+        return new Cell(cell, reads, ordered.indexOf(cell.carrier()), rule.isCarriedByGuard(cell));
     }
 
     /** For each slot, the read whose fact gives its spelling. */

@@ -45,6 +45,12 @@ public record Rule(
         return cell.carrier().atom() != cells.getFirst().carrier().atom();
     }
 
+    /** Whether a cell is shared, and takes its source from a row that only lets the match through, as an enrolment does. */
+    public boolean isCarriedByGuard(Cell cell) {
+        return cell.sharing() != Sharing.NONE
+                && !body.keyConstants(body.atoms().get(cell.carrier().atom())).isEmpty();
+    }
+
     /** The value of an entry that could not be computed. It names no data, since the mapping may not select any. */
     public Value failure(Catalogue catalogue) {
         return new Value.Text("mapping " + catalogue.mapping(mapping).name() + " could not compute it");

@@ -117,7 +117,9 @@ final class Firing {
                 flags,
                 carrier.conversions() + (converts ? 1 : 0),
                 0,
-                restates || match.joinsPatch() ? OriginRow.NONE : carrier.row());
+                restates || match.joinsPatch()
+                        ? OriginRow.NONE
+                        : rule.isCarriedByGuard(cell) && !carrier.is(Fact.PATCH) ? OriginRow.MENTIONED : carrier.row());
     }
 
     private boolean isWanted() {

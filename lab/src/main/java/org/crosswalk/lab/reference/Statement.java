@@ -1,6 +1,7 @@
 package org.crosswalk.lab.reference;
 
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Relation;
@@ -48,11 +49,12 @@ final class Statement {
         return fact.column() == Relation.EXISTS && !fact.is(Fact.ERASURE);
     }
 
-    /** Whether it is of the other's family, if they are in one row, and has fewer conversions. */
+    /** Whether it is of the other's family or the other is merely mentioned, if they are in one row, and has fewer conversions. */
     boolean isBetterCopyOf(Statement other) {
         return fact.column() == other.fact.column()
                 && kindOf(fact) == kindOf(other.fact)
-                && fact.row() == other.fact.row()
+                && (fact.row() == other.fact.row()
+                        || (other.fact.row() == OriginRow.MENTIONED && !other.fact.is(Fact.PATCH)))
                 && isCloserThan(other);
     }
 

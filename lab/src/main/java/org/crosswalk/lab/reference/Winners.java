@@ -121,7 +121,8 @@ record Winners(Site site) {
 
     static boolean belongs(Fact patch, Fact existence) {
         return existence.source().compareTo(patch.reference()) <= 0
-                && !OriginRow.areRivals(patch.row(), existence.row());
+                && !OriginRow.areRivals(patch.row(), existence.row())
+                && (existence.row() != OriginRow.MENTIONED || !OriginRow.isKnown(patch.row()));
     }
 
     private static Tier tier(Placement placement) {
