@@ -101,11 +101,13 @@ public final class Exchange {
 
     /** The mappings at which the chase was stopped. */
     public List<String> stopped() {
-        return stops.mappings().stream()
-                .filter(parts.catalogue()::hasMapping)
-                .map(id -> parts.catalogue().mapping(id).name())
-                .sorted()
-                .toList();
+        return stops.mappings().isEmpty()
+                ? List.of()
+                : stops.mappings().stream()
+                        .filter(parts.catalogue()::hasMapping)
+                        .map(id -> parts.catalogue().mapping(id).name())
+                        .sorted()
+                        .toList();
     }
 
     /** For a mapping whose rules have changed. */
@@ -372,11 +374,13 @@ public final class Exchange {
         }
         Row row = rows.get(delivery.row);
         for (End end : delivery.ends) {
-            work.add(row, end);
+            if (!isOutdated(row, end)) {
+                work.add(row, end);
+            }
             for (RowId id : delivery.parents) {
                 Row parent = rows.get(id);
                 rows.thaw(parent, end.from);
-                if (parent.derivations.stream().anyMatch(any -> any.restsOn(end.token))) {
+                if (parent.derivations.stream().anyMatch(any -> any.restsOn(end.token)) && !isOutdated(parent, end)) {
                     work.add(parent, end.needing(end.needs));
                 }
             }
@@ -385,6 +389,28 @@ public final class Exchange {
         for (int i = 0; i < delivery.derivations.size(); i++) {
             accept(row, delivery.derivations.get(i), work);
         }
+    }
+
+    /**
+     * Whether the row has a revision that hides this end from every reader. Rows drop such ends, so one that was news each time
+     * would go round a cycle for ever. It is news only if it reaches back to an archived version that the revision has not met.
+     */
+    private boolean isOutdated(Row row, End end) {
+        if (end.version == 0) {
+            return false;
+        }
+        boolean mayReachBack = isHidden(row, end) && !end.revisesAny(row.ends);
+        rows.thaw(row, end.from);
+        return isHidden(row, end) && !(mayReachBack && end.revisesAny(row.ends));
+    }
+
+    private boolean isHidden(Row row, End end) {
+        for (End other : row.ends) {
+            if (other.revises(end) && parts.marks().areAmong(other.needs, end.needs)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void accept(Row row, Derivation next, Work work) {

@@ -93,6 +93,11 @@ class RandomChangesTest {
         plays().forEach(Play::restoreMany);
     }
 
+    @Test
+    void anEndThatHasBeenRevisedDoesNotGoRoundACycleForEver() {
+        new Play(17).grow();
+    }
+
     @ParameterizedTest
     @FieldSource("KNOTS")
     @Tag("known-failure")
