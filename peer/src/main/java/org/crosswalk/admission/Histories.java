@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,7 @@ final class Histories {
     private final Index index;
     private final NewColumns newColumns;
     private final Map<RowId, History> known = new HashMap<>();
+    private final Map<Value, Set<RowId>> reachable = new HashMap<>();
 
     Histories(Trial.Court court) {
         tables = court.tables();
@@ -117,10 +119,22 @@ final class Histories {
     /** Visits the aliases that resolving a value reads under any choice of holds. */
     void forEachAlias(Value value, Consumer<RowId> action) {
         if (Names.isBindable(value)) {
-            RowId alias = RowId.alias(value);
-            action.accept(alias);
-            of(alias).spells.stream().map(Spell::value).distinct().forEach(next -> forEachAlias(next, action));
+            reachable(value).forEach(action);
         }
+    }
+
+    private Set<RowId> reachable(Value name) {
+        Set<RowId> aliases = reachable.get(name);
+        if (aliases == null) {
+            aliases = new LinkedHashSet<>(List.of(RowId.alias(name)));
+            for (Spell spell : of(RowId.alias(name)).spells) {
+                if (Names.isBindable(spell.value())) {
+                    aliases.addAll(reachable(spell.value()));
+                }
+            }
+            reachable.put(name, aliases);
+        }
+        return aliases;
     }
 
     /** The best binding that is on. Each is lower than what it binds, so no chain is a loop. */

@@ -21,6 +21,8 @@ import org.crosswalk.exchange.Stamp;
 final class History {
     private record Stretch(Stamp from, Stamp until) {}
 
+    private static final int FEW = 16;
+
     final Row row;
     final List<Spell> spells;
     private final Policy policy;
@@ -31,6 +33,8 @@ final class History {
         this.policy = policy;
         List<Derivation> all = row.derivations();
         spells = new ArrayList<>(all.size());
+        // Most of a crowded row is placed there, or held for a parent.
+        all = all.size() > FEW ? all.stream().filter(this::counts).toList() : all;
         for (int i = 0; i < all.size(); i++) {
             Derivation next = all.get(i);
             if (!counts(next)) {
@@ -38,7 +42,7 @@ final class History {
             }
             boolean isAlone = true;
             boolean isFirst = true;
-            for (int j = 0; j < all.size(); j++) {
+            for (int j = 0; j < all.size() && isFirst; j++) {
                 Derivation other = all.get(j);
                 if (j != i && bearsOn(other, next)) {
                     isAlone = false;

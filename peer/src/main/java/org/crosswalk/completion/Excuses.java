@@ -51,10 +51,8 @@ final class Excuses {
                         arrivals.put(new Arrival(table, ANY, Part.editOf(transaction, token)), route);
                     }
                 }
-                for (End end : next.parent() == null ? List.<End>of() : row.ends()) {
-                    if (row.isEndedBy(next, end)) {
-                        arrivals.put(new Arrival(table, Part.END, Part.editOf(transaction, end.edit())), List.of());
-                    }
+                for (End end : next.parent() == null ? List.<End>of() : row.endsOf(next)) {
+                    arrivals.put(new Arrival(table, Part.END, Part.editOf(transaction, end.edit())), List.of());
                 }
             }
             if (row.id().kind() != RowId.Kind.HOLDER) {

@@ -144,6 +144,7 @@ public final class Derivation extends Mortal {
     }
 
     /** Its own token too. */
+    @Override
     public long[] witness() {
         long[] all = Arrays.copyOf(own, own.length + shared.length + 1);
         System.arraycopy(shared, 0, all, own.length, shared.length);
@@ -218,7 +219,8 @@ public final class Derivation extends Mortal {
 
     /** Whether it can stand in for the other, for as long as it lives. A value's verdict goes by all of its own placements. */
     boolean dominates(Derivation other) {
-        return fact.dominates(other.fact)
+        return fact.column() == other.fact.column()
+                && fact.dominates(other.fact)
                 && Objects.equals(parent, other.parent)
                 && Objects.equals(spelt, other.spelt)
                 && (fact.conversions() < other.fact.conversions()

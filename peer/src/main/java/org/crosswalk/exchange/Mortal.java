@@ -2,11 +2,15 @@ package org.crosswalk.exchange;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What lives until an end of a token that it rests on. It remembers which of its row's ends those are. */
 abstract sealed class Mortal permits Derivation, Pass {
+    /** With more, it is quicker to look up each token than to try each end. */
+    private static final int FEW_ENDS = 24;
+
     /** Its ends among the first so many of a row's list, which only ever grows or is replaced. */
     private List<End> ends = List.of();
 
@@ -16,9 +20,13 @@ abstract sealed class Mortal permits Derivation, Pass {
 
     abstract boolean restsOn(long token);
 
-    /** Those of these ends that it rests on. The result cannot be changed. */
+    /** All the tokens that it rests on. */
+    abstract long[] witness();
+
+    /** Those of its row's ends that it rests on. The result cannot be changed. */
     @SuppressWarnings("ReferenceEquality")
-    List<End> endsAmong(List<End> all) {
+    List<End> endsIn(Row row) {
+        List<End> all = row.ends;
         if (all != searched) {
             searched = all;
             searchedCount = 0;
@@ -26,6 +34,15 @@ abstract sealed class Mortal permits Derivation, Pass {
             death = Time.NEVER;
         }
         List<End> found = ends;
+        if (searchedCount == 0 && all.size() > FEW_ENDS) {
+            Map<Long, List<End>> byToken = row.endsByToken();
+            for (long token : witness()) {
+                for (End end : byToken.getOrDefault(token, List.of())) {
+                    found = found.contains(end) ? found : Row.plus(found, end);
+                }
+            }
+            searchedCount = all.size();
+        }
         for (; searchedCount < all.size(); searchedCount++) {
             found = restsOn(all.get(searchedCount).token) ? Row.plus(found, all.get(searchedCount)) : found;
         }
@@ -36,8 +53,8 @@ abstract sealed class Mortal permits Derivation, Pass {
         return ends;
     }
 
-    Time deathAmong(List<End> all) {
-        List<End> own = endsAmong(all);
+    Time deathIn(Row row) {
+        List<End> own = endsIn(row);
         death = death == null ? End.death(own) : death;
         return death;
     }

@@ -18,6 +18,11 @@ final class Pass extends Mortal {
     }
 
     @Override
+    long[] witness() {
+        return new long[] {token};
+    }
+
+    @Override
     boolean restsOn(long other) {
         return token == other;
     }

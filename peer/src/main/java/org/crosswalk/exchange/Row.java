@@ -2,8 +2,10 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -38,6 +40,11 @@ public final class Row {
 
     /** Whether other rows hold derivations of it. */
     boolean isGathered;
+
+    // The first so many of a list of ends, by their tokens.
+    private Map<Long, List<End>> byToken = Map.of();
+    private List<End> sorted = List.of();
+    private int sortedCount;
 
     private long fingerprint;
     boolean isStored;
@@ -105,9 +112,10 @@ public final class Row {
 
     /** Whether it is there after a transaction, or only this peer's own cut keeps it from being so. */
     public boolean outlives(Derivation derivation, Stamp transaction) {
-        List<End> others = endsOf(derivation).stream()
-                .filter(end -> end.token != derivation.token)
-                .toList();
+        List<End> all = endsOf(derivation);
+        List<End> others = all.isEmpty()
+                ? all
+                : all.stream().filter(end -> end.token != derivation.token).toList();
         Stamp death = End.death(others).stamp();
         return transaction.isBefore(death) && derivation.bornIn().isBefore(death);
     }
@@ -160,11 +168,30 @@ public final class Row {
     }
 
     Time death(Derivation derivation) {
-        return ends.isEmpty() ? Time.NEVER : derivation.deathAmong(ends);
+        return ends.isEmpty() ? Time.NEVER : derivation.deathIn(this);
+    }
+
+    /** The ends that it rests on. */
+    public List<End> endsOf(Derivation derivation) {
+        return endsOf((Mortal) derivation);
     }
 
     List<End> endsOf(Mortal mortal) {
-        return ends.isEmpty() ? List.of() : mortal.endsAmong(ends);
+        return ends.isEmpty() ? List.of() : mortal.endsIn(this);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The list only ever grows or is replaced.
+    Map<Long, List<End>> endsByToken() {
+        if (sorted != ends) {
+            sorted = ends;
+            sortedCount = 0;
+            byToken = new HashMap<>();
+        }
+        for (; sortedCount < ends.size(); sortedCount++) {
+            End end = ends.get(sortedCount);
+            byToken.computeIfAbsent(end.token, _ -> new ArrayList<>(1)).add(end);
+        }
+        return byToken;
     }
 
     void remove(Set<End> gone) {

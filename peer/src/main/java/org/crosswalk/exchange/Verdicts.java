@@ -1,5 +1,6 @@
 package org.crosswalk.exchange;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,7 @@ public final class Verdicts {
         changed.forEach((cell, since) -> noteChange(rows.get(cell.row()), cell.column(), since));
         changed.clear();
         boolean hasRevised = false;
+        Map<Cell, List<Amendment>> justFound = new HashMap<>();
         for (Map.Entry<Cell, Stamp> cell : dirty.entrySet()) {
             List<Amendment> amendments = judge(cell.getKey(), cell.getValue(), work);
             if (amendments.isEmpty()) {
@@ -113,17 +115,25 @@ public final class Verdicts {
                 amendments.forEach(amendment -> apply(cell.getKey(), amendment, work));
                 hasRevised = true;
             } else {
-                due.computeIfAbsent(earliest(amendments), _ -> new LinkedHashMap<>())
+                Stamp since = due.computeIfAbsent(earliest(amendments), _ -> new LinkedHashMap<>())
                         .merge(cell.getKey(), cell.getValue(), Stamp::min);
+                if (since.equals(cell.getValue())) {
+                    justFound.put(cell.getKey(), amendments);
+                }
             }
         }
         dirty.clear();
         Map.Entry<Time, Map<Cell, Stamp>> first = hasRevised ? null : due.pollFirstEntry();
         if (first != null) {
-            first.getValue()
-                    .forEach((cell, since) -> judge(cell, since, work).stream()
-                            .filter(amendment -> !first.getKey().isBefore(amendment.time()))
-                            .forEach(amendment -> apply(cell, amendment.upTo(first.getKey()), work)));
+            Time now = first.getKey();
+            first.getValue().forEach((cell, since) -> {
+                List<Amendment> found = justFound.get(cell);
+                for (Amendment next : found != null && earliest(found).equals(now) ? found : judge(cell, since, work)) {
+                    if (!now.isBefore(next.time())) {
+                        apply(cell, next.upTo(now), work);
+                    }
+                }
+            });
             // A fact that had no verdict is judged from its birth, which may be before the change.
             first.getValue()
                     .forEach((cell, since) ->
