@@ -17,6 +17,8 @@ public interface Escort {
     /** The stamp of a new repair. */
     Stamp drawRepair();
 
+    boolean isRecovering();
+
     /** Decodes and checks an errand. The result does some more of it each time, until it returns true. */
     BooleanSupplier read(String neighbour, Stamp carrier, int depth, byte[] errand);
 }

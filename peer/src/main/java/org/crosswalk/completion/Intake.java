@@ -136,7 +136,8 @@ final class Intake {
         for (Stamp need : finishing.isGathering() ? message.needs() : List.<Stamp>of()) {
             visibility.add(need, result.arrivals(), List.of());
         }
-        if (carrier.isRepair() && !finishing.isGathering()) {
+        // A recovering peer has yet to show again what its lost disk had, and none of that may wait for a repair.
+        if (carrier.isRepair() && !escort.isRecovering()) {
             result.arrivals().forEach(row -> listUnderItsTransactions(row, under));
         }
         taken(link, connection, message, !isDetached);

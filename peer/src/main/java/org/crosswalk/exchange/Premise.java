@@ -59,6 +59,12 @@ final class Premise {
     /** Up to when every such reader has it, both now and without the fresh items. */
     final Time safeUntil;
 
+    /**
+     * Whether it is a parent that has come back with an echo of the child, and so rests on what the child gave with another. If an
+     * inventory gave this alone, the sweep would end both.
+     */
+    final boolean isEchoInInventory;
+
     private Stamp @Nullable [] unstable;
     private @Nullable List<End> telling;
 
@@ -70,6 +76,9 @@ final class Premise {
         this.derivation = derivation;
         this.pass = pass;
         this.passEnds = passEnds;
+        isEchoInInventory = run.work().isExhaustive
+                && derivation.parent != null
+                && keeper.derivations.stream().anyMatch(child -> child.isAtHome() && derivation.restsOn(child.token));
         ownEnds = keeper.endsOf(derivation);
         ends = passEnds.isEmpty()
                 ? ownEnds

@@ -22,7 +22,8 @@ record Reading(Program.Read read, boolean carries) implements Candidates.Likenes
     /** Among equals, the derivation of a parent that the child has brought is better. So a child rests on no other child. */
     @Override
     public boolean isBetter(Premise one, Premise other) {
-        return givesAsMuch(one, other) && ((isBrought(one) && !isBrought(other)) || !givesAsMuch(other, one));
+        return givesAsMuch(one, other)
+                && ((isBrought(one) && !one.isEchoInInventory && !isBrought(other)) || !givesAsMuch(other, one));
     }
 
     @Override

@@ -396,6 +396,11 @@ public final class Recovery {
         }
 
         @Override
+        public boolean isRecovering() {
+            return Recovery.this.isRecovering();
+        }
+
+        @Override
         public Stamp drawRepair() {
             return log.drawRepair(wallMs);
         }
