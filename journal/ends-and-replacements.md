@@ -22,7 +22,7 @@ The first guess was that a child rests on another child only by a slip in choosi
 ids keep the parent's derivation in a row of its own. So that cannot be an invariant, and the cure had to be in what is excused.
 
 Letting the ended value linger until the peer returns would need no waiting. It was not tried: a reader cannot tell it from a value that a filter has
-dropped. Deletes are left out of `Losses` unless the stuck row is of another subject, since promise 4 wants them to take effect in a triangle.
+dropped. Deletes are left out of `Losses` unless the deleted row is of another subject or of the same table, since promise 4 wants them to take effect in a triangle.
 
 ## Judging steps that are not exact
 

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import org.crosswalk.network.Mapping;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
@@ -18,16 +20,18 @@ public final class Losses {
      * One value or row that nothing here replaces.
      *
      * @param edit the write that has ended it, or null if a verdict has
-     * @param isByDelete whether a row that it rests on has gone, and not just a value
-     * @param routes for each of its derivations, the peers that it has passed
+     * @param isByDelete whether a row that it rests on has gone, other than one of its own table, which has only lent it a parent
+     * @param routes for each of its derivations, the mappings that it came through
      */
-    public record Loss(Relation table, @Nullable Long edit, boolean isByDelete, List<Set<String>> routes) {
+    public record Loss(Relation table, @Nullable Long edit, boolean isByDelete, List<List<Mapping>> routes) {
         public boolean mayBeBy(long other) {
             return edit == null || edit == Tokens.writeOf(other);
         }
 
-        public boolean cameOnlyThrough(String peer) {
-            return routes.stream().allMatch(route -> route.contains(peer));
+        /** Whether it has come only over this link, or from the peer at its end. */
+        public boolean cameOnlyThrough(String sender, String addressee) {
+            return routes.stream().allMatch(route -> route.stream().anyMatch(mapping -> mapping.source().equals(addressee)
+                    || (mapping.source().equals(sender) && mapping.target().equals(addressee))));
         }
     }
 
@@ -67,8 +71,8 @@ public final class Losses {
                 .filter(next -> {
                     End killer = Marks.contains(next.needs, carrier) ? losses.killer(row, next) : null;
                     return killer != null
-                            && !isByDelete(row, next)
-                            && losses.peersOn(next).contains(peer)
+                            && !isByDelete(row, next, Set.of())
+                            && losses.route(next).stream().anyMatch(mapping -> mapping.source().equals(peer))
                             && !losses.isReplaced(row, next, killer);
                 })
                 .toList();
@@ -77,6 +81,7 @@ public final class Losses {
     private List<Loss> among(List<Row> rows) {
         List<Loss> losses = new ArrayList<>();
         Set<Place> living = null;
+        Set<Place> siblings = Set.of();
         Set<Long> deleted = deleted(rows);
         for (Row row : rows) {
             for (Derivation next : row.ends.isEmpty() ? List.<Derivation>of() : row.derivations) {
@@ -85,9 +90,13 @@ public final class Losses {
                         && row.visibleEnd(next).equals(Stamp.LAST)
                         && !deleted.contains(next.token)
                         && !isReplaced(row, next, killer)) {
-                    living = living == null ? living(rows) : living;
+                    if (living == null) {
+                        living = places(rows, Row::isLiving);
+                        siblings = places(rows, (_, any) -> any.fact.column() == Relation.EXISTS);
+                    }
+                    // A row that a new value has moved to another key is not lost.
                     if (!living.contains(place(row, next))) {
-                        losses.add(loss(row, next, killer));
+                        losses.add(loss(row, next, killer, siblings));
                     }
                 }
             }
@@ -141,40 +150,40 @@ public final class Losses {
                                 || policy.compare(row.id, held(row, other), held(row, lost)) <= 0));
     }
 
-    /** A row that a new value has moved to another key is not lost. */
-    private static Set<Place> living(List<Row> rows) {
+    private static Set<Place> places(List<Row> rows, BiPredicate<Row, Derivation> isMeant) {
         Set<Place> places = new HashSet<>();
         for (Row row : rows) {
             row.derivations.stream()
-                    .filter(next -> next.parent == null && row.isLiving(next))
+                    .filter(next -> next.parent == null && isMeant.test(row, next))
                     .forEach(next -> places.add(place(row, next)));
         }
         return places;
     }
 
-    private Loss loss(Row row, Derivation lost, End killer) {
+    private Loss loss(Row row, Derivation lost, End killer, Set<Place> siblings) {
         return new Loss(
                 catalogue.relation(row.id.owner()),
                 killer.version == 0 ? Tokens.writeOf(killer.edit) : null,
-                isByDelete(row, lost),
+                isByDelete(row, lost, siblings),
                 row.derivations.stream()
                         .filter(other -> other.parent == null && other.fact.isOfFamily(lost.fact))
                         .filter(other ->
                                 other.isVisible() && row.visibleEnd(other).equals(Stamp.LAST))
-                        .map(this::peersOn)
+                        .map(this::route)
                         .toList());
     }
 
-    private static boolean isByDelete(Row row, Derivation lost) {
-        return row.endsOf(lost).stream().anyMatch(end -> Tokens.isOfExistence(end.token));
+    private static boolean isByDelete(Row row, Derivation lost, Set<Place> siblings) {
+        return row.endsOf(lost).stream().filter(end -> Tokens.isOfExistence(end.token)).anyMatch(end -> !siblings.contains(new Place(row.id.owner(), Relation.EXISTS, end.token)) || isOwnEntry(row, end));
     }
 
-    private Set<String> peersOn(Derivation derivation) {
-        Set<String> peers = new HashSet<>();
-        derivation
-                .route()
-                .forEach(mapping -> peers.add(catalogue.mapping(mapping).source()));
-        return peers;
+    /** The other values of a row go with it, whoever has entered them. */
+    private static boolean isOwnEntry(Row row, End end) {
+        return row.derivations.stream().anyMatch(any -> any.parent == null && any.root() == end.token);
+    }
+
+    private List<Mapping> route(Derivation derivation) {
+        return derivation.route().stream().map(catalogue::mapping).toList();
     }
 
     private static Place place(Row row, Derivation derivation) {
