@@ -14,6 +14,7 @@ than new grades. A seed takes 4 s, and 7 of the first 47 had a wrong read. Traci
 | a value or an exam is gone for the outage | An end stops a derivation whoever sent it. The absent peer would have derived the fact anew from the corrected value, and the correction was excused. | No excuse while a changed value takes away what only that peer has supplied (`Losses`). |
 | a correction neither shows nor is listed | It was dead at birth by an end of a transaction that showed by an excuse, or was the reader's own. | The reliance says what is owed, and then no excuse counts. Waiting for every own one that is stuck held up connected neighbours. |
 | a new faculty shows on a few exams at a time | The first message over a link that was back excused the rest. | A route does not excuse itself (`Detours`). |
+| a delete neither shows nor is listed | Its end had reached other exams, which had borrowed their course, and that excused it. | Only an end that takes a fact away is an excuse. |
 | late parts show in several steps | They overtook the word that their peer was back. | They wait for the next news of a claim. |
 | a row is missing for good | Two premises shadowed each other, so an end was never sent. | A premise that adds nothing is shadowed only by an equal one. |
 | the same | A child's value was read with a pass of its parent, which had only a better copy and so archived the pass. | The parent keeps a copy of each fact that a child has. |

@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.End;
 import org.crosswalk.exchange.Row;
-import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Tokens;
 
@@ -51,15 +50,13 @@ final class Excuses {
                         arrivals.put(new Arrival(table, ANY, Part.editOf(transaction, token)), route);
                     }
                 }
-                for (End end : next.parent() == null ? List.<End>of() : row.endsOf(next)) {
-                    arrivals.put(new Arrival(table, Part.END, Part.editOf(transaction, end.edit())), List.of());
+                for (End end : row.endsOf(next)) {
+                    // One that only takes a borrowed parent from another row says nothing of the rows that it is meant
+                    // for.
+                    if (next.parent() != null || end.token() == next.root() || !row.hasSuccessor(next, end)) {
+                        arrivals.put(new Arrival(table, Part.END, Part.editOf(transaction, end.edit())), List.of());
+                    }
                 }
-            }
-            if (row.id().kind() != RowId.Kind.HOLDER) {
-                row.ends()
-                        .forEach(end -> arrivals.put(
-                                new Arrival(row.id().owner(), Part.END, Part.editOf(transaction, end.edit())),
-                                List.of()));
             }
         });
     }

@@ -124,7 +124,9 @@ final class Relevance {
             for (Losses.Loss loss : ways.isEmpty() ? List.<Losses.Loss>of() : losses.get()) {
                 if (ways.stream().anyMatch(way -> way.target().equals(loss.table()))
                         && part.effects().stream().anyMatch(effect -> loss.mayBeBy(effect.edit()))
-                        && ((!loss.isByDelete() && loss.cameOnlyThrough(catalogue.peer(claim.sender), catalogue.peer(claim.addressee)))
+                        && ((!loss.isByDelete()
+                                        && loss.cameOnlyThrough(
+                                                catalogue.peer(claim.sender), catalogue.peer(claim.addressee)))
                                 || !targets(claim.carrier(), claim.sender, part, Bounds.ALL, _ -> false)
                                         .contains(loss.table()))) {
                     return new Obstacle(claim, loss.table());

@@ -30,8 +30,11 @@ public final class Losses {
 
         /** Whether it has come only over this link, or from the peer at its end. */
         public boolean cameOnlyThrough(String sender, String addressee) {
-            return routes.stream().allMatch(route -> route.stream().anyMatch(mapping -> mapping.source().equals(addressee)
-                    || (mapping.source().equals(sender) && mapping.target().equals(addressee))));
+            return routes.stream()
+                    .allMatch(route -> route.stream()
+                            .anyMatch(mapping -> mapping.source().equals(addressee)
+                                    || (mapping.source().equals(sender)
+                                            && mapping.target().equals(addressee))));
         }
     }
 
@@ -72,7 +75,8 @@ public final class Losses {
                     End killer = Marks.contains(next.needs, carrier) ? losses.killer(row, next) : null;
                     return killer != null
                             && !isByDelete(row, next, Set.of())
-                            && losses.route(next).stream().anyMatch(mapping -> mapping.source().equals(peer))
+                            && losses.route(next).stream()
+                                    .anyMatch(mapping -> mapping.source().equals(peer))
                             && !losses.isReplaced(row, next, killer);
                 })
                 .toList();
@@ -174,7 +178,10 @@ public final class Losses {
     }
 
     private static boolean isByDelete(Row row, Derivation lost, Set<Place> siblings) {
-        return row.endsOf(lost).stream().filter(end -> Tokens.isOfExistence(end.token)).anyMatch(end -> !siblings.contains(new Place(row.id.owner(), Relation.EXISTS, end.token)) || isOwnEntry(row, end));
+        return row.endsOf(lost).stream()
+                .filter(end -> Tokens.isOfExistence(end.token))
+                .anyMatch(end -> !siblings.contains(new Place(row.id.owner(), Relation.EXISTS, end.token))
+                        || isOwnEntry(row, end));
     }
 
     /** The other values of a row go with it, whoever has entered them. */

@@ -144,6 +144,13 @@ public final class Row {
                 .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
+    /** Whether another derivation has the same fact after an end of this one. */
+    public boolean hasSuccessor(Derivation ended, End end) {
+        return derivations.stream()
+                .anyMatch(other -> other.dominates(ended)
+                        && end.time.stamp().isBefore(death(other).stamp()));
+    }
+
     public boolean isEndedBy(Derivation derivation, End end) {
         return derivation.restsOn(end.token);
     }
