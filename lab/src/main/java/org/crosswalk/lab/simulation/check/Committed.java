@@ -37,8 +37,11 @@ final class Committed {
     /** The peers that an old copy has reached before it was noticed. */
     private final Set<String> misled = new HashSet<>();
 
-    /** The disks that have come by the restore command, and so must recover before they tell anybody anything. */
-    private final Set<MemoryStore> restored = new HashSet<>();
+    /** The disks whose peer has been told that they lack something: by the restore command, by a neighbour, or by their being empty. */
+    private final Set<MemoryStore> noticed = new HashSet<>();
+
+    /** What old copies committed before they were noticed. */
+    private final Set<Stamp> unwitting = new HashSet<>();
 
     private boolean hasBackdated;
 
@@ -97,11 +100,16 @@ final class Committed {
         });
         // A peer that the origin cannot reach shows all its stamps from the start, so that alone proves nothing.
         boolean mayBeOld = !host.disk().equals(firstDisks.computeIfAbsent(host.name(), _ -> host.disk()));
-        if (mayBeOld && Reset.isRestored(new Batch(host.disk()))) {
-            restored.add(host.disk());
+        if (mayBeOld
+                && (Reset.isRestored(new Batch(host.disk()))
+                        || engine.status().state().equals("recovering"))) {
+            noticed.add(host.disk());
         }
         for (Transaction transaction : log) {
             missing.remove(transaction.stamp());
+            if (mayBeOld && !noticed.contains(host.disk()) && !known.containsKey(transaction.stamp())) {
+                unwitting.add(transaction.stamp());
+            }
             hasBackdated |= mayBeOld
                     && !known.containsKey(transaction.stamp())
                     && scene.cluster().hosts().stream()
@@ -136,7 +144,7 @@ final class Committed {
                 && known.tailMap(lacking).values().stream()
                         .anyMatch(later -> later.origin().equals(earlier.origin())
                                 && !later.disk().equals(earlier.disk())
-                                && !restored.contains(later.disk())
+                                && unwitting.contains(later.transaction().stamp())
                                 && !missing.contains(later.transaction().stamp())
                                 && host.engine().shows(later.transaction().stamp()));
     }

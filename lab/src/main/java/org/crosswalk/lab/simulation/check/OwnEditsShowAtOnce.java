@@ -146,8 +146,10 @@ final class OwnEditsShowAtOnce implements Checker {
         boolean isFilledHere = scene.network().mappings().stream()
                 .filter(mapping -> mapping.source().equals(attempt.peer())
                         && mapping.target().equals(attempt.peer()))
-                .anyMatch(mapping -> mapping.head().stream()
-                        .anyMatch(atom -> isOrRefersTo(atom.table(), table, attempt.peer(), new HashSet<>())));
+                .flatMap(mapping -> mapping.head().stream())
+                .anyMatch(atom -> change.op() == Change.Op.DELETE
+                        ? isOrRefersTo(atom.table(), table, attempt.peer(), new HashSet<>())
+                        : atom.table().equals(table));
         return !mayCascade
                 && !isFilledHere
                 && attempt.changes().stream()
@@ -160,7 +162,7 @@ final class OwnEditsShowAtOnce implements Checker {
                         .noneMatch(later -> later.key().equals(change.key()) || movesItsRow(table, later));
     }
 
-    /** A mapping also makes the parents that its rows refer to. */
+    /** A mapping also makes the parents that its rows refer to, though it gives them no values. */
     private boolean isOrRefersTo(Table head, Table table, String peer, Set<Table> seen) {
         return head.equals(table)
                 || (seen.add(head)
