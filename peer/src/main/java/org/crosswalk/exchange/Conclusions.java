@@ -109,11 +109,23 @@ final class Conclusions {
         RowId home = chosen[0].spelt();
         for (int i = 0; i < count; i++) {
             if (!chosen[i].spelt().equals(home)
-                    || home.key().contains(chosen[i].fact().value())) {
+                    || mayHaveMovedWithKey(chosen[i])) {
                 return false;
             }
         }
         return !home.equals(chosen[0].row.id);
+    }
+
+    /** A binding replaces a name in the key and the value at once. Each leads to a lower value, so that name lies on the way. */
+    private static boolean mayHaveMovedWithKey(Premise premise) {
+        for (Value name : premise.spelt().key()) {
+            if (Names.isBindable(name)
+                    && Policy.lower(name, premise.fact().value()) <= 0
+                    && Policy.lower(premise.derivation.value, name) <= 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether the conditions hold. It forgets what it had worked out for other structural premises. */
