@@ -14,6 +14,7 @@ One page for each key decision: the problem, what was tried, what failed, and wh
 | [knots](knots.md) | cycles that invent and bind ids, and what they cost |
 | [needless-waiting](needless-waiting.md) | what is held during an outage although it lacks nothing, and how an origin bounds a stuck row |
 | [the-board](the-board.md) | what an outage costs the peers that only hear of it |
+| [sweeping-the-simulator](sweeping-the-simulator.md) | the wrong answers of random networks, and their causes |
 | [first-reads](first-reads.md) | when a peer that has lost its disk may serve again |
 | [baseline](baseline.md) | the commits that later ones are measured against |
 

@@ -108,8 +108,7 @@ final class Conclusions {
     private static boolean isOfferedAtHome(Premise[] chosen, int count) {
         RowId home = chosen[0].spelt();
         for (int i = 0; i < count; i++) {
-            if (!chosen[i].spelt().equals(home)
-                    || mayHaveMovedWithKey(chosen[i])) {
+            if (!chosen[i].spelt().equals(home) || mayHaveMovedWithKey(chosen[i])) {
                 return false;
             }
         }
