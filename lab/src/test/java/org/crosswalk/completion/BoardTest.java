@@ -21,7 +21,7 @@ class BoardTest {
     private static final int SOUTH = 2;
     private static final int WEST = 3;
     private static final List<Part> PARTS = List.of(new Part(7, List.of(1), false, List.of()));
-    private static final Limits CRAMPED = new Limits(1, 1, 32, 0);
+    private static final Limits CRAMPED = new Limits(1, 1, 10, 0);
 
     private MemoryStore store;
     private Batch batch;

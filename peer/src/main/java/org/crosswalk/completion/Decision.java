@@ -32,6 +32,7 @@ final class Decision {
     private final NavigableMap<Stamp, Pending> members;
     private final Context context;
     private final Map<Stamp, Outcome> outcomes = new HashMap<>();
+    private final Map<Stamp, Outcome> outside = new HashMap<>();
 
     /** For each that does not show, the transaction that it is after; none if it is stuck itself or only in line. */
     private final Map<Stamp, Stamp> blockers = new HashMap<>();
@@ -56,7 +57,7 @@ final class Decision {
     Outcome of(Stamp transaction) {
         return members.containsKey(transaction)
                 ? outcomes.getOrDefault(transaction, Outcome.SHOWS)
-                : context.outcome(transaction);
+                : outside.computeIfAbsent(transaction, context::outcome);
     }
 
     boolean shows(Stamp transaction) {

@@ -16,7 +16,7 @@ public record Limits(
 
     /** How much of the board is kept in the heap. */
     long boardBytes() {
-        return 32L * untakenBytes;
+        return 96L * untakenBytes;
     }
 
     /** With large work cut up as usual. */

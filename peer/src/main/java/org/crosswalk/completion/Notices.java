@@ -30,8 +30,8 @@ final class Notices {
         private final long mostBytes;
         private final SequencedSet<OfCarrier> kept = new LinkedHashSet<>();
 
-        /** A claim changes, so one that somebody still holds must not be read from the disk as a second object. */
-        private final Map<ByteBuffer, Notice> held =
+        /** An open claim changes, so one that somebody still holds must not be read from the disk as a second object. */
+        private final Map<ByteBuffer, Claim> held =
                 new MapMaker().concurrencyLevel(1).weakValues().makeMap();
 
         private long bytes;
@@ -49,12 +49,17 @@ final class Notices {
         void trim() {
             while (bytes > mostBytes && kept.getFirst().usedInTurn < turn) {
                 OfCarrier oldest = kept.getFirst();
-                oldest.notices.forEach(
-                        notice -> held.put(ByteBuffer.wrap(key(notice).toBytes()), notice));
+                oldest.notices.forEach(this::hold);
                 oldest.owner.onDiskUpTo = Math.max(oldest.owner.onDiskUpTo, oldest.clock);
                 oldest.owner.forget(oldest);
             }
             turn++;
+        }
+
+        private void hold(Notice notice) {
+            if (notice instanceof Claim claim && claim.isOpen()) {
+                held.put(ByteBuffer.wrap(key(claim).toBytes()), claim);
+            }
         }
 
         private void use(OfCarrier ofCarrier) {
@@ -103,9 +108,12 @@ final class Notices {
         this.origin = origin;
     }
 
-    /** Takes note of one that was found on opening. */
+    /** Takes one that was found on opening. They come in the order of their keys. */
     void found(Notice notice) {
-        onDiskUpTo = Math.max(onDiskUpTo, notice.carrier().clock());
+        if (find(notice.carrier().clock()) == null) {
+            room.trim();
+        }
+        keep(notice);
     }
 
     /** False does not say that there are any. */
@@ -204,7 +212,10 @@ final class Notices {
     }
 
     private Notice read(byte[] key, byte[] value) {
-        return room.held.computeIfAbsent(ByteBuffer.wrap(key), _ -> Notice.read(new Decoder(value)));
+        Notice notice = Notice.read(new Decoder(value));
+        return notice instanceof Claim claim && claim.isOpen()
+                ? room.held.computeIfAbsent(ByteBuffer.wrap(key), _ -> claim)
+                : notice;
     }
 
     private void keep(Notice notice) {

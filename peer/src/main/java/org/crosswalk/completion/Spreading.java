@@ -1,5 +1,6 @@
 package org.crosswalk.completion;
 
+import java.util.BitSet;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.crosswalk.exchange.Stamp;
@@ -11,6 +12,10 @@ final class Spreading implements Board.Listener {
     private final Map<Integer, Link> links;
     private final Marking marking;
     private final Turn turn;
+
+    /** The origins that some link is known to have brought. */
+    private final BitSet brought = new BitSet();
+
     private boolean isOverheard;
 
     Spreading(Board board, Map<Integer, Link> links, Marking marking, Turn turn) {
@@ -54,7 +59,10 @@ final class Spreading implements Board.Listener {
 
     /** In a large outage, a peer makes do with the links that have brought it the origin's transactions, if there are any. */
     private boolean asksAround(Board.Page page) {
-        return board.isSmall() || links.values().stream().noneMatch(link -> link.hasBrought(page.origin));
+        if (!brought.get(page.index) && links.values().stream().anyMatch(link -> link.hasBrought(page.origin))) {
+            brought.set(page.index);
+        }
+        return board.isSmall() || !brought.get(page.index);
     }
 
     @Override
