@@ -54,6 +54,9 @@ final class Board {
         /** The board's count of changed marks when this one last changed. */
         long markedAt;
 
+        /** How many notices it has. */
+        private int size;
+
         /** No claim up to this clock is open. */
         private long closedUpTo;
 
@@ -68,6 +71,8 @@ final class Board {
 
     /** How many notices of any kind a small board may have, for each open claim that it may have. */
     private static final int NOTICES_PER_CLAIM = 4;
+
+    private static final int LONG_PAGE = 2_000;
 
     final Marks marks;
     private final Batch batch;
@@ -103,6 +108,7 @@ final class Board {
             if (page != null) {
                 page.notices.found(notice);
                 size++;
+                page.size++;
                 openClaims += notice instanceof Claim claim && claim.isOpen() ? 1 : 0;
             }
         });
@@ -143,6 +149,11 @@ final class Board {
     /** While it is, everybody is told of each claim at once. */
     boolean isSmall() {
         return openClaims <= fewClaims && size <= NOTICES_PER_CLAIM * fewClaims;
+    }
+
+    /** Whether an origin's page has become a burden to those who follow it. */
+    boolean isLong(Page page) {
+        return page.size > LONG_PAGE;
     }
 
     boolean isSealed(Stamp transaction) {
@@ -204,6 +215,7 @@ final class Board {
             page.notices.add(news);
             page.closedUpTo = Math.min(page.closedUpTo, carrier.clock() - 1);
             size++;
+            page.size++;
             openClaims += news instanceof Claim claim && claim.isOpen() ? 1 : 0;
             for (Listener listener : listeners) {
                 listener.noticed(news, from);
@@ -232,6 +244,7 @@ final class Board {
         unsaved.set(page.index);
         page.notices.dropUpTo(last.clock(), notice -> {
             size--;
+            page.size--;
             openClaims -= notice instanceof Claim claim && claim.isOpen() ? 1 : 0;
         });
         seal(last, from);

@@ -39,7 +39,6 @@ public final class Completion {
     private final int self;
     private final Exchange.Parts parts;
     private final Turn turn = new Turn();
-    private final Strain strain = new Strain();
     private final Map<Integer, Link> links = new LinkedHashMap<>();
     private final Board board;
     private final Marking marking;
@@ -142,7 +141,7 @@ public final class Completion {
     }
 
     public void noteTurn(long ms) {
-        strain.note(ms, turn.nowMs);
+        turn.strain.note(ms, turn.nowMs);
     }
 
     public void connected(String neighbour, boolean wantsAll) {
@@ -247,7 +246,7 @@ public final class Completion {
                 }
             }
             if ((link.outbox.hasUnclaimed() || !link.wills.isEmpty() || !link.taken.isEmpty())
-                    && claims.claim(link, turn.nowMs, strain.extraMs(turn.nowMs))) {
+                    && claims.claim(link, turn.nowMs, turn.strain.extraMs(turn.nowMs))) {
                 turn.changed();
             }
         }
@@ -286,7 +285,7 @@ public final class Completion {
             wakeMs = Math.min(
                     wakeMs,
                     Math.min(
-                            link.stuckAtMs(strain.extraMs(turn.nowMs)),
+                            link.stuckAtMs(turn.strain.extraMs(turn.nowMs)),
                             link.wills.isEmpty() ? Long.MAX_VALUE : link.absentAtMs()));
             wakeMs = connection == null
                     ? wakeMs

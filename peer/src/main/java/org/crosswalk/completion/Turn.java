@@ -4,6 +4,8 @@ package org.crosswalk.completion;
 final class Turn {
     long nowMs;
 
+    final Strain strain = new Strain();
+
     /** It grows whenever anything happens. */
     long activity;
 

@@ -73,6 +73,25 @@ class BystanderTest implements Observer {
         assertThat(toldStranger - atFirst).isLessThan(grades);
     }
 
+    @Test
+    void aSwampedOriginKeepsBackWhatWouldLengthenItsPageAndCatchesUp() {
+        cluster.startAll();
+        cluster.host("troubled").setOffline(true);
+        enter(2_100);
+        cluster.runUntilQuiet();
+        int before = gradesAt("well");
+        assertThat(before).isEqualTo(grades);
+        for (int second = 0; second < 30; second++) {
+            cluster.host("home").engine().took(second == 0 ? 10_000 : 900);
+            enter(20);
+            cluster.runFor(800);
+        }
+        assertThat(gradesAt("well") - before).isBetween(20, 50);
+
+        cluster.runFor(20_000);
+        assertThat(gradesAt("well")).isEqualTo(grades);
+    }
+
     private void enter(int count) {
         for (int i = 0; i < count; i++) {
             var grade = new Edit.Insert(network.peer("home").tables().get("grade"), Map.of(0, new Value.Int(++grades)));
