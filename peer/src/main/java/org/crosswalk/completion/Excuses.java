@@ -10,9 +10,11 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.End;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Tokens;
+import org.crosswalk.plan.Relation;
 
 /** Where a transaction's edits have come by live routes. */
 final class Excuses {
@@ -51,14 +53,20 @@ final class Excuses {
                     }
                 }
                 for (End end : row.endsOf(next)) {
-                    // One that only takes a borrowed parent from another row says nothing of the rows that it is meant
-                    // for.
-                    if (next.parent() != null || end.token() == next.root() || !row.hasSuccessor(next, end)) {
+                    if (next.parent() != null || takesAway(end, next, row)) {
                         arrivals.put(new Arrival(table, Part.END, Part.editOf(transaction, end.edit())), List.of());
                     }
                 }
             }
         });
+    }
+
+    /** An end also reaches the rows that have only borrowed a parent, or a value of it. That says nothing of those that it is for. */
+    private static boolean takesAway(End end, Derivation ended, Row row) {
+        boolean isOfEntry = end.token() == ended.root();
+        return ended.fact().is(Fact.SHARED) && ended.fact().column() != Relation.EXISTS
+                ? isOfEntry && !Tokens.isOfExistence(end.token())
+                : isOfEntry || !row.hasSuccessor(ended, end);
     }
 
     /** Those that count for one claim among the notices of its carrier. */

@@ -28,7 +28,7 @@ class CrowdedWeekTest {
     }
 
     static LongStream stormSeeds() {
-        return seeds(3, 11, 13, 28, 139, 225);
+        return seeds(3, 11, 13, 28, 139, 225, 1_001);
     }
 
     @ParameterizedTest
