@@ -42,3 +42,11 @@ Without that exception an exam left for a campus at which its student was no lon
 
 The recovering peer's own work had the same hole: a verdict that it gave again on account of a waiting edit went out with the repair, ahead of that edit. It was 7 of the 16 wrong
 seeds with a lost disk among 19,800. Those reliances are now kept for the repair (`Arrears`).
+A verdict of that time also needs what it has weighed. At first that was everything in the cell, so the pass of an old grade needed a later rival, and a second peer that recovered during the
+same outage lacked the grade. It needs only what is not after its own time.
+
+**The supply has all that was sent.** A parent that a child has brought is preferred to the parent's own. Round a ring, the child's echo brings one that rests on what the lost disk had passed on.
+The supply gave only that, and the sweep then ended it. An inventory now gives both.
+
+**Eleven of 179 storms held a transaction again because their peer had not been heard.** So it seemed, since all waited for the peer's own repair. But the one that was traced had never had a notice. A rule for
+changes of definition made a transaction wait for any repair that brings rows of it, and a recovering peer had yet to decide them all. The six that were run again pass without it.

@@ -184,7 +184,7 @@ final class Passes {
             if (moments.get(i).passes()
                     && stretches.stream().noneMatch(each -> !time.isBefore(each[0]) && time.isBefore(each[1]))) {
                 Time start = i == 0 && isFirst && floor.isBefore(born.stamp()) ? Time.ALWAYS : time;
-                Pass pass = new Pass(fact, token(home, fact, start), start, work.needsOfDecision(home.id));
+                Pass pass = new Pass(fact, token(home, fact, start), start, work.needsOfDecision(home.id, time));
                 stretches.add(new Time[] {start, stop(moments, start)});
                 amendments.add(new Amendment(time, pass.token, pass, stop(moments, start), Time.NEVER));
             }

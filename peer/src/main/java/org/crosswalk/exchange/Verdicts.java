@@ -211,7 +211,12 @@ public final class Verdicts {
             Stamp from = amendment.stop().min(amendment.stated()).stamp();
             work.add(
                     row,
-                    End.issue(amendment.token(), amendment.stop(), from, work.needsOfDecision(row.id), parts.batch()));
+                    End.issue(
+                            amendment.token(),
+                            amendment.stop(),
+                            from,
+                            work.needsOfDecision(row.id, amendment.stop()),
+                            parts.batch()));
         }
         if (cell.column() != ERASURES) {
             stir(row, cell.column(), amendment.time().stamp(), rows, work);

@@ -102,13 +102,17 @@ final class Work {
         }
     }
 
-    /** What a decision about a row needs. Without a carrier that could show after all that it has relied on, it needs those itself. */
-    Stamp[] needsOfDecision(RowId row) {
+    /**
+     * What a decision about a row needs. Without a carrier that could show after all that it has relied on, it needs
+     * those itself, but for the transactions after its time, which cannot have swayed it.
+     */
+    Stamp[] needsOfDecision(RowId row, Time time) {
         return needs.length > 0
                 ? needs
                 : reliances.stream()
                         .filter(each -> each.row().equals(row))
                         .map(Exchange.Reliance::on)
+                        .filter(on -> on.isRepair() || !time.stamp().isBefore(on))
                         .distinct()
                         .toArray(Stamp[]::new);
     }
