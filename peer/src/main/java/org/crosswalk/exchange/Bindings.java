@@ -321,7 +321,9 @@ final class Bindings {
         if (!combination.derives()) {
             return null;
         }
-        delivery.derivations.add(combination.conclude(fact, kind));
-        return delivery.derivations.getLast();
+        Derivation next = combination.conclude(fact, kind);
+        next.state = kind == NULL ? 0 : Derivation.BUILT_IN;
+        delivery.derivations.add(next);
+        return next;
     }
 }

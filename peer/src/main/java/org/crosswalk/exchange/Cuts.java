@@ -121,7 +121,7 @@ final class Cuts {
         Stamp[] needs = work.marks.union(work.with(cut.needs), new Stamp[] {undo});
         Derivation revived = cut.copy(token, cut.born.max(Time.of(undo)), needs);
         revived.parent = cut.parent;
-        revived.state = Derivation.REVIVED | (cut.state & (Derivation.LOGGED | Derivation.LOCAL));
+        revived.state = Derivation.REVIVED | (cut.state & (Derivation.LOGGED | Derivation.LOCAL | Derivation.BUILT_IN));
         revived.isNew = true;
         picker.add(keeper, revived, work);
     }

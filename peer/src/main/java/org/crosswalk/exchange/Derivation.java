@@ -41,6 +41,9 @@ public final class Derivation extends Mortal {
     /** It was picked beside another, and no step has used it yet. */
     static final int SPARE = 512;
 
+    /** A step made it that every definition has, so no change takes it back. */
+    static final int BUILT_IN = 1024;
+
     static final int[] NO_ROUTE = {};
 
     final Fact fact;

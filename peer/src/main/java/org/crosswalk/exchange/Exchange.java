@@ -360,7 +360,7 @@ public final class Exchange {
     void deliverLocal(Work work) {
         for (Delivery delivery : work.mail.take(self)) {
             for (Derivation next : delivery.derivations) {
-                next.state = Derivation.LOCAL;
+                next.state |= Derivation.LOCAL;
                 next.inventory = (int) parts.batch().counter(Inventory.HERE);
             }
             deliver(delivery, work);

@@ -183,6 +183,7 @@ public final class Inventory {
     /** The same for a step at this peer. An introduction is no step, and ends with what it was made for. */
     public boolean isLeftOverHere(RowId row, Derivation next) {
         return next.isLocal()
+                && !next.is(Derivation.BUILT_IN)
                 && next.inventory < parts.batch().counter(HERE)
                 && !(row.kind() == RowId.Kind.ALIAS && next.fact.column() == Following.INTRODUCED);
     }
