@@ -3,6 +3,7 @@ package org.crosswalk.exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.crosswalk.store.Batch;
 
 /**
@@ -71,7 +72,7 @@ public final class Lives {
         for (int i = 0; !delivery.ends.isEmpty() && i < row.derivations.size(); i++) {
             Derivation old = row.derivations.get(i);
             if (hasRecovered || !old.lives.isEmpty()) {
-                lift(row, row.endsSince(work.startedAt), old, work);
+                lift(row, end -> end.addedAt > work.startedAt, old, work);
             }
         }
         for (int i = 0; i < delivery.derivations.size(); i++) {
@@ -93,21 +94,16 @@ public final class Lives {
     /** An end that comes along has been round a cycle, and its derivation with it. */
     private void liftUnsent(Row row, Derivation next, Delivery delivery, Work work) {
         parts.rows().thaw(row, next.bornIn());
-        if (!row.ends.isEmpty()) {
-            List<End> unsent = row.ends.stream()
-                    .filter(end -> delivery.ends.stream().noneMatch(end::saysSame))
-                    .toList();
-            lift(row, unsent, next, work);
-        }
+        lift(row, end -> delivery.ends.stream().noneMatch(end::saysSame), next, work);
     }
 
-    private void lift(Row row, List<End> ends, Derivation passed, Work work) {
-        for (End end : ends) {
+    private void lift(Row row, Predicate<End> isChosen, Derivation passed, Work work) {
+        for (End end : row.endsOf(passed)) {
             // This peer's own end may have come back round a cycle, and then the derivation would never leave.
             for (Stamp life : end.token == passed.token ? own() : passed.lives) {
                 if (life.origin() == end.issuer
                         && end.version < life.clock()
-                        && passed.restsOn(end.token)
+                        && isChosen.test(end)
                         && end.mayBeLiftedAmong(row.ends)) {
                     work.rely(end.needs, row.id);
                     End lifted = new End(

@@ -2,6 +2,7 @@ package org.crosswalk.exchange;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 
@@ -11,6 +12,9 @@ import java.util.TreeSet;
  * world that lacks nothing.
  */
 final class Worlds {
+    private static final Comparator<End> LATEST_VERSION_FIRST =
+            (a, b) -> a.token != b.token ? Long.compare(a.token, b.token) : Long.compare(b.version, a.version);
+
     private final Stamp[] doubts;
     private final Time[] times;
     private final Time until;
@@ -87,18 +91,12 @@ final class Worlds {
         BitSet points = new BitSet();
         int needed = bits(premise.derivation.needs) | (premise.pass == null ? 0 : bits(premise.pass.needs));
         List<End> ends = doubts.length == 0 ? List.of() : premise.tellingEnds();
-        int[] needsOfEnds = new int[ends.size()];
-        int anyNeeds = 0;
-        for (int i = 0; i < needsOfEnds.length; i++) {
-            needsOfEnds[i] = bits(ends.get(i).needs);
-            anyNeeds |= needsOfEnds[i];
-        }
+        Time[] deaths = deaths(ends, addedBy);
         int first = index(premise.born);
         for (int world = 0; world < 1 << doubts.length; world++) {
             if ((needed & world) == 0) {
-                Time died = (anyNeeds & world) != 0
-                        ? death(ends, needsOfEnds, world, addedBy)
-                        : addedBy == Long.MAX_VALUE ? premise.died() : premise.diedBefore();
+                Time died =
+                        world > 0 ? deaths[world] : addedBy == Long.MAX_VALUE ? premise.died() : premise.diedBefore();
                 int start = world * times.length;
                 points.set(start + first, start + Math.max(first, index(died.min(last))));
             }
@@ -106,12 +104,24 @@ final class Worlds {
         return points;
     }
 
-    private static Time death(List<End> ends, int[] needs, int world, long addedBy) {
-        List<End> seen = List.of();
-        for (int i = 0; i < needs.length; i++) {
-            seen = (needs[i] & world) == 0 && ends.get(i).addedAt <= addedBy ? Row.plus(seen, ends.get(i)) : seen;
+    /** For each world, the time of the earliest end that had come by then, is seen there, and has no revision that is. */
+    private Time[] deaths(List<End> ends, long addedBy) {
+        Time[] deaths = new Time[1 << doubts.length];
+        Arrays.fill(deaths, Time.NEVER);
+        End[] known = ends.stream().filter(end -> end.addedAt <= addedBy).toArray(End[]::new);
+        Arrays.sort(known, LATEST_VERSION_FIRST);
+        int[] needs = new int[known.length];
+        Arrays.setAll(needs, i -> bits(known[i].needs));
+        for (int world = 0; world < deaths.length; world++) {
+            End latest = null;
+            for (int i = 0; i < known.length; i++) {
+                if ((needs[i] & world) == 0 && (latest == null || !latest.revises(known[i]))) {
+                    latest = known[i];
+                    deaths[world] = deaths[world].min(latest.time);
+                }
+            }
         }
-        return End.death(seen);
+        return deaths;
     }
 
     private int bits(Stamp[] needs) {
