@@ -18,4 +18,4 @@ Times are processor seconds in a cold JVM on a busy machine, one run each. Befor
 | An admission walks each alias once | 7075779, whose slices are tiny, comes to rest in time. Chosen. |
 | The sender remembers what it has sent under a transaction | 2081973 sends 4,500 derivations for 16,000, and is still far too slow. |
 
-2081973 is still too slow, and sends over 2 MB. Three in four of its derivations are sent again, probably because each new cover that ends frees them anew.
+That left 2081973 far too slow, and two rings of campuses over 2 MB. [Leads](leads.md) took the search apart instead, and has today's figures.

@@ -1,0 +1,72 @@
+# Leads: choosing among premises
+
+**Problem.** After [the first cures](knots.md), five pinned seeds of the simulator still went past 2 MB of traffic or 5 s of engine time, and two random networks that change their definition did not end.
+Counters in a scratch build said why. A firing went through all combinations of premises, mostly to find out where an end had to follow, and it sent a freed combination again whenever any cover ended.
+The steps that place and bind had no covering at all.
+
+| seed | facts | derivations sent or made | combinations weighed | MB | afterwards |
+|---|---|---|---|---|---|
+| `nested_ids` 1 | 939 | 14,700 sent | 768,000 | 5.5 | 8,500, 24,000 and 0.8 |
+| `contests` 23 | 2,355 | 14,800 sent | 361,000 | 5.5 | 8,800, 19,000 and 1.0 |
+| 3092579 | 925 | 17,300 made | 712,000 | 0.05 | 8,800 and 29,000 |
+| 7075779 | 3,918 | 14,900 made | 143,000 | 0.3 | 11,100 and 29,000 |
+| 2081973 | 2,450 | did not end | 3.4 million before its first recovery | 4.0 by then | 31,000, 159,000 and 1.1; it ends right |
+
+A script is drawn from what its peers show, so every change also changes the case a little. Each figure is one run.
+
+## What was chosen
+
+The premises of a read that give the same conclusion are one *lead*, and the search goes through combinations of leads. A lead is stood for by its oldest living member. A derivation is due where that member has changed,
+at some time and for some reader. Readers differ in a few unstable transactions, so all *worlds* are tried as bits; with more than two such transactions the carrier relies on the rest. Ends follow a combination of leads
+whichever members were used, so they need no search.
+
+| option | result |
+|---|---|
+| Keep the search, and remember what was sent | Halved one seed's traffic [before](knots.md), and none of its time. A record on disk costs every ordinary row a write (reasoned). |
+| Leads, where any member will do, and all is sent again when a used one ends | Weighed 10 to 22 times less, and failed no more of 1,160 seeds than before. But `contests` 23 sent 11,000 duplicates: in a busy row some used member of six reads is always ending. |
+| **Leads, stood for by the oldest member** | 1,700 duplicates. It also needs no record of which fresh members other work has seen. |
+| The old search for small cells, and the new for crowded ones | Not built. Each would take for sent what the other had left out. |
+| **One fan-out for a piece of work**, not one for each row | With one match a slice, fan-outs had doubled the traffic: 6.1 MB against 3.2 without any. Each changed row of a match had sent it. |
+| **Name a holder by the driver's entry alone** | Holders had been named by the exam, the enrolment and the student, and one end went to twenty of them. Made together with the oldest member, so not measured alone. |
+| **Drop members that older ones hide, once for a lead** | 2081973 solves 81,000 choices for 180,000. |
+| **Make a pass without its guessed stop** | 65 ends put off for 83 in 3092579. Putting every revised stop off for good as well gave 55, and more versions in 7075779. |
+| **Leave a pass stopped that an earlier one has grown over** | 144 ends put off for 158. |
+| Stop nothing after phase 6, or 3, and not 32 | No gain at 6, and more facts at 3. |
+| Let the picker take several covers together, count ended picks as a crowd, and rely where it has relied anyway | 4 to 6% fewer derivations in one seed, none in two. Dropped. |
+| **A parent that a guard only mentions yields to its own row** | Origin rows had raised `nested_ids` 1 from 6,400 derivations to 10,200; this gives 8,400. Letting every fact without an origin row yield would gain more, but a patch of a rival row could then tell whether it had been sent. |
+| **An inventory gives other members only of leads with three at most** | With all, 2081973 made 50,000 derivations and did not end in 40 s; now 14,000 to 31,000. With none it is a sixth less again, but a recovery in a plain diamond would withdraw what it need not. |
+| **A change of definition withdraws no placement or evidence** | No definition changes those steps. One network stores 55,000 ends for 101,000. |
+| Four times the toll on a cycle that computes | 2081973 then takes 2 s, since its chase stops almost at once. That changes what networks mean for the sake of a test, and was not done. Twice the toll gained nothing. |
+
+## Bytes
+
+The rings were then within about twice the derivations that "each child brings its parent" asks for, and still sent 4.5 and 5.5 MB. Over half was witnesses, and a quarter was claims told at each stage.
+Both repeat from one message to the next, and a message has one or two rows in those seeds. So this gain is an encoding's, and no algorithm's.
+
+| option | result |
+|---|---|
+| A table of tokens for each connection | About 2.5 MB would be left that is no token (reasoned from the counts). |
+| Deflate each connection as one stream | A quarter of the bytes. But whoever can enter a value and see lengths could guess at other values. |
+| **The same, with all real values kept out, and only after a frame with long witnesses or several notices** | 1.2 and 1.4 MB. Its cost under grading week's load has not been measured. |
+
+## Wrong guesses
+
+- That the first rewrite would cut the traffic. It cut the search, and sent more.
+- That a revised end could simply be dropped from its row. It was news when it came again, and went round a cycle for ever. The counters of a network that did not end showed it: 2.5 million ends sent, and no new derivation.
+- That the reference's limit was far off. Once `contests` 23 got to its end, the reference gave up on it, since it tried every source of every joined row. It now tries one of those that look the same.
+
+## What is left
+
+Of 1,160 seeds, with the same numbers before and after, 35 sent over 2 MB and 11 were too slow; now 1 and 12. The slow ones are mostly those that used to be stopped for their traffic.
+
+On two cores of an idle machine, the first four seeds above take 5 to 8 s of engine time as the first work of a JVM, and 3 to 4 s as its second. Their profile is flat.
+
+2081973 takes 25 s. A fifth of its derivations come from its edits, and the rest from three recoveries. On a cycle a recovered peer's inputs rest on its own earlier tokens. It seldom makes the same choices again, so nearly all
+of those are withdrawn, and the whole history is derived anew, lap by lap. Two cures were thought out and not built:
+
+| cure | what it needs |
+|---|---|
+| Prefer the choices whose tokens are in the witnesses that the neighbours bring back | All witnesses before the first choice, and passes that begin where a wrong guess once began them. |
+| A choice that does not depend on arrival, by an additive weight | A better derivation that comes late is then sent on, in every network. |
+
+Either would leave about half of the work, since each recovery derives its own peer's history once.
