@@ -47,7 +47,7 @@ Both repeat from one message to the next, and a message has one or two rows in t
 |---|---|
 | A table of tokens for each connection | About 2.5 MB would be left that is no token (reasoned from the counts). |
 | Deflate each connection as one stream | A quarter of the bytes. But whoever can enter a value and see lengths could guess at other values. |
-| **The same, with all real values kept out, and only after a frame with long witnesses or several notices** | 1.2 and 1.4 MB. Its cost under grading week's load has not been measured. |
+| **The same, with all real values kept out, and only after a frame with long witnesses or several notices** | 1.2 and 1.4 MB. In a virtual week with an outage it takes about 7% of the engines' time; on processes it has not been measured. |
 
 ## Wrong guesses
 
@@ -69,4 +69,6 @@ of those are withdrawn, and the whole history is derived anew, lap by lap. Two c
 | Prefer the choices whose tokens are in the witnesses that the neighbours bring back | All witnesses before the first choice, and passes that begin where a wrong guess once began them. |
 | A choice that does not depend on arrival, by an additive weight | A better derivation that comes late is then sent on, in every network. |
 
-Either would leave about half of the work, since each recovery derives its own peer's history once.
+Either cure would leave about half of the work, since each recovery derives its own peer's history once.
+
+Of the twelve plays of the two random networks, five ended within 20 s before. Now ten end within a minute, one takes five minutes, and one had not ended after seven.

@@ -55,8 +55,8 @@ class RandomChangesTest {
     private static final int LESSENINGS = 12;
     private static final Set<Feature> FEATURES = EnumSet.complementOf(EnumSet.of(Feature.HOT_ROWS, Feature.MARKS));
 
-    /** These take minutes, or do not end. */
-    private static final List<Long> KNOTS = List.of(4L, 17L);
+    /** These take many minutes. */
+    private static final List<Long> KNOTS = List.of(4L);
 
     @Test
     void peersChangeTheirDefinitionOneByOne() {
@@ -91,11 +91,6 @@ class RandomChangesTest {
     @Test
     void manyPeersAreOldCopiesAtOnce() {
         plays().forEach(Play::restoreMany);
-    }
-
-    @Test
-    void anEndThatHasBeenRevisedDoesNotGoRoundACycleForEver() {
-        new Play(17).grow();
     }
 
     @ParameterizedTest

@@ -36,7 +36,7 @@ class SimulationTest {
         requirePasses(25, new Menu(MENU.allowed(), EnumSet.of(staged, Feature.LEG_OUTAGES)));
     }
 
-    /** One seed of each sends more than the simulator allows. */
+    /** One seed of each comes near to what the simulator allows. */
     @ParameterizedTest
     @EnumSource(names = {"NESTED_IDS", "CONTESTS"})
     void dearStagedFeaturesKeepEveryPromise(Feature staged) {
@@ -74,7 +74,7 @@ class SimulationTest {
         assertNull(verdict.failure(), verdict::describe);
     }
 
-    /** These take more than the simulator's time, or do so in a cold JVM. */
+    /** The first takes more than the simulator's time, and the others may in a cold JVM. */
     @ParameterizedTest
     @ValueSource(
             longs = {
