@@ -13,6 +13,7 @@ import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Losses;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Catalogue;
 
 /** Puts on the board what a piece of work has relied on, but for what this peer has already said of those transactions in turn. */
 record Reliances(Board board, Exchange.Parts parts, Sightings tags) {
@@ -39,14 +40,21 @@ record Reliances(Board board, Exchange.Parts parts, Sightings tags) {
 
     /** The other transaction may show by an excuse, but that does not make up for what its stuck parts owe the carrier. */
     private List<Part.Effect> owed(Stamp carrier, Exchange.Reliance reliance) {
+        Catalogue catalogue = parts.catalogue();
         return board.of(reliance.on()).stream()
-                .flatMap(notice ->
-                        notice instanceof Claim claim && claim.isOpen() ? Stream.of(claim.addressee) : Stream.of())
+                .flatMap(notice -> notice instanceof Claim claim && claim.isOpen()
+                        ? Stream.of(List.of(claim.sender, claim.addressee))
+                        : Stream.of())
                 .distinct()
-                .filter(parts.catalogue()::hasPeer)
-                .flatMap(peer ->
-                        Losses.owedBy(parts.catalogue().peer(peer), reliance.on(), carrier, reliance.row(), parts)
-                                .stream())
+                .filter(link -> link.stream().allMatch(catalogue::hasPeer))
+                .flatMap(link -> Losses.owedOver(
+                        catalogue.peer(link.getFirst()),
+                        catalogue.peer(link.getLast()),
+                        reliance.on(),
+                        carrier,
+                        reliance.row(),
+                        parts)
+                        .stream())
                 .map(lost -> new Part.Effect(lost.fact().column(), lost.root()))
                 .distinct()
                 .toList();

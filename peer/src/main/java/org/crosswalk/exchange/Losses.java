@@ -30,11 +30,7 @@ public final class Losses {
 
         /** Whether it has come only over this link, or from the peer at its end. */
         public boolean cameOnlyThrough(String sender, String addressee) {
-            return routes.stream()
-                    .allMatch(route -> route.stream()
-                            .anyMatch(mapping -> mapping.source().equals(addressee)
-                                    || (mapping.source().equals(sender)
-                                            && mapping.target().equals(addressee))));
+            return routes.stream().allMatch(route -> passes(route, sender, addressee));
         }
     }
 
@@ -62,9 +58,9 @@ public final class Losses {
                         .toList());
     }
 
-    /** The values that a carrier has brought to a row in vain: the transaction has ended them, and only this peer can replace them. */
-    public static List<Derivation> owedBy(
-            String peer, Stamp transaction, Stamp carrier, RowId id, Exchange.Parts parts) {
+    /** The values that a carrier has brought to a row in vain: the transaction has ended them, and their way here is by this link. */
+    public static List<Derivation> owedOver(
+            String sender, String addressee, Stamp transaction, Stamp carrier, RowId id, Exchange.Parts parts) {
         if (!id.isOfTable()) {
             return List.of();
         }
@@ -75,8 +71,7 @@ public final class Losses {
                     End killer = Marks.contains(next.needs, carrier) ? losses.killer(row, next) : null;
                     return killer != null
                             && !isByDelete(row, next, Set.of())
-                            && losses.route(next).stream()
-                                    .anyMatch(mapping -> mapping.source().equals(peer))
+                            && passes(losses.route(next), sender, addressee)
                             && !losses.isReplaced(row, next, killer);
                 })
                 .toList();
@@ -187,6 +182,12 @@ public final class Losses {
     /** The other values of a row go with it, whoever has entered them. */
     private static boolean isOwnEntry(Row row, End end) {
         return row.derivations.stream().anyMatch(any -> any.parent == null && any.root() == end.token);
+    }
+
+    private static boolean passes(List<Mapping> route, String sender, String addressee) {
+        return route.stream()
+                .anyMatch(mapping -> mapping.source().equals(addressee)
+                        || (mapping.source().equals(sender) && mapping.target().equals(addressee)));
     }
 
     private List<Mapping> route(Derivation derivation) {

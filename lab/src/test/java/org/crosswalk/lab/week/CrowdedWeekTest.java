@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Timing;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -60,6 +61,12 @@ class CrowdedWeekTest {
     @MethodSource("stormSeeds")
     void norInAStorm(long seed, @TempDir Path folder) throws IOException {
         StormTest.play(crowded(folder, seed), seed, seed % 2 == 0);
+    }
+
+    /** The replacement of a correction that was dead on arrival is stuck on the last link. */
+    @Test
+    void norInSmallPieces(@TempDir Path folder) throws IOException {
+        StormTest.play(new VirtualWeek(folder, PEERS, 1_200, 25, 2_014, StormTest.SMALL_PIECES, CROWDED), 2_014, true);
     }
 
     private static VirtualWeek crowded(Path folder, long seed) throws IOException {

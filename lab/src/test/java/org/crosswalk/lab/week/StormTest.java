@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Grading week on few rows under overlapping faults, each of which hits many campuses. */
 class StormTest {
     static final int PEERS = 18;
+    static final Timing SMALL_PIECES =
+            new Timing(2, 10, 20, 500, 8_000, new Limits(4, 400, 8_192, Limits.USUAL.fewClaims()));
     private static final int FAULTS = 4;
 
     private enum Fault {
@@ -57,8 +59,7 @@ class StormTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void norDoesItInSmallPieces(long seed, @TempDir Path folder) throws IOException {
-        Timing small = new Timing(2, 10, 20, 500, 8_000, new Limits(4, 400, 8_192, Limits.USUAL.fewClaims()));
-        play(new VirtualWeek(folder, 12, 1_000, 80, seed, small), seed, true);
+        play(new VirtualWeek(folder, 12, 1_000, 80, seed, SMALL_PIECES), seed, true);
     }
 
     /** What has come over a link excuses nothing that is stuck behind it there, such as the other exams of a new faculty. */

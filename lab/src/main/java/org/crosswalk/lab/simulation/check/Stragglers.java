@@ -38,7 +38,9 @@ final class Stragglers {
             }
             if (link.backlog() == 0) {
                 owedSinceMs.remove(link.peer());
-            } else if (nowMs - owedSinceMs.computeIfAbsent(link.peer(), _ -> nowMs) >= BEHIND_MS || !link.connected()) {
+            } else if (nowMs - owedSinceMs.computeIfAbsent(link.peer(), _ -> nowMs) >= BEHIND_MS
+                    || !link.connected()
+                    || isRecovering(link.peer())) {
                 committed.get().forEach(transaction -> note(scene.cluster().host(link.peer()), transaction.stamp()));
             }
         }
@@ -52,6 +54,12 @@ final class Stragglers {
     /** All have caught up. */
     void forget() {
         gaps.clear();
+    }
+
+    /** Its campus then gives up on it at once. */
+    private boolean isRecovering(String laptop) {
+        Host host = scene.cluster().host(laptop);
+        return host.isUp() && host.engine().status().state().equals("recovering");
     }
 
     private void note(Host laptop, Stamp transaction) {
