@@ -14,7 +14,7 @@ Each sweep has fresh seeds. A wrong one was shrunk where it ran, and counts unde
 | eleven of them, and a draft of the new choice of premises | no lost disks, no changes of definition | 40,787 | 239 | 306 | 3 | 14 |
 | 1fa9b59 with 6334514 and 2301c96 | all | 33,000 | 402 | 1 | 19 | 15 |
 
-The second and third were cut off by a time limit, after all but 217 and 13 of their seeds. The last three causes were found after the fourth.
+The second and third were cut off by a time limit, after all but 217 and 13 of their seeds. The last four causes were found after the fourth.
 
 ## Causes
 
@@ -37,6 +37,7 @@ Each has a case in `lab/cases`. Nearly all are a saving that rests on something 
 | What is born after the archive's horizon has no end in it | Its sender had not heard of the end | `End.lastBirth` |
 | A gathered head's holder is named by its row's existence | A patch reads none | By its carrier |
 | An offer is also made where its facts are spelt | A value that is bound through a name in the key moves with the key | It is made there too |
+| A match needs the past of its own rows alone | A placed fact has its passes in the row in which it is spelt | That row is thawed too |
 
 For the archived end we weighed three other ways, without building them. A key for each archived token costs a look-up for each token of each witness. Thawing while the archive
 needs an unstable transaction grows with the history in an outage, and misses an end that has become stable. A reliance would make a delete wait for a concurrent insert.
@@ -54,5 +55,6 @@ that shows is now preferred. Where the row has no existence there, we could have
 ## Unsolved
 
 In a dispute that swings for several phases, a worse copy can pass by the verdict of the phase before, in the very phase in which a better copy comes back. The meaning keeps it, and it
-then binds a placeholder. The engine has left out its new derivation for the better copy's. Seed 104025885 at 2301c96 ends with a row too few that way. Seeds 104028635, 103013212 and 103002278 also differ in
+then binds a placeholder. The engine has left out its new derivation for the better copy's. Seed 104025885 at 2301c96 ends with a row too few that way. In seed 104000660 a worse copy passes for good where the
+better one does not, and is lost when both are derived anew. Seeds 104028635, 103013212 and 103002278 also differ in
 the middle of such disputes, and are not traced to the end. Keeping every worse copy made four of five such cases too slow to finish. Dropping it from the meaning would make a phase depend on itself.

@@ -67,7 +67,7 @@ final class Matcher {
         begin(rest.trigger(), rest.since(), allowed);
         rest.matched().forEach((atom, id) -> {
             rows[atom] = store.get(id);
-            store.thaw(rows[atom], since);
+            thaw(rows[atom]);
         });
         lookUp(rest.step(), rest.slots(), rest.next());
     }
@@ -87,10 +87,18 @@ final class Matcher {
                 return;
             }
         }
-        store.thaw(row, since);
+        thaw(row);
         if (!row.derivations.isEmpty()) {
             rows[at] = row;
             bindCells(step, at, 0, slots);
+        }
+    }
+
+    /** A fact that is placed in a row has its passes where it is spelt. */
+    private void thaw(Row row) {
+        store.thaw(row, since);
+        for (int i = 0; i < row.members.size(); i++) {
+            store.thaw(store.get(row.members.get(i)), since);
         }
     }
 
