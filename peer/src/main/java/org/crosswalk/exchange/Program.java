@@ -94,14 +94,16 @@ final class Program {
         /** Whether it is an offer whose name is made from the cells of one row, and not from its key. */
         final boolean ignoresKey;
 
-        Head(Rule rule, Cell[] cells) {
+        Head(Rule rule, @Nullable Rule keeper, Cell[] cells) {
             this.rule = rule;
             this.cells = cells;
             List<Body.Atom> atoms = rule.body().atoms();
             ignoresKey = rule.target() == null
                     && atoms.size() == 1
                     && Collections.disjoint(atoms.getFirst().key(), Term.slotsOf(rule.key()));
-            hash = Hashing.komihash5_0().hashCharsToLong(rule.unconditional().toString());
+            // The same token in two keepers would be withdrawn in the old one, and so end in the gathered row.
+            String keptBy = keeper == null ? "" : keeper.unconditional().toString();
+            hash = Hashing.komihash5_0().hashCharsToLong(rule.unconditional() + keptBy);
         }
     }
 
@@ -265,6 +267,7 @@ final class Program {
                 .forEach(term -> told.set(term.slots().getFirst()));
         return new Head(
                 rule,
+                child,
                 rule.cells().stream()
                         .map(cell -> compile(rule, cell, sent, child == null))
                         .toArray(Cell[]::new));

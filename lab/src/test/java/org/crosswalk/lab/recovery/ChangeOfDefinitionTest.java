@@ -389,6 +389,21 @@ class ChangeOfDefinitionTest {
         assertThat(south.steps(step, 10).orElseThrow()).flatMap(Step::changes).hasSize(1);
     }
 
+    /** A gathered row's derivations are kept with the rows of another head, if there is one. */
+    @Test
+    void aGatheredRowStaysWhenItsMappingGainsOrLosesAnotherHead() {
+        String gathering = "mapping b: north.exam(id: i, grade: g) -> south.exam(id: g)%s.";
+        Network one = network(ALL, "", FROM_EAST + gathering.formatted(""));
+        redefine(one, "east", "north", "south");
+        insert("east", 1, 5);
+        cluster.runUntilQuiet();
+        redefine(network(ALL, "", FROM_EAST + gathering.formatted(", south.exam(id: i)")), "east", "north", "south");
+        assertThat(rows("south")).hasSize(2);
+
+        redefine(one, "east", "north", "south");
+        assertThat(rows("south")).containsExactly("5 " + Values.text(Value.NULL));
+    }
+
     @Test
     void aRetiredPeersRowsGoWhileTheirRelayIsAwayAndComeBackWithIt() {
         begin();
