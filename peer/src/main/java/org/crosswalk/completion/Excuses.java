@@ -58,6 +58,10 @@ final class Excuses {
                     }
                 }
             }
+            // What a repair withdraws mostly has a twin, and a new peer may never have had it.
+            for (End end : transaction.isRepair() && row.id().isOfTable() ? row.ends() : List.<End>of()) {
+                arrivals.put(new Arrival(row.id().owner(), Part.END, Part.editOf(transaction, end.edit())), List.of());
+            }
         });
     }
 
