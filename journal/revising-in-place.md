@@ -92,6 +92,8 @@ the copy came back to life. A withdrawal now follows whatever is dead only by an
 | A sealed transaction with no rows here has shown | It was in line behind a large one, so what needed it stayed hidden | It is decided with those that are after it |
 | A neighbour gives its rows again when its rules change | One was away through a removal and its undoing, and the receiver had recovered without it | A peer asks every new giver for an inventory, and goes on from the number that a neighbour has seen |
 | A lifting can be skipped if the sender names an end of that token | The end that it named was a cut | Only the same end counts |
+| A recovered peer has none of its old ends | One came home round a cycle, in a supply, and the token that returned never left its row | A peer lifts its own ends of an earlier life too |
+| A head's tokens depend on its own rule alone | Its mapping gained a head, which then kept the gathered derivations. Withdrawing them from their old keeper ended the same tokens in the gathered row, for good | The keeper's rule is part of the hash |
 | Excuses work for repairs as they do for transactions | On real processes a new peer held every edit while a peer on a cycle was away. Its rows came by a repair that was after those edits, and a value that had ended since was never excused | A repair lists its rows under the transactions that they need, and any value of a history excuses its copy |
 
 The last was found only by `ChangesUnderLoadTest`. The simulator judges outages by what is shown, and not by what waits.
