@@ -3,8 +3,12 @@ package org.crosswalk.completion;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -23,6 +27,8 @@ final class Excuses {
 
     private record Arrival(int table, int column, long edit) {}
 
+    private record Way(int table, int column, List<Integer> route) {}
+
     /** Each with the routes that it came by. An end has none. */
     private final SetMultimap<Arrival, List<Integer>> arrivals;
 
@@ -40,16 +46,22 @@ final class Excuses {
 
     Excuses(Stamp transaction, Stream<Row> rows) {
         this(HashMultimap.create(), _ -> true, () -> true);
+        // Witnesses are long, and those that have come one way differ little.
+        Map<Way, Set<Long>> witnessed = new HashMap<>();
         rows.forEach(row -> {
             for (Derivation next : row.derivations()) {
                 int table = Objects.requireNonNullElse(next.parent(), row.id()).owner();
-                List<Integer> route = next.route();
                 // A repair brings whole histories, and so also values that have ended since.
                 Stamp at = transaction.isRepair() ? next.bornIn() : transaction;
-                for (long token : row.outlives(next, at) ? next.witness() : new long[0]) {
-                    if (token == next.root() || Tokens.isEditOf(transaction, token) || Tokens.isOfExistence(token)) {
-                        arrivals.put(new Arrival(table, next.fact().column(), Part.editOf(transaction, token)), route);
-                        arrivals.put(new Arrival(table, ANY, Part.editOf(transaction, token)), route);
+                if (row.outlives(next, at)) {
+                    Set<Long> tokens = witnessed.computeIfAbsent(
+                            new Way(table, next.fact().column(), next.route()), _ -> new HashSet<>());
+                    for (long token : next.witness()) {
+                        if (token == next.root()
+                                || Tokens.isOfExistence(token)
+                                || Tokens.isEditOf(transaction, token)) {
+                            tokens.add(token);
+                        }
                     }
                 }
                 for (End end : row.endsOf(next)) {
@@ -63,6 +75,10 @@ final class Excuses {
                 arrivals.put(new Arrival(row.id().owner(), Part.END, Part.editOf(transaction, end.edit())), List.of());
             }
         });
+        witnessed.forEach((way, tokens) -> tokens.forEach(token -> {
+            arrivals.put(new Arrival(way.table(), way.column(), Part.editOf(transaction, token)), way.route());
+            arrivals.put(new Arrival(way.table(), ANY, Part.editOf(transaction, token)), way.route());
+        }));
     }
 
     /** An end also reaches the rows that have only borrowed a parent, or a value of it. That says nothing of those that it is for. */

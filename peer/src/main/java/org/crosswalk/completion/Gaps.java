@@ -12,8 +12,10 @@ import org.crosswalk.plan.Catalogue;
 record Gaps(Exchange.Parts parts, Board board, Relevance relevance, Visibility visibility) {
     /** Takes the transactions that have hidden parts here, or are own and unsealed. */
     List<Gap> among(Stream<Stamp> unfinished) {
-        Stream<Stamp> noticed =
-                board.pages().stream().flatMap(page -> page.notices.all().map(Notice::carrier));
+        Stream<Stamp> noticed = board.pages().stream()
+                .flatMap(page -> page.notices
+                        .between(0, Long.MAX_VALUE)
+                        .map(ofCarrier -> ofCarrier.getFirst().carrier()));
         return Stream.concat(unfinished, noticed)
                 .distinct()
                 .filter(stamp -> !stamp.isRepair() && (parts.policy().isOwn(stamp) || visibility.hasShown(stamp)))

@@ -3,7 +3,6 @@ package org.crosswalk.exchange;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -89,19 +88,17 @@ final class Archive {
             return;
         }
         Row segment = new Row(row.id);
-        long[] ended = sorted(byToken.keySet());
-        long[] open = sorted(unsettled);
         Set<Long> used = new HashSet<>();
         for (Derivation derivation : row.derivations) {
-            long[] witness = derivation.witness();
-            if (derivation.isVisible() && hasAny(witness, ended) && !hasAny(witness, open)) {
-                segment.derivations.add(derivation);
-                continue;
+            List<End> ends = row.endsOf(derivation);
+            boolean hasEnded = derivation.isVisible() && !ends.isEmpty();
+            for (int i = 0; hasEnded && i < ends.size(); i++) {
+                hasEnded = !unsettled.contains(ends.get(i).token);
             }
-            for (long token : witness) {
-                if (Arrays.binarySearch(ended, token) >= 0) {
-                    used.add(token);
-                }
+            if (hasEnded) {
+                segment.derivations.add(derivation);
+            } else {
+                ends.forEach(end -> used.add(end.token));
             }
         }
         row.derivations.removeAll(new HashSet<>(segment.derivations));
@@ -144,19 +141,6 @@ final class Archive {
             new Writer(out, marks).row(segment);
             batch.put(key(row), out);
         }
-    }
-
-    private static long[] sorted(Set<Long> tokens) {
-        return tokens.stream().mapToLong(Long::longValue).sorted().toArray();
-    }
-
-    private static boolean hasAny(long[] witness, long[] sorted) {
-        for (int i = 0; sorted.length > 0 && i < witness.length; i++) {
-            if (Arrays.binarySearch(sorted, witness[i]) >= 0) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private static boolean hasDerivation(Row row, Fact fact) {
