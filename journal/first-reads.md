@@ -50,3 +50,8 @@ The supply gave only that, and the sweep then ended it. An inventory now gives b
 
 **Eleven of 179 storms held a transaction again because their peer had not been heard.** So it seemed, since all waited for the peer's own repair. But the one that was traced had never had a notice. A rule for
 changes of definition made a transaction wait for any repair that brings rows of it, and a recovering peer had yet to decide them all. The six that were run again pass without it.
+
+## Neighbours that lose their disks together
+
+`LostDiskStormTest` spares the neighbours of a recovering peer, since they may have its only log. A trial lifted that, and let deposits outlive their disk. With 800 rows and 50 edits a second, 7 of 74 storms failed,
+some with five neighbours recovering at once. That was before the last three of the faults above were mended, and it was not repeated.
