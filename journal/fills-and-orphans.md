@@ -56,3 +56,6 @@ Renaming a mapping did the same to rows with invented keys, and to their fills. 
 
 Carrying such edits over would need the old definition at every peer that they reach. Naming placeholders without the mapping's name would rename those in stored data. So a patch or a
 fill whose row has no history at all is an orphan too. That listed no patch in the 189 scenarios or in 600 random runs without a change, with lost disks and invented ids among them.
+
+Origin rows split families: a parent that is also made from its child now has one for each. Over 25 seeds each of `contests` and `nested_ids` that cost 12% and 3% in bytes. Giving shared facts none
+won that back, but a swapped course's edit would again land in the other course, so it was dropped.

@@ -73,3 +73,5 @@ were not at its campus. They were further on, where two thirds of the time went 
 
 The first controller multiplied the window by the ratio of one seal's time to the target, though that seal was of an earlier window. It now goes by what was under way then. The price is the start:
 in `BacklogTest`, 10,000 rows on an idle way of 0.7 s take several seconds longer than at once.
+
+On an idle 32-core machine, with 24 peers and three runs each, the p99 fell from 6.9 s (5.0 to 8.1) to 2.2 s (1.8 to 2.5), and the backlog's time from 36 s to 22 s.
