@@ -373,6 +373,7 @@ public final class Exchange {
             return;
         }
         Row row = rows.get(delivery.row);
+        long before = work.count();
         for (End end : delivery.ends) {
             if (!isOutdated(row, end)) {
                 work.add(row, end);
@@ -385,7 +386,7 @@ public final class Exchange {
                 }
             }
         }
-        lives.liftForgotten(row, delivery, work);
+        lives.liftForgotten(row, delivery, before, work);
         for (int i = 0; i < delivery.derivations.size(); i++) {
             accept(row, delivery.derivations.get(i), work);
         }

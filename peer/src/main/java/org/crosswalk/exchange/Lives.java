@@ -67,12 +67,13 @@ public final class Lives {
     }
 
     /** To be called when a row has got the ends of a delivery, and not yet its derivations. Either may be the first to come. */
-    void liftForgotten(Row row, Delivery delivery, Work work) {
+    void liftForgotten(Row row, Delivery delivery, long before, Work work) {
         boolean hasRecovered = parts.batch().counter(BEGAN) != 0;
         for (int i = 0; !delivery.ends.isEmpty() && i < row.derivations.size(); i++) {
             Derivation old = row.derivations.get(i);
             if (hasRecovered || !old.lives.isEmpty()) {
-                lift(row, end -> end.addedAt > work.startedAt, old, work);
+                // One that an earlier delivery has brought may have come along with this derivation.
+                lift(row, end -> end.addedAt > before, old, work);
             }
         }
         for (int i = 0; i < delivery.derivations.size(); i++) {
