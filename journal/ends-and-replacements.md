@@ -42,4 +42,4 @@ Two kinds of its findings are not mended. Bindings that an own edit ends go at o
 excused delete can leave a stuck child without its parent, so that a constraint holds it. Late parts can do the like while another claim is open. Keeping them hidden until the last claim closes
 would cure that, and was not tried, since all that needs their transaction would then wait for the last absent peer.
 
-In the last runs, 1 of 42 fresh crowded storms and none of 20 weeks with single mishaps had a finding. The runs before those had 4 of 97 and none of 58, and three of those four are mended.
+In the last runs, 1 of 80 fresh crowded storms and none of 51 weeks with single mishaps had a finding. The runs before those had 4 of 97 and none of 58, and three of those four are mended.
