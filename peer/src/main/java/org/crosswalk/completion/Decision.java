@@ -30,6 +30,7 @@ final class Decision {
     static final long PATIENCE_MS = 4_000;
 
     private final NavigableMap<Stamp, Pending> members;
+    private final Set<Stamp> inside;
     private final Context context;
     private final Map<Stamp, Outcome> outcomes = new HashMap<>();
     private final Map<Stamp, Outcome> outside = new HashMap<>();
@@ -41,6 +42,7 @@ final class Decision {
 
     Decision(NavigableMap<Stamp, Pending> members, Context context, long nowMs) {
         this.members = members;
+        inside = new HashSet<>(members.keySet());
         this.context = context;
         for (Pending next : members.values()) {
             if (next.obstacle != null || isKeptItself(next)) {
@@ -55,7 +57,7 @@ final class Decision {
     }
 
     Outcome of(Stamp transaction) {
-        return members.containsKey(transaction)
+        return inside.contains(transaction)
                 ? outcomes.getOrDefault(transaction, Outcome.SHOWS)
                 : outside.computeIfAbsent(transaction, context::outcome);
     }

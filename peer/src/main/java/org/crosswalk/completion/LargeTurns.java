@@ -29,8 +29,8 @@ final class LargeTurns {
                 ? List.of()
                 : members.values().stream()
                         .filter(next -> !next.isAdmitted
-                                && ownClaim(next.stamp) != null
-                                && plain.of(next.stamp) == Decision.Outcome.SHOWS)
+                                && plain.of(next.stamp) == Decision.Outcome.SHOWS
+                                && ownClaim(next.stamp) != null)
                         .toList();
         boolean isReturn =
                 large.stream().anyMatch(next -> next.state == Pending.State.WAITING && !next.stamp.equals(last))

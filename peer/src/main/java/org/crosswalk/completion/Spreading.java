@@ -1,5 +1,6 @@
 package org.crosswalk.completion;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -16,10 +17,14 @@ final class Spreading implements Board.Listener {
     /** The origins that some link is known to have brought. */
     private final BitSet brought = new BitSet();
 
+    /** For each origin, how far all the present connections have been asked. */
+    private final long[] asked;
+
     private boolean isOverheard;
 
     Spreading(Board board, Map<Integer, Link> links, Marking marking, Turn turn) {
         this.board = board;
+        asked = new long[board.marks.size()];
         this.links = links;
         this.marking = marking;
         this.turn = turn;
@@ -28,6 +33,7 @@ final class Spreading implements Board.Listener {
     /** The gossip of a new connection. It follows the origins that have used the link before, and asks for what this peer awaits. */
     Gossip begin(Link link, boolean wantsAll, ToLongFunction<Board.Page> awaited) {
         Gossip gossip = new Gossip(board);
+        Arrays.fill(asked, 0);
         for (Board.Page page : board.pages()) {
             boolean isUsed = link.hasBrought(page.origin);
             if (isUsed) {
@@ -48,7 +54,8 @@ final class Spreading implements Board.Listener {
     /** This peer waits to hear more of a transaction. */
     void ask(Stamp transaction) {
         Board.Page page = board.page(transaction.origin());
-        if (page != null && asksAround(page)) {
+        if (page != null && transaction.clock() > asked[page.index] && asksAround(page)) {
+            asked[page.index] = transaction.clock();
             for (Link link : links.values()) {
                 if (link.connection != null) {
                     link.connection.gossip.ask(page, transaction.clock());
