@@ -60,6 +60,9 @@ class BystanderTest implements Observer {
     void norDoesItWhenTheStrangerConnectsAgain() {
         cluster.startAll();
         cluster.host("troubled").setOffline(true);
+        // It overhears the first claims.
+        enter(10);
+        cluster.runUntilQuiet();
         enter(200);
         cluster.runUntilQuiet();
         long atFirst = toldStranger;
