@@ -186,9 +186,9 @@ final class Relay {
                 .filter(next -> next.isAtHome()
                         && !at.isBefore(next.bornIn())
                         && next.needs().stream().allMatch(shows))
-                .anyMatch(next -> at.isBefore(End.death(row.endsOf(next).stream()
-                                .filter(end -> end.needs().stream().allMatch(shows))
-                                .toList())
+                .anyMatch(next -> at.isBefore(row.endsOf(next)
+                        .only(end -> end.needs().stream().allMatch(shows))
+                        .death()
                         .stamp()));
     }
 

@@ -107,7 +107,7 @@ class TimelineTest {
                 row,
                 born,
                 died,
-                List.of());
+                Ends.NONE);
     }
 
     private static Time at(int transaction, int phase) {

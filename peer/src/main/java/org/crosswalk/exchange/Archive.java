@@ -88,9 +88,10 @@ final class Archive {
             return;
         }
         Row segment = new Row(row.id);
+        List<Derivation> kept = new ArrayList<>();
         Set<Long> used = new HashSet<>();
         for (Derivation derivation : row.derivations) {
-            List<End> ends = row.endsOf(derivation);
+            Ends ends = row.endsOf(derivation);
             boolean hasEnded = derivation.isVisible() && !ends.isEmpty();
             for (int i = 0; hasEnded && i < ends.size(); i++) {
                 hasEnded = !unsettled.contains(ends.get(i).token);
@@ -98,10 +99,12 @@ final class Archive {
             if (hasEnded) {
                 segment.derivations.add(derivation);
             } else {
+                kept.add(derivation);
                 ends.forEach(end -> used.add(end.token));
             }
         }
-        row.derivations.removeAll(new HashSet<>(segment.derivations));
+        row.derivations.clear();
+        row.derivations.addAll(kept);
         segment.passes = row.passes.stream()
                 .filter(pass -> byToken.containsKey(pass.token) || !hasDerivation(row, pass.fact))
                 .filter(pass -> !unsettled.contains(pass.token))

@@ -14,6 +14,9 @@ final class Combination {
     private Lead[] leads = {};
     private @Nullable List<End> ends;
 
+    /** For ends: when the youngest member of the leads was born. */
+    private Stamp lastBirth = Stamp.FIRST;
+
     Combination(Work work) {
         this.work = work;
     }
@@ -32,6 +35,12 @@ final class Combination {
         leads = theirLeads;
         count = length;
         ends = due;
+        lastBirth = Stamp.FIRST;
+        for (int i = 0; i < count; i++) {
+            for (int k = 0; k < leads[i].members.size(); k++) {
+                lastBirth = lastBirth.max(leads[i].members.get(k).born.stamp());
+            }
+        }
         return this;
     }
 
@@ -89,12 +98,8 @@ final class Combination {
     boolean isAliveForSome() {
         Time born = born();
         for (int i = 0; i < count; i++) {
-            for (End end : premises[i].ends) {
-                if (!born.isBefore(end.time)
-                        && !end.isRevisedAmong(premises[i].ends, Long.MAX_VALUE)
-                        && work.mayLeaveOut(needs(), end)) {
-                    return false;
-                }
+            if (premises[i].ends.hasInForce(end -> !born.isBefore(end.time) && work.mayLeaveOut(needs(), end))) {
+                return false;
             }
         }
         return true;
@@ -118,26 +123,16 @@ final class Combination {
 
     void sendEnds(Delivery delivery, @Nullable RowId parent) {
         for (int i = 0; ends != null && i < ends.size(); i++) {
-            send(ends.get(i), delivery, parent);
+            End end = ends.get(i);
+            delivery.add(end, work.with(end.needs), end.time.stamp().max(lastBirth), parent);
         }
         for (int i = 0; ends == null && i < count; i++) {
-            List<End> all = premises[i].ends;
-            for (int k = 0; k < all.size(); k++) {
-                if (!all.get(k).isSuperseded(all, work)) {
-                    send(all.get(k), delivery, parent);
+            for (End end : premises[i].ends) {
+                if (!premises[i].ends.supersede(end, work)) {
+                    delivery.add(end, work.with(end.needs), end.time.stamp(), parent);
                 }
             }
         }
-    }
-
-    private void send(End end, Delivery delivery, @Nullable RowId parent) {
-        Stamp lastBirth = end.time.stamp();
-        for (int i = 0; ends != null && i < count; i++) {
-            for (int k = 0; k < leads[i].members.size(); k++) {
-                lastBirth = lastBirth.max(leads[i].members.get(k).born.stamp());
-            }
-        }
-        delivery.add(end, work.with(end.needs), lastBirth, parent);
     }
 
     /** Adds a token to the witness that is being put together. */

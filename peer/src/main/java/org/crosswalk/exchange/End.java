@@ -98,7 +98,7 @@ public final class End {
         return token == other.token && other.version != 0 && version > other.version;
     }
 
-    boolean revisesAny(List<End> others) {
+    boolean revisesAny(Ends others) {
         for (int i = 0; version != 0 && i < others.size(); i++) {
             if (revises(others.get(i))) {
                 return true;
@@ -107,21 +107,8 @@ public final class End {
         return false;
     }
 
-    /** Whether nobody to whom this work sent it would see it without a revision that reaches as far back. */
-    boolean isSuperseded(List<End> others, Work work) {
-        for (int i = 0; version != 0 && i < others.size(); i++) {
-            End other = others.get(i);
-            if (other.revises(this)
-                    && !from.isBefore(other.from)
-                    && work.marks.areAmong(other.needs, work.with(needs))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** Whether every reader who sees this cut sees one of those that is no later, as when one marker cuts two derivations. */
-    boolean isMatchedAmong(List<End> others, Marks marks) {
+    boolean isMatchedAmong(Ends others, Marks marks) {
         for (int i = 0; version == 0 && i < others.size(); i++) {
             End other = others.get(i);
             if (other.version == 0 && !time.isBefore(other.time) && marks.areAmong(other.needs, needs)) {
@@ -131,107 +118,17 @@ public final class End {
         return false;
     }
 
-    /** The earliest of these ends that had come by then and was not revised, or null. */
-    static @Nullable End deciding(List<End> ends, long addedBy) {
-        End first = null;
-        for (int i = 0; i < ends.size(); i++) {
-            End end = ends.get(i);
-            if (end.addedAt <= addedBy && end.precedes(first) && !end.isRevisedAmong(ends, addedBy)) {
-                first = end;
-            }
-        }
-        return first;
-    }
-
-    /** Whether every reader sees an end that is no later than this birth. */
-    static boolean isStillborn(Time born, List<End> ends, Marks marks) {
-        return ends.stream()
-                .anyMatch(end -> !born.isBefore(end.time)
-                        && marks.areStable(end.needs)
-                        && !end.isRevisedAmong(ends, Long.MAX_VALUE));
-    }
-
-    /**
-     * Those that have come since then and must follow even what is dead at birth. One that puts another off may bring that back to
-     * life. A withdrawal closes the route by which its receivers would hear of it, should that happen by another.
-     */
-    static List<End> reprieves(List<End> ends, long since) {
-        List<End> found = List.of();
-        for (End end : ends) {
-            boolean putsOff = false;
-            for (int i = 0; end.addedAt > since && end.version != 0 && !putsOff && i < ends.size(); i++) {
-                End old = ends.get(i);
-                putsOff = old.addedAt <= since
-                        && (end.revises(old)
-                                ? old.time.isBefore(end.time)
-                                : end.isWithdrawal && old.mayBeLiftedAmong(ends));
-            }
-            found = putsOff ? Row.plus(found, end) : found;
-        }
-        return found;
-    }
-
-    /** Only what is born before this is concerned by it as one of the {@link #reprieves}. */
+    /** Only what is born before this is concerned by it as one of the {@link Ends#reprieves}. */
     Time reach() {
         return isWithdrawal ? Time.NEVER : time;
-    }
-
-    /** Whether it is in force, and its issuer could take it back. */
-    boolean mayBeLiftedAmong(List<End> ends) {
-        return version != 0 && !time.equals(Time.NEVER) && !isRevisedAmong(ends, Long.MAX_VALUE);
-    }
-
-    static Time death(List<End> ends) {
-        End first = ends.isEmpty() ? null : deciding(ends, Long.MAX_VALUE);
-        return first == null ? Time.NEVER : first.time;
-    }
-
-    /** From when on the ends that had come by then, and are not revised now, hold for every reader who shows the carrier. */
-    static Time gone(List<End> ends, long addedBy, Work work) {
-        Time gone = Time.NEVER;
-        for (int i = 0; i < ends.size(); i++) {
-            End end = ends.get(i);
-            if (end.addedAt <= addedBy
-                    && end.time.isBefore(gone)
-                    && work.marks.areAmong(end.needs, work.needs)
-                    && !end.isRevisedAmong(ends, Long.MAX_VALUE)) {
-                gone = end.time;
-            }
-        }
-        return gone;
-    }
-
-    /** The earliest time of these that a reader who shows the carrier may see, with or without those that came after a count. */
-    static Time soonest(List<End> ends, long addedBy, Work work) {
-        Time soonest = Time.NEVER;
-        for (int i = 0; i < ends.size(); i++) {
-            End end = ends.get(i);
-            boolean counts = end.time.isBefore(soonest);
-            for (int k = 0; counts && end.version != 0 && k < ends.size(); k++) {
-                End other = ends.get(k);
-                counts =
-                        !other.revises(end) || other.addedAt > addedBy || !work.marks.areAmong(other.needs, work.needs);
-            }
-            soonest = counts ? end.time : soonest;
-        }
-        return soonest;
     }
 
     static @Nullable End earlier(@Nullable End one, @Nullable End other) {
         return other != null && other.precedes(one) ? other : one;
     }
 
-    private boolean precedes(@Nullable End other) {
+    boolean precedes(@Nullable End other) {
         int order = other == null ? -1 : time.compareTo(other.time);
         return other == null || order < 0 || (order == 0 && needs.length < other.needs.length);
-    }
-
-    boolean isRevisedAmong(List<End> ends, long addedBy) {
-        for (int i = 0; version != 0 && i < ends.size(); i++) {
-            if (ends.get(i).addedAt <= addedBy && ends.get(i).revises(this)) {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -25,7 +25,7 @@ final class Endings {
         List<End> due = new ArrayList<>(2);
         for (int i = 0; i < count; i++) {
             for (Premise member : leads[i].members) {
-                for (End end : member.ends) {
+                for (End end : isReprieved || member.hasFreshEnd ? member.ends : Ends.NONE) {
                     // An end that another has hidden stayed here, and has to follow once that other is put off.
                     Time hiddenFrom = end.addedAt > run.since()
                             ? goneBefore.min(member.goneBefore)
@@ -41,10 +41,10 @@ final class Endings {
     }
 
     /** Adds an end with its revisions, but none that no reader would see. */
-    private static void add(End end, List<End> all, List<End> due, Work work) {
+    private static void add(End end, Ends all, List<End> due, Work work) {
         for (int i = 0; i < all.size(); i++) {
             End next = all.get(i);
-            if ((next.equals(end) || next.revises(end)) && !due.contains(next) && !next.isSuperseded(all, work)) {
+            if ((next.equals(end) || next.revises(end)) && !due.contains(next) && !all.supersede(next, work)) {
                 due.add(next);
             }
         }

@@ -21,9 +21,7 @@ record Erasures(Exchange.Parts parts) {
                 .toList();
         List<Amendment> amendments = new ArrayList<>();
         for (Derivation erased : own) {
-            List<End> ends = row.endsOf(erased.token).stream()
-                    .filter(end -> end.version != 0)
-                    .toList();
+            Ends ends = row.endsOf(erased.token).only(end -> end.version != 0);
             boolean isOutdated = NewColumns.isOutdated(parts.catalogue().relation(row.id.owner()), erased);
             Time stop = isOutdated ? erased.born : Time.NEVER;
             for (Derivation erasure : erasures) {
@@ -37,7 +35,7 @@ record Erasures(Exchange.Parts parts) {
                 }
             }
             ends.forEach(end -> work.rely(end.needs, row.id));
-            Time stated = End.death(ends);
+            Time stated = ends.death();
             if (!stop.equals(stated) && row.archived.horizon().isBefore(stated.stamp())) {
                 amendments.add(new Amendment(stop.min(stated), erased.token, null, stop, stated));
             }

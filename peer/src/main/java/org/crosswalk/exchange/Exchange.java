@@ -400,13 +400,13 @@ public final class Exchange {
         if (end.version == 0) {
             return false;
         }
-        boolean mayReachBack = isHidden(row, end) && !end.revisesAny(row.ends);
+        boolean mayReachBack = isHidden(row, end) && !end.revisesAny(row.endsOf(end.token));
         rows.thaw(row, end.from);
-        return isHidden(row, end) && !(mayReachBack && end.revisesAny(row.ends));
+        return isHidden(row, end) && !(mayReachBack && end.revisesAny(row.endsOf(end.token)));
     }
 
     private boolean isHidden(Row row, End end) {
-        for (End other : row.ends) {
+        for (End other : row.endsOf(end.token)) {
             if (other.revises(end) && parts.marks().areAmong(other.needs, end.needs)) {
                 return true;
             }

@@ -210,10 +210,8 @@ final class Following {
 
     /** Offers the alias an introduction, or revises the one that it has. Returns false if that takes one back. */
     private boolean weigh(Row alias, Row row, Derivation naming, Work work) {
-        List<End> ends = row.endsOf(naming).stream()
-                .filter(end -> end.token != naming.token || end.version != 0)
-                .toList();
-        End killer = End.deciding(ends, Long.MAX_VALUE);
+        Ends ends = row.endsOf(naming).only(end -> end.token != naming.token || end.version != 0);
+        End killer = ends.killer();
         boolean isVoid = killer != null && !naming.born.isBefore(killer.time);
         long token = Tokens.of(Tokens.mix(Tokens.mix(naming.token, STEP), alias.fingerprint()), INTRODUCED);
         rows.thaw(alias, naming.born.stamp());
@@ -234,7 +232,7 @@ final class Following {
                     new Derivation(fact, token, naming.born, Tokens.NONE, Tokens.NONE, work.with(naming.needs));
             introduction.sender = naming.sender;
             introduction.state = Derivation.LOCAL;
-            picker.offer(alias, introduction, List.of(), !naming.isNew, work);
+            picker.offer(alias, introduction, Ends.NONE, !naming.isNew, work);
         }
         return true;
     }

@@ -210,10 +210,8 @@ public final class Inventory {
     }
 
     static boolean isWithdrawn(Row row, Derivation derivation) {
-        List<End> ends = row.endsOf(derivation.token).stream()
-                .filter(end -> end.version != 0)
-                .toList();
-        return !End.death(ends).equals(Time.NEVER);
+        Ends ends = row.endsOf(derivation.token).only(end -> end.version != 0);
+        return !ends.death().equals(Time.NEVER);
     }
 
     /** What takes the place of all that a repair has ended in a row may have come, or come back, with another that does not show yet. */

@@ -29,7 +29,7 @@ final class Lead {
 
     final Time dueUntil;
 
-    /** For ends: how far its {@link End#reprieves} reach. */
+    /** For ends: how far its {@link Ends#reprieves} reach. */
     final Time reprievedUntil;
 
     private final boolean isForEnds;

@@ -105,7 +105,7 @@ public final class Lives {
                 if (life.origin() == end.issuer
                         && end.version < life.clock()
                         && isChosen.test(end)
-                        && end.mayBeLiftedAmong(row.ends)) {
+                        && row.endsOf(end.token).mayLift(end)) {
                     work.rely(end.needs, row.id);
                     End lifted = new End(
                             end.token,

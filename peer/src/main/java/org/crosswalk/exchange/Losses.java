@@ -124,8 +124,8 @@ public final class Losses {
 
     /** The transaction's end that takes a derivation from the reader, unless its entry or this peer's own edit ends it too. */
     private @Nullable End killer(Row row, Derivation next) {
-        List<End> ends = row.endsOf(next);
-        End killer = End.deciding(ends, Long.MAX_VALUE);
+        Ends ends = row.endsOf(next);
+        End killer = ends.killer();
         boolean isTaken = killer != null
                 && !killer.time.equals(Time.NEVER)
                 && Marks.contains(killer.needs, transaction)

@@ -81,10 +81,8 @@ public final class Opening {
             }
             if (end.state != before) {
                 result = result == null ? new Opened() : result;
-                for (Derivation ended : row.derivations) {
-                    if (ended.isVisible() && ended.isAtHome() && ended.restsOn(end.token)) {
-                        add(result.named, end.time.stamp());
-                    }
+                if (!result.named.contains(end.time.stamp()) && endsAnyVisible(row, end)) {
+                    add(result.named, end.time.stamp());
                 }
             }
         }
@@ -100,6 +98,15 @@ public final class Opening {
             opened.put(id, result);
             rows.touch(row);
         }
+    }
+
+    private static boolean endsAnyVisible(Row row, End end) {
+        for (Derivation ended : row.derivations) {
+            if (ended.isVisible() && ended.isAtHome() && ended.restsOn(end.token)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean awaitsReturn(Row row, End end) {

@@ -105,9 +105,9 @@ final class Passes {
     private static Stamp addLives(Row row, int column, List<Timeline.Life> lives) {
         for (Derivation next : row.derivations) {
             if ((next.isPickedFor(column) || next.isPickedFor(Relation.EXISTS)) && !next.fact.is(Fact.ERASURE)) {
-                List<End> ends = row.endsOf(next);
+                Ends ends = row.endsOf(next);
                 lives.add(new Timeline.Life(
-                        next, row.id, next.spelt == null ? row.id : next.spelt, next.born, row.death(next), ends));
+                        next, row.id, next.spelt == null ? row.id : next.spelt, next.born, ends.death(), ends));
             }
         }
         return row.archived.horizon();
@@ -161,13 +161,14 @@ final class Passes {
                 .toList();
         Time atFloor = new Time(floor, Integer.MAX_VALUE);
         boolean passedThen = passes.stream()
-                .anyMatch(pass -> pass.start.isBefore(atFloor) && atFloor.isBefore(End.death(home.endsOf(pass))));
+                .anyMatch(pass -> pass.start.isBefore(atFloor)
+                        && atFloor.isBefore(home.endsOf(pass).death()));
         List<Timeline.Moment> moments = timeline.play(
                 near, floor, passedThen, passes.stream().map(pass -> pass.start).toList());
         List<Time[]> stretches = new ArrayList<>();
         passes.sort(Comparator.comparing(pass -> pass.start));
         for (Pass pass : passes) {
-            Time stated = End.death(home.endsOf(pass));
+            Time stated = home.endsOf(pass).death();
             Time due = stated.isBefore(atFloor) ? stated : stop(moments, pass.start);
             // One that an earlier pass has grown over stays stopped, or all that rests on either would be there twice.
             boolean isSpare = stated.isBefore(due) && stretches.stream().anyMatch(each -> !each[1].isBefore(due));
@@ -198,7 +199,7 @@ final class Passes {
                         .anyMatch(life -> life.fact().is(Fact.PATCH)
                                 || (life.fact().column() == Relation.EXISTS && timeline.isRival(life)));
         Stamp[] needs = work.needs;
-        for (Timeline.Life life : lives) {
+        for (Timeline.Life life : weighsExistence || !hasWeighedValues ? lives : List.<Timeline.Life>of()) {
             if (life.fact().column() == Relation.EXISTS ? weighsExistence : !hasWeighedValues) {
                 needs = work.marks.union(needs, life.derivation().needs);
                 for (End end : life.ends()) {

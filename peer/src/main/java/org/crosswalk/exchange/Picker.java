@@ -86,13 +86,10 @@ final class Picker {
     }
 
     /** Adds a derivation that is kept elsewhere, or can be found again, if the row needs it. */
-    void offer(Row row, Derivation copy, List<End> itsEnds, boolean isLate, Work work) {
+    void offer(Row row, Derivation copy, Ends itsEnds, boolean isLate, Work work) {
         rows.thaw(row, copy.born.stamp());
         boolean isThere = row.find(copy.token, null) != null;
-        List<End> ends = row.endsOf(copy);
-        for (End end : itsEnds) {
-            ends = Row.plus(ends, end);
-        }
+        Ends ends = row.endsOf(copy).plus(itsEnds);
         if (isThere || isNeeded(row, copy, ends, work)) {
             for (End end : itsEnds) {
                 work.add(row, end.needing(work.with(end.needs)));
@@ -179,7 +176,7 @@ final class Picker {
                 gathered.isGathered = true;
                 rows.touch(gathered);
             }
-            List<End> ends = row.endsOf(pick);
+            Ends ends = row.endsOf(pick);
             rows.thaw(gathered, since);
             // What only dies sooner is covered as it was.
             if (isNew
@@ -207,7 +204,7 @@ final class Picker {
             if (other.is(Derivation.IDLE)
                     && other.pickedAt <= work.startedAt
                     && other.fact.equals(copy.fact)
-                    && End.deciding(row.endsOf(other), work.startedAt) == null) {
+                    && row.endsOf(other).killer(work.startedAt) == null) {
                 return true;
             }
         }
@@ -215,16 +212,16 @@ final class Picker {
     }
 
     /** Whether rules have to read it. If not, this relies on whatever that is owed to. */
-    private boolean isNeeded(Row row, Derivation next, List<End> itsEnds, Work work) {
+    private boolean isNeeded(Row row, Derivation next, Ends itsEnds, Work work) {
         if (Inherited.isOnlyShown(row, next)) {
             return false;
         }
         RowId subject = next.parent == null ? row.id : next.parent;
-        End killer = End.deciding(itsEnds, Long.MAX_VALUE);
+        End killer = itsEnds.killer();
         Time death = killer == null ? Time.NEVER : killer.time;
         boolean isStillborn = killer != null
                 && !next.born.isBefore(death)
-                && (!work.isExhaustive || End.isStillborn(next.born, itsEnds, work.marks));
+                && (!work.isExhaustive || itsEnds.killAtBirth(next.born, work.marks));
         if (isStillborn && work.marks.areAmong(requireNonNull(killer).needs, work.needs)) {
             return false;
         }
@@ -248,7 +245,7 @@ final class Picker {
                     && (old.sender != next.sender || ++ofSender < SPARES)) {
                 continue;
             }
-            List<End> ends = row.endsOf(old);
+            Ends ends = row.endsOf(old);
             picks += ends.isEmpty() ? 1 : 0;
             if (!next.born.isBefore(old.born) && !row.death(old).isBefore(death) && !old.restsOn(next.token)) {
                 Stamp[] doubts = doubts(old, ends, next, itsEnds, work);
@@ -275,7 +272,7 @@ final class Picker {
     }
 
     /** The old one covers the next now. These transactions must show for that to hold for every reader. */
-    private static Stamp[] doubts(Derivation old, List<End> oldEnds, Derivation next, List<End> nextEnds, Work work) {
+    private static Stamp[] doubts(Derivation old, Ends oldEnds, Derivation next, Ends nextEnds, Work work) {
         Stamp[] certain = work.with(next.needs);
         Stamp[] all = work.marks.union(certain, old.needs);
         boolean endsApart = false;
@@ -293,8 +290,8 @@ final class Picker {
 
     /** A reader may see a fresh end and not the earlier one that decides, so each needs its replacement. */
     private void replace(Row row, Derivation ended, long since, Work work) {
-        List<End> ends = row.endsOf(ended);
-        End first = End.deciding(ends, Long.MAX_VALUE);
+        Ends ends = row.endsOf(ended);
+        End first = ends.killer();
         if (first == null) {
             return;
         }
@@ -313,7 +310,7 @@ final class Picker {
         }
         if (end.addedAt <= since
                 && work.marks.areAmong(end.needs, work.needs)
-                && End.reprieves(row.endsOf(ended), since).isEmpty()) {
+                && row.endsOf(ended).reprieves(since).isEmpty()) {
             // It ends as it did, for every reader.
             return;
         }
@@ -326,8 +323,8 @@ final class Picker {
                         && row.id.equals(held.parent)
                         && ended.fact.dominates(held.fact)
                         && !held.restsOn(end.token)) {
-                    List<End> ends = holder.endsOf(held);
-                    End own = End.deciding(ends, Long.MAX_VALUE);
+                    Ends ends = holder.endsOf(held);
+                    End own = ends.killer();
                     if (own != null && !end.time.isBefore(own.time) && work.marks.areAmong(own.needs, work.needs)) {
                         continue;
                     }
@@ -358,13 +355,13 @@ final class Picker {
     }
 
     /** From which transaction on those of a derivation's ends that came after a count change it; null if they do not. */
-    private static @Nullable Stamp since(List<End> ends, long count, Work work) {
+    private static @Nullable Stamp since(Ends ends, long count, Work work) {
         Stamp since = null;
         Time gone = null;
         for (int i = 0; i < ends.size(); i++) {
             End end = ends.get(i);
             if (end.addedAt > count) {
-                gone = gone == null ? End.gone(ends, count, work) : gone;
+                gone = gone == null ? ends.gone(count, work) : gone;
                 if (end.time.isBefore(gone) || end.isWithdrawal || end.revisesAny(ends)) {
                     since = since == null ? end.from : since.min(end.from);
                 }
@@ -373,7 +370,7 @@ final class Picker {
         return since;
     }
 
-    private static boolean isRevised(List<End> ends, long count) {
+    private static boolean isRevised(Ends ends, long count) {
         for (int i = 0; i < ends.size(); i++) {
             if (ends.get(i).addedAt > count && ends.get(i).revisesAny(ends)) {
                 return true;
@@ -386,9 +383,9 @@ final class Picker {
     private static boolean isExposed(Row row, Derivation next, List<Derivation> shortened, long since, Work work) {
         Time gone = null;
         for (int i = 0; i < shortened.size(); i++) {
-            for (End end : shortened.get(i).dominates(next) ? row.endsOf(shortened.get(i)) : List.<End>of()) {
+            for (End end : shortened.get(i).dominates(next) ? row.endsOf(shortened.get(i)) : Ends.NONE) {
                 if (end.addedAt > since && !next.restsOn(end.token)) {
-                    gone = gone == null ? End.gone(row.endsOf(next), Long.MAX_VALUE, work) : gone;
+                    gone = gone == null ? row.endsOf(next).gone(Long.MAX_VALUE, work) : gone;
                     if (end.time.max(next.born).isBefore(gone)) {
                         return true;
                     }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.crosswalk.plan.Relation;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +23,12 @@ final class Premise {
     final Row keeper;
     final Derivation derivation;
     final @Nullable Pass pass;
-    final List<End> ends;
+    final Ends ends;
 
     /** Those of the derivation and those of the pass, as their rows had them. */
-    private final List<End> ownEnds;
+    private final Ends ownEnds;
 
-    private final List<End> passEnds;
+    private final Ends passEnds;
     private final long since;
 
     final Time born;
@@ -40,8 +39,8 @@ final class Premise {
 
     final boolean hasFreshEnd;
 
-    /** Its {@link End#reprieves}. They may have brought it back to life from the first time on, and reach up to the second. */
-    final List<End> reprieves;
+    /** Its {@link Ends#reprieves}. They may have brought it back to life from the first time on, and reach up to the second. */
+    final Ends reprieves;
 
     final Time reprievedFrom;
     final Time reprievedUntil;
@@ -66,10 +65,9 @@ final class Premise {
     final boolean isEchoInInventory;
 
     private Stamp @Nullable [] unstable;
-    private @Nullable List<End> telling;
+    private @Nullable Ends telling;
 
-    private Premise(
-            Row keeper, Row row, Derivation derivation, @Nullable Pass pass, List<End> passEnds, Firing.Run run) {
+    private Premise(Row keeper, Row row, Derivation derivation, @Nullable Pass pass, Ends passEnds, Firing.Run run) {
         since = run.since();
         this.keeper = keeper;
         this.row = row;
@@ -80,9 +78,7 @@ final class Premise {
                 && derivation.parent != null
                 && keeper.derivations.stream().anyMatch(child -> child.isAtHome() && derivation.restsOn(child.token));
         ownEnds = keeper.endsOf(derivation);
-        ends = passEnds.isEmpty()
-                ? ownEnds
-                : Stream.concat(passEnds.stream(), ownEnds.stream()).toList();
+        ends = passEnds.plus(ownEnds);
         born = pass == null ? derivation.born : derivation.born.max(pass.start);
         isFresh = derivation.pickedAt > since || (pass != null && pass.addedAt > since);
         boolean isAnyFresh = false;
@@ -94,9 +90,9 @@ final class Premise {
         }
         hasFreshEnd = isAnyFresh;
         endsFreshly = freshly;
-        gone = End.gone(ends, Long.MAX_VALUE, run.work());
-        goneBefore = isAnyFresh ? End.gone(ends, since, run.work()) : gone;
-        reprieves = isAnyFresh && !isFresh ? End.reprieves(ends, since) : List.of();
+        gone = ends.gone(Long.MAX_VALUE, run.work());
+        goneBefore = isAnyFresh ? ends.gone(since, run.work()) : gone;
+        reprieves = isAnyFresh && !isFresh ? ends.reprieves(since) : Ends.NONE;
         Time from = Time.NEVER;
         Time until = Time.ALWAYS;
         for (int i = 0; i < reprieves.size(); i++) {
@@ -107,10 +103,10 @@ final class Premise {
         }
         reprievedFrom = from;
         reprievedUntil = until;
-        killer = End.deciding(ends, Long.MAX_VALUE);
-        oldKiller = isAnyFresh ? End.deciding(ends, since) : killer;
+        killer = ends.killer();
+        oldKiller = isAnyFresh ? ends.killer(since) : killer;
         boolean isCertain = !isFresh && run.work().marks.areAmong(needs(run.work().marks), run.work().needs);
-        safeUntil = isCertain ? End.soonest(ends, since, run.work()) : Time.ALWAYS;
+        safeUntil = isCertain ? ends.soonest(since, run.work()) : Time.ALWAYS;
     }
 
     static Premise carrying(Row row, Derivation derivation, Firing.Run run) {
@@ -119,15 +115,15 @@ final class Premise {
 
     private static Premise carrying(Row keeper, Row row, Derivation derivation, Firing.Run run) {
         Premise premise = derivation.carried;
-        if (premise == null || !premise.isCurrent(List.of(), run)) {
-            premise = new Premise(keeper, row, derivation, null, List.of(), run);
+        if (premise == null || !premise.isCurrent(Ends.NONE, run)) {
+            premise = new Premise(keeper, row, derivation, null, Ends.NONE, run);
             derivation.carried = premise.remember(run.work()) ? premise : null;
         }
         return premise;
     }
 
     private static Premise tested(
-            Row keeper, Row row, Derivation derivation, Pass pass, List<End> passEnds, Firing.Run run) {
+            Row keeper, Row row, Derivation derivation, Pass pass, Ends passEnds, Firing.Run run) {
         List<Premise> known = derivation.tested;
         for (int i = 0; i < known.size(); i++) {
             if (pass.equals(known.get(i).pass)) {
@@ -153,7 +149,7 @@ final class Premise {
 
     /** Whether it would be made the same now. What was not fresh stays so in later rounds. */
     @SuppressWarnings("ReferenceEquality") // A list of ends is replaced when it changes.
-    private boolean isCurrent(List<End> passEndsNow, Firing.Run run) {
+    private boolean isCurrent(Ends passEndsNow, Firing.Run run) {
         return (since == run.since() || (since < run.since() && !isStirred()))
                 && ownEnds == keeper.endsOf(derivation)
                 && passEnds == passEndsNow;
@@ -205,7 +201,7 @@ final class Premise {
     }
 
     /** The ends that can make a difference before that. */
-    List<End> tellingEnds() {
+    Ends tellingEnds() {
         if (telling == null) {
             List<End> early = new ArrayList<>(2);
             for (End end : ends) {
@@ -223,7 +219,7 @@ final class Premise {
                     }
                 }
             }
-            telling = early;
+            telling = count == ends.size() ? ends : Ends.of(early);
         }
         return telling;
     }

@@ -2,10 +2,8 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -17,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class Row {
     /** A neighbour has been sent this alias's placeholder, by work for that transaction. */
     record Introduction(int neighbour, Stamp carrier) {}
+
+    /** With more, it is quicker to look up a token than to try each end. */
+    static final int FEW_ENDS = 24;
 
     final RowId id;
     final List<Derivation> derivations = new ArrayList<>(8);
@@ -41,10 +42,9 @@ public final class Row {
     /** Whether other rows hold derivations of it. */
     boolean isGathered;
 
-    // The first so many of a list of ends, by their tokens.
-    private Map<Long, List<End>> byToken = Map.of();
-    private List<End> sorted = List.of();
-    private int sortedCount;
+    // An index, and the list of ends that it is for.
+    private @Nullable EndsByToken byToken;
+    private List<End> indexed = List.of();
 
     private long fingerprint;
     boolean isStored;
@@ -112,11 +112,10 @@ public final class Row {
 
     /** Whether it is there after a transaction, or only this peer's own cut keeps it from being so. */
     public boolean outlives(Derivation derivation, Stamp transaction) {
-        List<End> all = endsOf(derivation);
-        List<End> others = all.isEmpty()
-                ? all
-                : all.stream().filter(end -> end.token != derivation.token).toList();
-        Stamp death = End.death(others).stamp();
+        Stamp death = endsOf(derivation)
+                .only(end -> end.token != derivation.token)
+                .death()
+                .stamp();
         return transaction.isBefore(death) && derivation.bornIn().isBefore(death);
     }
 
@@ -157,16 +156,10 @@ public final class Row {
 
     /** The transaction in which a derivation ends for this peer's reader, or the last stamp. */
     public Stamp visibleEnd(Derivation derivation) {
-        List<End> seen = List.of();
-        List<End> all = endsOf(derivation);
-        for (int i = 0; i < all.size(); i++) {
-            End end = all.get(i);
-            boolean isSeen = end.state == End.VISIBLE || (end.state == End.EARLY && !awaitsReturn(derivation, end));
-            if (isSeen) {
-                seen = plus(seen, end);
-            }
-        }
-        return End.death(seen).stamp();
+        return endsOf(derivation)
+                .only(end -> end.state == End.VISIBLE || (end.state == End.EARLY && !awaitsReturn(derivation, end)))
+                .death()
+                .stamp();
     }
 
     /** What a neighbour has made of an own value lasts until what it makes of the new one has come. */
@@ -175,30 +168,34 @@ public final class Row {
     }
 
     Time death(Derivation derivation) {
-        return ends.isEmpty() ? Time.NEVER : derivation.deathIn(this);
+        return endsOf(derivation).death();
     }
 
     /** The ends that it rests on. */
-    public List<End> endsOf(Derivation derivation) {
+    public Ends endsOf(Derivation derivation) {
         return endsOf((Mortal) derivation);
     }
 
-    List<End> endsOf(Mortal mortal) {
-        return ends.isEmpty() ? List.of() : mortal.endsIn(this);
+    Ends endsOf(Mortal mortal) {
+        return ends.isEmpty() ? Ends.NONE : mortal.endsIn(this);
     }
 
     @SuppressWarnings("ReferenceEquality") // The list only ever grows or is replaced.
-    Map<Long, List<End>> endsByToken() {
-        if (sorted != ends) {
-            sorted = ends;
-            sortedCount = 0;
-            byToken = new HashMap<>();
+    EndsByToken endsByToken() {
+        if (byToken == null || indexed != ends) {
+            indexed = ends;
+            byToken = new EndsByToken();
         }
-        for (; sortedCount < ends.size(); sortedCount++) {
-            End end = ends.get(sortedCount);
-            byToken.computeIfAbsent(end.token, _ -> new ArrayList<>(1)).add(end);
-        }
+        byToken.extend(ends);
         return byToken;
+    }
+
+    /** Has derivations and passes search the same ends again, so that nothing is remembered of how they were read. */
+    @SuppressWarnings("ReferenceEquality")
+    void renewEnds() {
+        List<End> same = new ArrayList<>(ends);
+        indexed = indexed == ends ? same : indexed;
+        ends = same;
     }
 
     void remove(Set<End> gone) {
@@ -219,12 +216,13 @@ public final class Row {
         return found;
     }
 
-    List<End> endsOf(long token) {
-        List<End> found = List.of();
+    Ends endsOf(long token) {
+        if (ends.size() > FEW_ENDS) {
+            return endsByToken().of(token);
+        }
+        Ends found = Ends.NONE;
         for (int i = 0; i < ends.size(); i++) {
-            if (ends.get(i).token == token) {
-                found = plus(found, ends.get(i));
-            }
+            found = ends.get(i).token == token ? found.plus(ends.get(i)) : found;
         }
         return found;
     }

@@ -18,8 +18,7 @@ import org.crosswalk.value.Values;
 /** When one fact passes tests: its verdict in each phase in which anything near it comes or goes. */
 final class Timeline {
     /** A derivation's stay in one of the rows in which the fact is placed. */
-    record Life(Derivation derivation, RowId row, RowId spelt, Time born, Time died, List<End> ends)
-            implements Contender {
+    record Life(Derivation derivation, RowId row, RowId spelt, Time born, Time died, Ends ends) implements Contender {
         @Override
         public Fact fact() {
             return derivation.fact;

@@ -181,9 +181,9 @@ final class Work {
         if (end.time.stamp().isBefore(end.lastBirth)) {
             catchUp(row, end);
         }
-        for (int i = 0; i < row.ends.size(); i++) {
-            if (row.ends.get(i).saysSame(end) && marks.areAmong(row.ends.get(i).needs, end.needs)) {
-                return row.ends.get(i);
+        for (End known : row.endsOf(end.token)) {
+            if (known.saysSame(end) && marks.areAmong(known.needs, end.needs)) {
+                return known;
             }
         }
         end.state = row.id.kind() == RowId.Kind.HOLDER ? End.VISIBLE : isReturn ? End.RETURNED : 0;
@@ -211,11 +211,11 @@ final class Work {
                 rows.touch(row);
             }
         }
-        for (Derivation late : row.derivations) {
+        for (int i = 0; !met.equals(Stamp.LAST) && i < row.derivations.size(); i++) {
+            Derivation late = row.derivations.get(i);
             if (late.is(Derivation.PICKED) && met.isBefore(late.bornIn()) && late.restsOn(again.token)) {
                 row.endsOf(late).forEach(end -> end.addedAt = next());
-                // Derivations search a list again once it is replaced.
-                row.ends = new ArrayList<>(row.ends);
+                row.renewEnds();
                 arrived(row);
             }
         }

@@ -1,10 +1,10 @@
 package org.crosswalk.exchange;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
-import java.util.TreeSet;
 
 /**
  * What readers may see of some premises. A <em>world</em> lacks some of a few unstable transactions, and shows all others. A
@@ -12,9 +12,6 @@ import java.util.TreeSet;
  * world that lacks nothing.
  */
 final class Worlds {
-    private static final Comparator<End> LATEST_VERSION_FIRST =
-            (a, b) -> a.token != b.token ? Long.compare(a.token, b.token) : Long.compare(b.version, a.version);
-
     private final Stamp[] doubts;
     private final Time[] times;
     private final Time until;
@@ -25,13 +22,25 @@ final class Worlds {
         this.doubts = doubts;
         this.until = until;
         this.since = since;
-        TreeSet<Time> all = new TreeSet<>();
+        List<Time> all = new ArrayList<>();
         all.add(from);
         for (Premise premise : premises) {
-            all.add(premise.born);
-            premise.tellingEnds().forEach(end -> all.add(end.time));
+            add(premise.born, all);
+            for (End end : premise.tellingEnds()) {
+                add(end.time, all);
+            }
         }
-        times = all.subSet(from, until).toArray(Time[]::new);
+        times = all.toArray(new Time[0]);
+    }
+
+    /** Keeps them in order. There are few, however many premises have them. */
+    private void add(Time time, List<Time> all) {
+        if (all.getFirst().isBefore(time) && time.isBefore(until)) {
+            int found = Collections.binarySearch(all, time);
+            if (found < 0) {
+                all.add(-found - 1, time);
+            }
+        }
     }
 
     /** The unstable transactions, besides the certain ones, that decide whether these are there before a time. */
@@ -41,7 +50,8 @@ final class Worlds {
             all = Marks.joined(all, premise.needs(marks));
             Time gone = until.min(premise.lastsUntil());
             for (End end : premise.tellingEnds()) {
-                if (end.time.isBefore(gone) || (end.version != 0 && putsOff(end, premise.tellingEnds(), gone))) {
+                if (end.time.isBefore(gone)
+                        || (premise.tellingEnds().hasRevisions() && putsOff(end, premise.tellingEnds(), gone))) {
                     all = marks.union(all, end.needs);
                 }
             }
@@ -49,7 +59,7 @@ final class Worlds {
         return Arrays.copyOfRange(all, certain.length, all.length);
     }
 
-    private static boolean putsOff(End end, List<End> others, Time before) {
+    private static boolean putsOff(End end, Ends others, Time before) {
         for (End other : others) {
             if (end.revises(other) && other.time.isBefore(before)) {
                 return true;
@@ -90,13 +100,12 @@ final class Worlds {
     private BitSet life(Premise premise, long addedBy, Time last) {
         BitSet points = new BitSet();
         int needed = bits(premise.derivation.needs) | (premise.pass == null ? 0 : bits(premise.pass.needs));
-        List<End> ends = doubts.length == 0 ? List.of() : premise.tellingEnds();
-        Time[] deaths = deaths(ends, addedBy);
         int first = index(premise.born);
         for (int world = 0; world < 1 << doubts.length; world++) {
             if ((needed & world) == 0) {
-                Time died =
-                        world > 0 ? deaths[world] : addedBy == Long.MAX_VALUE ? premise.died() : premise.diedBefore();
+                Time died = world > 0
+                        ? death(premise.tellingEnds(), addedBy, world)
+                        : addedBy == Long.MAX_VALUE ? premise.died() : premise.diedBefore();
                 int start = world * times.length;
                 points.set(start + first, start + Math.max(first, index(died.min(last))));
             }
@@ -104,24 +113,21 @@ final class Worlds {
         return points;
     }
 
-    /** For each world, the time of the earliest end that had come by then, is seen there, and has no revision that is. */
-    private Time[] deaths(List<End> ends, long addedBy) {
-        Time[] deaths = new Time[1 << doubts.length];
-        Arrays.fill(deaths, Time.NEVER);
-        End[] known = ends.stream().filter(end -> end.addedAt <= addedBy).toArray(End[]::new);
-        Arrays.sort(known, LATEST_VERSION_FIRST);
-        int[] needs = new int[known.length];
-        Arrays.setAll(needs, i -> bits(known[i].needs));
-        for (int world = 0; world < deaths.length; world++) {
-            End latest = null;
-            for (int i = 0; i < known.length; i++) {
-                if ((needs[i] & world) == 0 && (latest == null || !latest.revises(known[i]))) {
-                    latest = known[i];
-                    deaths[world] = deaths[world].min(latest.time);
-                }
+    /** The time of the earliest end that had come by then, is seen in a world, and has no revision that is. */
+    private Time death(Ends ends, long addedBy, int world) {
+        Time death = Time.NEVER;
+        for (End end : ends) {
+            boolean counts = end.time.isBefore(death) && isSeen(end, addedBy, world);
+            for (int i = 0; counts && ends.hasRevisions() && i < ends.size(); i++) {
+                counts = !(ends.get(i).revises(end) && isSeen(ends.get(i), addedBy, world));
             }
+            death = counts ? end.time : death;
         }
-        return deaths;
+        return death;
+    }
+
+    private boolean isSeen(End end, long addedBy, int world) {
+        return end.addedAt <= addedBy && (bits(end.needs) & world) == 0;
     }
 
     private int bits(Stamp[] needs) {
