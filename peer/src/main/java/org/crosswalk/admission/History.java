@@ -101,19 +101,24 @@ final class History {
             }
         }
         int origin = spell.fact().source().origin();
-        List<Spell> kin = spells.stream()
-                .filter(next -> next.fact().source().origin() == origin)
-                .toList();
-        return kin.stream()
-                .noneMatch(next -> next.column() == spell.column()
-                        && !next.start().stamp().isBefore(end.stamp())
-                        && next.end() != null
-                        && !isHeld.test(next.end())
-                        && (spell.isStopgap() || !next.isStopgap() || settles(next.end(), spell.column(), kin)));
+        for (Spell next : spells) {
+            if (next.column() == spell.column()
+                    && next.fact().source().origin() == origin
+                    && next.end() != null
+                    && !next.start().stamp().isBefore(end.stamp())
+                    && !isHeld.test(next.end())
+                    && (spell.isStopgap() || !next.isStopgap() || settles(next.end(), spell.column(), origin))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Stopgaps come and go with the rows that they are made for. That deals with a cell only if it gets a value, or its row goes. */
-    private static boolean settles(Unit end, int column, List<Spell> kin) {
+    private boolean settles(Unit end, int column, int origin) {
+        List<Spell> kin = spells.stream()
+                .filter(next -> next.fact().source().origin() == origin)
+                .toList();
         return kin.stream().noneMatch(other -> other.column() == EXISTS && other.covers(end.stamp()))
                 || kin.stream()
                         .anyMatch(other -> other.column() == column

@@ -3,10 +3,8 @@ package org.crosswalk.exchange;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.store.Batch;
@@ -75,48 +73,40 @@ final class Archive {
         if (row.ends.size() < FEWEST_ENDS) {
             return;
         }
-        Set<Long> unsettled = new HashSet<>();
-        Map<Long, List<End>> byToken = new HashMap<>();
-        for (End end : row.ends) {
-            if (end.state != End.VISIBLE || end.time.equals(Time.NEVER)) {
-                unsettled.add(end.token);
-            }
-            byToken.computeIfAbsent(end.token, _ -> new ArrayList<>(1)).add(end);
-        }
-        byToken.keySet().removeAll(unsettled);
-        if (byToken.size() < FEWEST_ENDS) {
+        EndsByToken unsettled = EndsByToken.of(row.ends.stream()
+                .filter(end -> end.state != End.VISIBLE || end.time.equals(Time.NEVER))
+                .toList());
+        List<End> settled =
+                row.ends.stream().filter(end -> !unsettled.has(end.token)).toList();
+        if (settled.stream().mapToLong(End::token).distinct().limit(FEWEST_ENDS).count() < FEWEST_ENDS) {
             return;
         }
         Row segment = new Row(row.id);
         List<Derivation> kept = new ArrayList<>();
-        Set<Long> used = new HashSet<>();
+        Set<End> used = new HashSet<>();
         for (Derivation derivation : row.derivations) {
             Ends ends = row.endsOf(derivation);
             boolean hasEnded = derivation.isVisible() && !ends.isEmpty();
             for (int i = 0; hasEnded && i < ends.size(); i++) {
-                hasEnded = !unsettled.contains(ends.get(i).token);
+                hasEnded = !unsettled.has(ends.get(i).token);
             }
             if (hasEnded) {
                 segment.derivations.add(derivation);
             } else {
                 kept.add(derivation);
-                ends.forEach(end -> used.add(end.token));
+                used.addAll(ends);
             }
         }
         row.derivations.clear();
         row.derivations.addAll(kept);
         segment.passes = row.passes.stream()
-                .filter(pass -> byToken.containsKey(pass.token) || !hasDerivation(row, pass.fact))
-                .filter(pass -> !unsettled.contains(pass.token))
+                .filter(pass -> !row.endsOf(pass.token).isEmpty() || !hasDerivation(row, pass.fact))
+                .filter(pass -> !unsettled.has(pass.token))
                 .toList();
         row.passes = without(row.passes, segment.passes);
-        segment.ends = row.ends.stream()
-                .filter(end -> byToken.containsKey(end.token) && !used.contains(end.token))
-                .toList();
+        segment.ends = settled.stream().filter(end -> !used.contains(end)).toList();
         Stamp horizon = Stream.concat(
-                        row.ends.stream()
-                                .filter(end -> byToken.containsKey(end.token))
-                                .map(end -> end.lastBirth),
+                        settled.stream().map(end -> end.lastBirth),
                         segment.derivations.stream().map(Derivation::bornIn))
                 .reduce(row.archived.horizon(), Stamp::max);
         row.ends = without(row.ends, segment.ends);
@@ -136,7 +126,7 @@ final class Archive {
             Stamp latestCut =
                     segment.markers.stream().map(Marker::latestCut).reduce(row.archived.latestCut(), Stamp::max);
             Stamp[] needs = Stream.concat(
-                            byToken.values().stream().flatMap(List::stream).map(end -> end.needs),
+                            settled.stream().map(end -> end.needs),
                             segment.derivations.stream().map(derivation -> derivation.needs))
                     .reduce(marks.union(Marks.NO_NEEDS, row.archived.needs()), marks::union);
             row.archived = new Top(horizon, latestCut, row.archived.segments() + 1, needs);

@@ -68,7 +68,7 @@ final class Coverage {
         BitSet due = worlds.all();
         BitSet living = worlds.all();
         BitSet unchanged = worlds.all();
-        for (int i = 0; i < count; i++) {
+        for (int i = 0; i < count && !due.isEmpty(); i++) {
             firsts[i] = new BitSet[members.get(i).size()];
             sort(i, worlds, firsts[i], due, living, unchanged);
         }
@@ -105,8 +105,9 @@ final class Coverage {
         BitSet taken = new BitSet();
         BitSet takenBefore = new BitSet();
         for (Premise better : betters.get(read)) {
-            taken.or(worlds.life(better));
-            takenBefore.or(worlds.lifeBefore(better, Time.NEVER));
+            BitSet life = worlds.life(better);
+            taken.or(life);
+            takenBefore.or(better.isStirred() ? worlds.lifeBefore(better, Time.NEVER) : life);
         }
         wanted.andNot(taken);
         BitSet any = new BitSet();
@@ -114,15 +115,18 @@ final class Coverage {
         for (int k = 0; k < firsts.length; k++) {
             Premise member = members.get(read).get(k);
             BitSet life = worlds.life(member);
+            BitSet before = member.isStirred() ? worlds.lifeBefore(member, Time.NEVER) : life;
             firsts[k] = (BitSet) life.clone();
             firsts[k].andNot(any);
-            any.or(life);
-            BitSet before =
-                    member.isStirred() ? worlds.lifeBefore(member, member.reprievedFrom) : (BitSet) life.clone();
-            before.andNot(takenBefore);
-            before.and(firsts[k]);
-            same.or(before);
-            takenBefore.or(member.isStirred() ? worlds.lifeBefore(member, Time.NEVER) : life);
+            if (!firsts[k].isEmpty()) {
+                any.or(life);
+                BitSet kept =
+                        member.isStirred() ? worlds.lifeBefore(member, member.reprievedFrom) : (BitSet) life.clone();
+                kept.andNot(takenBefore);
+                kept.and(firsts[k]);
+                same.or(kept);
+            }
+            takenBefore.or(before);
         }
         wanted.and(any);
         living.and(any);
@@ -172,7 +176,11 @@ final class Coverage {
     }
 
     private List<Premise> all() {
-        List<Premise> all = new ArrayList<>();
+        int size = 0;
+        for (int i = 0; i < count; i++) {
+            size += betters.get(i).size() + members.get(i).size();
+        }
+        List<Premise> all = new ArrayList<>(size);
         for (int i = 0; i < count; i++) {
             all.addAll(betters.get(i));
             all.addAll(members.get(i));

@@ -46,6 +46,8 @@ public final class Derivation extends Mortal {
 
     static final int[] NO_ROUTE = {};
 
+    private static final int SIEVE_BITS = 7;
+
     final Fact fact;
     final long token;
     final Time born;
@@ -55,6 +57,11 @@ public final class Derivation extends Mortal {
 
     /** The rest, starting with the token of the entry that it carries. */
     final long[] own;
+
+    // Together, 128 bits of which one is set for each token in the witness. That answers most questions about other
+    // tokens.
+    private long lowSieve;
+    private long highSieve;
 
     /** The unstable transactions that a reader must show for it to count. */
     Stamp[] needs;
@@ -109,6 +116,16 @@ public final class Derivation extends Mortal {
         this.own = Tokens.order(own);
         this.needs = needs;
         value = fact.value();
+        sift(shared);
+        sift(own);
+    }
+
+    private void sift(long[] tokens) {
+        for (long each : tokens) {
+            int bit = Tokens.scatter(each, SIEVE_BITS);
+            lowSieve |= bit < Long.SIZE ? 1L << bit : 0;
+            highSieve |= bit < Long.SIZE ? 0 : 1L << bit;
+        }
     }
 
     /** The same fact by the same way, in no state. */
@@ -217,7 +234,9 @@ public final class Derivation extends Mortal {
 
     @Override
     boolean restsOn(long other) {
-        return token == other || Tokens.indexOf(own, other) >= 0 || Tokens.indexOf(shared, other) >= 0;
+        int bit = Tokens.scatter(other, SIEVE_BITS);
+        boolean mayHave = ((bit < Long.SIZE ? lowSieve : highSieve) & 1L << bit) != 0;
+        return token == other || (mayHave && (Tokens.indexOf(own, other) >= 0 || Tokens.indexOf(shared, other) >= 0));
     }
 
     /** Whether it can stand in for the other, for as long as it lives. A value's verdict goes by all of its own placements. */

@@ -26,10 +26,11 @@ final class Endings {
         for (int i = 0; i < count; i++) {
             for (Premise member : leads[i].members) {
                 for (End end : isReprieved || member.hasFreshEnd ? member.ends : Ends.NONE) {
+                    if (end.addedAt <= run.since() && !isReprieved) {
+                        continue;
+                    }
                     // An end that another has hidden stayed here, and has to follow once that other is put off.
-                    Time hiddenFrom = end.addedAt > run.since()
-                            ? goneBefore.min(member.goneBefore)
-                            : isReprieved ? reprievedUntil : Time.ALWAYS;
+                    Time hiddenFrom = end.addedAt > run.since() ? goneBefore.min(member.goneBefore) : reprievedUntil;
                     if ((end.time.isBefore(hiddenFrom) && !gone.min(member.gone).isBefore(end.time))
                             || (born.isBefore(end.reach()) && member.reprieves.contains(end))) {
                         add(end, member.ends, due, run.work());
@@ -42,7 +43,10 @@ final class Endings {
 
     /** Adds an end with its revisions, but none that no reader would see. */
     private static void add(End end, Ends all, List<End> due, Work work) {
-        for (int i = 0; i < all.size(); i++) {
+        if (!all.hasRevisions() && !due.contains(end)) {
+            due.add(end);
+        }
+        for (int i = 0; all.hasRevisions() && i < all.size(); i++) {
             End next = all.get(i);
             if ((next.equals(end) || next.revises(end)) && !due.contains(next) && !all.supersede(next, work)) {
                 due.add(next);

@@ -47,14 +47,20 @@ public final class Ends extends AbstractList<End> implements RandomAccess {
 
     /** The same object if it leaves out none. */
     Ends only(Predicate<End> isKept) {
-        End[] kept = new End[all.length];
         int count = 0;
-        for (End end : all) {
-            if (isKept.test(end)) {
-                kept[count++] = end;
+        while (count < all.length && isKept.test(all[count])) {
+            count++;
+        }
+        if (count == all.length) {
+            return this;
+        }
+        End[] kept = all.clone();
+        for (int i = count + 1; i < all.length; i++) {
+            if (isKept.test(all[i])) {
+                kept[count++] = all[i];
             }
         }
-        return count == all.length ? this : count == 0 ? NONE : new Ends(Arrays.copyOf(kept, count));
+        return count == 0 ? NONE : new Ends(Arrays.copyOf(kept, count));
     }
 
     @Override

@@ -9,6 +9,12 @@ final class EndsByToken {
     private @Nullable Ends[] ends = {};
     private int count;
 
+    static EndsByToken of(List<End> all) {
+        EndsByToken index = new EndsByToken();
+        index.extend(all);
+        return index;
+    }
+
     /** Takes in what a list has gained since the last call. */
     void extend(List<End> all) {
         if (2 * all.size() >= tokens.length) {
@@ -19,20 +25,24 @@ final class EndsByToken {
         for (; count < all.size(); count++) {
             End end = all.get(count);
             int slot = slot(end.token);
-            ends[slot] = of(end.token).plus(end);
+            ends[slot] = get(end.token).plus(end);
             tokens[slot] = end.token;
         }
     }
 
     /** In the order of the list. */
-    Ends of(long token) {
+    Ends get(long token) {
         Ends found = ends[slot(token)];
         return found == null ? Ends.NONE : found;
     }
 
+    boolean has(long token) {
+        return ends[slot(token)] != null;
+    }
+
     private int slot(long token) {
         int mask = tokens.length - 1;
-        int slot = (int) ((token * 0x9e3779b97f4a7c15L) >>> Integer.SIZE) & mask;
+        int slot = Tokens.scatter(token, Integer.numberOfTrailingZeros(tokens.length));
         while (ends[slot] != null && tokens[slot] != token) {
             slot = (slot + 1) & mask;
         }

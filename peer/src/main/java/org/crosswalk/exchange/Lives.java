@@ -3,7 +3,6 @@ package org.crosswalk.exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.crosswalk.store.Batch;
 
 /**
@@ -73,7 +72,7 @@ public final class Lives {
             Derivation old = row.derivations.get(i);
             if (hasRecovered || !old.lives.isEmpty()) {
                 // One that an earlier delivery has brought may have come along with this derivation.
-                lift(row, end -> end.addedAt > before, old, work);
+                lift(row, before, List.of(), old, work);
             }
         }
         for (int i = 0; i < delivery.derivations.size(); i++) {
@@ -95,16 +94,20 @@ public final class Lives {
     /** An end that comes along has been round a cycle, and its derivation with it. */
     private void liftUnsent(Row row, Derivation next, Delivery delivery, Work work) {
         parts.rows().thaw(row, next.bornIn());
-        lift(row, end -> delivery.ends.stream().noneMatch(end::saysSame), next, work);
+        lift(row, -1, delivery.ends, next, work);
     }
 
-    private void lift(Row row, Predicate<End> isChosen, Derivation passed, Work work) {
+    /** Takes the ends that came after a count, but for those that say the same as one that is spared. */
+    private void lift(Row row, long since, List<End> spared, Derivation passed, Work work) {
         for (End end : row.endsOf(passed)) {
+            if (end.version == 0 || end.addedAt <= since) {
+                continue;
+            }
             // This peer's own end may have come back round a cycle, and then the derivation would never leave.
             for (Stamp life : end.token == passed.token ? own() : passed.lives) {
                 if (life.origin() == end.issuer
                         && end.version < life.clock()
-                        && isChosen.test(end)
+                        && spared.stream().noneMatch(end::saysSame)
                         && row.endsOf(end.token).mayLift(end)) {
                     work.rely(end.needs, row.id);
                     End lifted = new End(

@@ -38,7 +38,7 @@ abstract sealed class Mortal permits Derivation, Pass {
         if (searchedCount == 0 && all.size() > Row.FEW_ENDS) {
             EndsByToken byToken = row.endsByToken();
             for (long token : witness()) {
-                Ends ofToken = byToken.of(token);
+                Ends ofToken = byToken.get(token);
                 // A witness may have a token twice.
                 boolean isNew = !ofToken.isEmpty() && !found.contains(ofToken.get(0));
                 for (int i = 0; isNew && i < ofToken.size(); i++) {
@@ -47,11 +47,12 @@ abstract sealed class Mortal permits Derivation, Pass {
             }
             searchedCount = all.size();
         }
-        for (; searchedCount < all.size(); searchedCount++) {
-            if (restsOn(all.get(searchedCount).token)) {
-                found.add(all.get(searchedCount));
+        for (int i = searchedCount; i < all.size(); i++) {
+            if (restsOn(all.get(i).token)) {
+                found.add(all.get(i));
             }
         }
+        searchedCount = all.size();
         ends = ends.plus(Ends.of(found));
     }
 

@@ -123,7 +123,7 @@ public final class Policy {
     private int inTable(int table, Contender a, Contender b) {
         int order = Integer.compare(grade(b), grade(a));
         order = order != 0 || !isLinked(a.value()) ? order : Values.compare(a.value(), b.value());
-        order = order != 0
+        order = order != 0 || a.fact().source().origin() == b.fact().source().origin()
                 ? order
                 : Integer.compare(
                         rank(table, b.fact().source()), rank(table, a.fact().source()));

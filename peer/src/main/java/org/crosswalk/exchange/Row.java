@@ -218,7 +218,7 @@ public final class Row {
 
     Ends endsOf(long token) {
         if (ends.size() > FEW_ENDS) {
-            return endsByToken().of(token);
+            return endsByToken().get(token);
         }
         Ends found = Ends.NONE;
         for (int i = 0; i < ends.size(); i++) {

@@ -1,20 +1,42 @@
 package org.crosswalk.exchange;
 
 /** Virtual time: one phase of one transaction, in the run that takes transactions one at a time in stamp order. */
-public record Time(Stamp stamp, int phase) implements Comparable<Time> {
+public final class Time implements Comparable<Time> {
     static final Time ALWAYS = new Time(Stamp.FIRST, 0);
     static final Time NEVER = new Time(Stamp.LAST, 0);
+
+    private final Stamp stamp;
+
+    // Nothing is compared more often than times, so a comparison follows no pointer. The rest orders by origin, then by
+    // phase.
+    private final long clock;
+    private final long rest;
+
+    public Time(Stamp stamp, int phase) {
+        this.stamp = stamp;
+        clock = stamp.clock();
+        rest = ((long) (stamp.origin() ^ Integer.MIN_VALUE) << Integer.SIZE)
+                | Integer.toUnsignedLong(phase ^ Integer.MIN_VALUE);
+    }
+
+    public Stamp stamp() {
+        return stamp;
+    }
+
+    public int phase() {
+        return (int) rest ^ Integer.MIN_VALUE;
+    }
 
     static Time of(Stamp transaction) {
         return new Time(transaction, 0);
     }
 
     Time next() {
-        return new Time(stamp, phase + 1);
+        return new Time(stamp, phase() + 1);
     }
 
     boolean isBefore(Time other) {
-        return compareTo(other) < 0;
+        return clock < other.clock || (clock == other.clock && rest < other.rest);
     }
 
     Time min(Time other) {
@@ -27,18 +49,21 @@ public record Time(Stamp stamp, int phase) implements Comparable<Time> {
 
     @Override
     public int compareTo(Time other) {
-        int order = stamp.compareTo(other.stamp);
-        return order != 0 ? order : Integer.compare(phase, other.phase);
+        return clock != other.clock ? Long.compare(clock, other.clock) : Long.compare(rest, other.rest);
     }
 
-    // The generated methods go through method handles, which only the optimising compiler sees through.
     @Override
     public boolean equals(Object other) {
-        return other instanceof Time time && phase == time.phase && stamp.equals(time.stamp);
+        return other instanceof Time time && clock == time.clock && rest == time.rest;
     }
 
     @Override
     public int hashCode() {
-        return stamp.hashCode() + phase;
+        return stamp.hashCode() + phase();
+    }
+
+    @Override
+    public String toString() {
+        return stamp + "/" + phase();
     }
 }

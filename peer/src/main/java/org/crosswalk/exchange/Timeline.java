@@ -93,19 +93,24 @@ final class Timeline {
         Time first = new Time(floor, Integer.MAX_VALUE);
         Set<Time> changes = new HashSet<>();
         for (Life life : lives) {
-            changes.add(life.born());
-            changes.add(life.died());
+            if (first.isBefore(life.born())) {
+                changes.add(life.born());
+            }
+            if (first.isBefore(life.died()) && !life.died().equals(Time.NEVER)) {
+                changes.add(life.died());
+            }
         }
-        changes.remove(Time.NEVER);
         NavigableSet<Time> times = new TreeSet<>(starts);
         for (Time time : changes) {
-            times.addAll(List.of(time, time.next(), time.next().next()));
+            times.add(time);
+            times.add(time.next());
+            times.add(time.next().next());
         }
         List<Life> mine = lives.stream().filter(this::isOwn).sorted(BY_ROW).toList();
         List<Moment> moments = new ArrayList<>();
         boolean isThere = !at(mine, first).isEmpty();
         boolean passes = passedThen;
-        Object obstacle = obstacle(at(mine, first), at(lives, first));
+        Object obstacle = obstacle(at(mine, first), lives, first);
         Object found = obstacle;
         Stamp transaction = floor;
         // An obstacle that goes when the fact is stopped, and comes back when it passes, rests on it.
@@ -129,7 +134,7 @@ final class Timeline {
             if (changes.contains(time)) {
                 List<Life> placements = at(mine, time);
                 isThere = !placements.isEmpty();
-                found = isThere || !waits() ? obstacle(placements, at(lives, time)) : Obstacle.TOO_NEW;
+                found = obstacle(placements, lives, time);
             }
             if (isThere) {
                 moments.add(new Moment(time, passes));
@@ -161,7 +166,7 @@ final class Timeline {
         return there;
     }
 
-    private Object obstacle(List<Life> placements, List<Life> before) {
+    private Object obstacle(List<Life> placements, List<Life> lives, Time time) {
         if (placements.isEmpty() && waits()) {
             return Obstacle.TOO_NEW;
         }
@@ -176,8 +181,8 @@ final class Timeline {
             }
             last = placement;
             List<Life> row = new ArrayList<>(placements.isEmpty() ? mine : List.of());
-            for (Life life : before) {
-                if (life.row().equals(placement.row())) {
+            for (Life life : lives) {
+                if (life.isAt(time) && life.row().equals(placement.row())) {
                     row.add(life);
                 }
             }

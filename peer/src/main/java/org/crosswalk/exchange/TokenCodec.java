@@ -75,8 +75,7 @@ final class TokenCodec {
         return token;
     }
 
-    /** The edits of one transaction differ in their low bits alone. */
     private static int place(long token) {
-        return (int) ((Tokens.writeOf(token) * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - 7));
+        return Tokens.scatter(Tokens.writeOf(token), Integer.numberOfTrailingZeros(PLACES));
     }
 }

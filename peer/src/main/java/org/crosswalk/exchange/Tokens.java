@@ -56,6 +56,11 @@ public final class Tokens {
         return edit & ~COLUMN_MASK;
     }
 
+    /** A number of so many bits. The edits of one transaction differ in their low bits alone. */
+    static int scatter(long token, int bits) {
+        return (int) ((token * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - bits));
+    }
+
     /** Puts a part of a witness in the order that {@link #indexOf} needs. */
     static long[] order(long[] tokens) {
         for (int i = 2; tokens.length > LONGEST_UNSORTED && i < tokens.length; i++) {
