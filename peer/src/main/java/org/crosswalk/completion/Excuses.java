@@ -54,19 +54,20 @@ final class Excuses {
                 // A repair brings whole histories, and so also values that have ended since.
                 Stamp at = transaction.isRepair() ? next.bornIn() : transaction;
                 if (row.outlives(next, at)) {
-                    Set<Long> tokens = witnessed.computeIfAbsent(
+                    Set<Long> edits = witnessed.computeIfAbsent(
                             new Way(table, next.fact().column(), next.route()), _ -> new HashSet<>());
                     for (long token : next.witness()) {
                         if (token == next.root()
                                 || Tokens.isOfExistence(token)
                                 || Tokens.isEditOf(transaction, token)) {
-                            tokens.add(token);
+                            edits.add(Part.editOf(transaction, token));
                         }
                     }
                 }
                 for (End end : row.endsOf(next)) {
-                    if (next.parent() != null || takesAway(end, next, row)) {
-                        arrivals.put(new Arrival(table, Part.END, Part.editOf(transaction, end.edit())), List.of());
+                    Arrival arrival = new Arrival(table, Part.END, Part.editOf(transaction, end.edit()));
+                    if (!arrivals.containsKey(arrival) && (next.parent() != null || takesAway(end, next, row))) {
+                        arrivals.put(arrival, List.of());
                     }
                 }
             }
@@ -75,9 +76,9 @@ final class Excuses {
                 arrivals.put(new Arrival(row.id().owner(), Part.END, Part.editOf(transaction, end.edit())), List.of());
             }
         });
-        witnessed.forEach((way, tokens) -> tokens.forEach(token -> {
-            arrivals.put(new Arrival(way.table(), way.column(), Part.editOf(transaction, token)), way.route());
-            arrivals.put(new Arrival(way.table(), ANY, Part.editOf(transaction, token)), way.route());
+        witnessed.forEach((way, edits) -> edits.forEach(edit -> {
+            arrivals.put(new Arrival(way.table(), way.column(), edit), way.route());
+            arrivals.put(new Arrival(way.table(), ANY, edit), way.route());
         }));
     }
 
