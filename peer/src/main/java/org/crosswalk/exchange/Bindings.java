@@ -316,14 +316,16 @@ final class Bindings {
     /** Sends this peer what is due of a conclusion, and returns its derivation if that is. */
     @Nullable
     Derivation send(RowId to, Fact fact, long kind, Combination combination, Firing.Run run) {
-        Delivery delivery = run.work().mail.to(parts.policy().self(), to);
-        combination.sendEnds(delivery, null);
-        if (!combination.derives()) {
+        Derivation next = combination.derives() ? combination.conclude(fact, kind) : null;
+        if (next != null && !combination.isDue(next)) {
             return null;
         }
-        Derivation next = combination.conclude(fact, kind);
-        next.state = kind == NULL ? 0 : Derivation.BUILT_IN;
-        delivery.derivations.add(next);
+        Delivery delivery = run.work().mail.to(parts.policy().self(), to);
+        combination.sendEnds(delivery, null);
+        if (next != null) {
+            next.state = kind == NULL ? 0 : Derivation.BUILT_IN;
+            delivery.derivations.add(next);
+        }
         return next;
     }
 }

@@ -1,6 +1,8 @@
 package org.crosswalk.exchange;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Finds what is due of a step: its derivations, and the ends of those that were sent before. It goes through the combinations of
@@ -94,7 +96,7 @@ final class Choice {
             } else if (!hasChoice) {
                 derive(chosen);
             } else if (step.holds()) {
-                new Coverage(leads, count, about, run).choose(this::derive);
+                deriveChosen();
             }
             return;
         }
@@ -110,6 +112,27 @@ final class Choice {
                 step.drop(read);
             }
         }
+    }
+
+    private void deriveChosen() {
+        Coverage coverage = new Coverage(leads, count, about, run);
+        Work work = run.work();
+        if (work.supports.isEmpty()) {
+            coverage.choose(this::derive);
+            return;
+        }
+        Set<List<Premise>> made = new HashSet<>();
+        coverage.choose(premises -> {
+            made.add(List.of(premises));
+            derive(premises);
+        });
+        run.combination().isTentative = true;
+        for (List<Premise> premises : coverage.among(work.supports)) {
+            if (!made.contains(premises)) {
+                derive(premises.toArray(Premise[]::new));
+            }
+        }
+        run.combination().isTentative = false;
     }
 
     private void derive(Premise[] premises) {

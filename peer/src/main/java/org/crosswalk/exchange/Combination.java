@@ -14,6 +14,9 @@ final class Combination {
     private Lead[] leads = {};
     private @Nullable List<End> ends;
 
+    /** Whether it is tried only in case something rests on its conclusion. */
+    boolean isTentative;
+
     /** For ends: when the youngest member of the leads was born. */
     private Stamp lastBirth = Stamp.FIRST;
 
@@ -42,6 +45,10 @@ final class Combination {
             }
         }
         return this;
+    }
+
+    boolean isDue(Derivation conclusion) {
+        return !isTentative || work.supports.has(conclusion.token);
     }
 
     boolean derives() {

@@ -85,13 +85,15 @@ final class Conclusions {
         int introduces = introduces(cell, row, fact.value());
         boolean isSaid = (introduces == 0 && isEcho(cell, carrier, fact))
                 || (isPlaced && isAlsoUnplaced(cell, chosen, reads, count, spelt) && combination.isSpeltOneWay());
-        if (!isSaid) {
+        Derivation next = isSaid || !combination.derives()
+                ? null
+                : derive(fact, cell, carrier, chosen, reads, count, combination);
+        if (!isSaid && (next == null || combination.isDue(next))) {
             RowId parent = head.rule.group() == null ? null : row;
             Delivery delivery = run.work()
                     .mail
                     .to(program.target, parent == null ? row : holder(parent, chosen, reads, count, spelt));
-            if (combination.derives()) {
-                Derivation next = derive(fact, cell, carrier, chosen, reads, count, combination);
+            if (next != null) {
                 next.parent = parent;
                 next.introduces = introduces;
                 delivery.derivations.add(next);
@@ -432,9 +434,7 @@ final class Conclusions {
     private void bind(Bindings.Pair pair, Term term, Stamp source, @Nullable Derivation carrier, Firing.Run run) {
         RowId alias = RowId.alias(pair.high());
         RowId parent = carrier == null ? null : alias;
-        Delivery delivery = run.work()
-                .mail
-                .to(program.target, carrier == null ? alias : holder(alias, Tokens.writeOf(carrier.root())));
+        RowId keeper = carrier == null ? alias : holder(alias, Tokens.writeOf(carrier.root()));
         if (run.combination().derives()) {
             // The heads and cells of a firing mostly give the same pairs, and then the same derivation.
             long step = Tokens.mix(
@@ -446,13 +446,17 @@ final class Conclusions {
                                     : RowId.alias(pair.low()).fingerprint()),
                     source);
             Derivation next = run.combination().conclude(Fact.binding(pair.low(), source), step);
+            if (!run.combination().isDue(next)) {
+                return;
+            }
             next.parent = parent;
             next.route = carrier == null ? next.route : route(carrier.route);
+            Delivery delivery = run.work().mail.to(program.target, keeper);
             if (delivery.derivations.stream().noneMatch(other -> other.token == next.token)) {
                 delivery.derivations.add(next);
             }
         }
-        run.combination().sendEnds(delivery, parent);
+        run.combination().sendEnds(run.work().mail.to(program.target, keeper), parent);
     }
 
     private @Nullable Value evaluate(Term term, Value[] slots) {

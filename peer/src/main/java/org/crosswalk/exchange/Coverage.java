@@ -1,6 +1,8 @@
 package org.crosswalk.exchange;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,6 +22,8 @@ final class Coverage {
 
     /** An inventory gives what each member of a lead would give only if there are no more than this. */
     private static final int MOST_GIVEN = 3;
+
+    private static final int MOST_TRIED = 256;
 
     private final Lead[] leads;
     private final int count;
@@ -98,6 +102,21 @@ final class Coverage {
                 due.andNot(worlds.lacking(killer.needs));
             }
         }
+    }
+
+    /** The combinations of members on which something rests, unless there are very many. */
+    List<List<Premise>> among(Supports supports) {
+        List<List<Premise>> used = new ArrayList<>(count);
+        long size = 1;
+        for (int i = 0; i < count && size > 0 && size <= MOST_TRIED; i++) {
+            used.add(leads[i].members.stream().filter(supports::has).toList());
+            size *= used.getLast().size();
+        }
+        return size == 0 || size > MOST_TRIED
+                ? List.of()
+                : Lists.cartesianProduct(used).stream()
+                        .filter(Coverage::haveMet)
+                        .toList();
     }
 
     /** Finds where each member of a lead is the first, and narrows where all leads are wanted, living, and as they were. */
@@ -228,17 +247,21 @@ final class Coverage {
                 if (!other.equals(chosen[i]) && other.derivation.mayHaveBeenRead()) {
                     Premise[] variant = chosen.clone();
                     variant[i] = other;
-                    Time born = Time.ALWAYS;
-                    Time gone = Time.NEVER;
-                    for (Premise premise : variant) {
-                        born = born.max(premise.born);
-                        gone = gone.min(premise.gone);
-                    }
-                    if (born.isBefore(gone)) {
+                    if (haveMet(Arrays.asList(variant))) {
                         sink.accept(variant);
                     }
                 }
             }
         }
+    }
+
+    private static boolean haveMet(List<Premise> premises) {
+        Time born = Time.ALWAYS;
+        Time gone = Time.NEVER;
+        for (Premise premise : premises) {
+            born = born.max(premise.born);
+            gone = gone.min(premise.gone);
+        }
+        return born.isBefore(gone);
     }
 }

@@ -63,6 +63,10 @@ public final class Exchange {
     private final Triggers local;
     private final Triggers remote;
     private final int rowsPerSlice;
+
+    /** For each origin, the latest repair that it has worked for and that did not follow another at once. */
+    private final Map<Integer, Stamp> firstRepairs = new HashMap<>();
+
     private long count;
     private boolean isMuted;
 
@@ -207,7 +211,22 @@ public final class Exchange {
     }
 
     Work begin(Stamp carrier, boolean avoidsReliance) {
-        return new Work(carrier, avoidsReliance, count, parts.marks(), rows, new Quota(rowsPerSlice));
+        return new Work(carrier, needsOf(carrier), avoidsReliance, count, parts.marks(), rows, new Quota(rowsPerSlice));
+    }
+
+    /** A recovery's two repairs are drawn together. The second relies on the first, and so sends nothing for readers who lack that. */
+    private Stamp[] needsOf(Stamp carrier) {
+        if (parts.marks().isStable(carrier)) {
+            return Marks.NO_NEEDS;
+        }
+        if (carrier.isRepair()) {
+            Stamp first = carrier.previousRepair();
+            if (first.equals(firstRepairs.get(carrier.origin()))) {
+                return parts.marks().union(new Stamp[] {carrier}, new Stamp[] {first});
+            }
+            firstRepairs.merge(carrier.origin(), carrier, Stamp::max);
+        }
+        return new Stamp[] {carrier};
     }
 
     /** Ends work whose results are only looked at. */

@@ -103,7 +103,11 @@ final class Following {
                 Derivation binding = combination.premises()[0].derivation;
                 Stamp sender = new Stamp(0, parts.policy().self());
                 Fact fact = new Fact(FOLLOWED, binding.value, binding.fact.source(), sender, 0, 0, 0);
-                delivery.derivations.add(combination.conclude(fact, Tokens.mix(Tokens.mix(STEP, sender), neighbour)));
+                Derivation next = combination.conclude(fact, Tokens.mix(Tokens.mix(STEP, sender), neighbour));
+                if (!combination.isDue(next)) {
+                    return;
+                }
+                delivery.derivations.add(next);
                 if (Names.isBindable(binding.value)) {
                     sent.add(new Name(binding.value, neighbour));
                 }

@@ -38,7 +38,23 @@ public final class Inventory {
 
     /** Makes all that these rows give the chosen peers, with their whole history. */
     public Exchange.Result give(List<Row> rows, IntPredicate isChosen, Stamp carrier) {
-        return give(rows, isChosen, exchange.begin(carrier, true));
+        return give(rows, isChosen, begin(rows, carrier));
+    }
+
+    /** The same for a peer that has gathered its rows. It had yet to hear what rests on its lost choices when it made them anew. */
+    public Exchange.Result giveAgain(List<Row> rows, IntPredicate isChosen, Stamp carrier) {
+        Work work = begin(rows, carrier);
+        Firing.Run run = new Firing.Run(work, -1, false);
+        for (Row row : rows) {
+            for (Derivation next : row.derivations) {
+                if (!next.is(Derivation.PICKED) && work.supports.has(next.token)) {
+                    next.isNew = true;
+                    work.arrived(row);
+                }
+            }
+            exchange.repeatLocalSteps(row, run);
+        }
+        return give(rows, isChosen, work);
     }
 
     /**
@@ -47,7 +63,7 @@ public final class Inventory {
      * @param isAfter whether this peer has said that the first transaction shows only with the second
      */
     public Exchange.Result supply(List<Row> rows, int neighbour, BiPredicate<Stamp, Stamp> isAfter) {
-        Work work = exchange.begin(Stamp.sealedRepair(parts.policy().self()), true);
+        Work work = begin(rows, Stamp.sealedRepair(parts.policy().self()));
         work.isAfter = isAfter;
         return give(rows, peer -> peer == neighbour, work);
     }
@@ -63,12 +79,18 @@ public final class Inventory {
         }
     }
 
-    private Exchange.Result give(List<Row> rows, IntPredicate isChosen, Work work) {
+    private Work begin(List<Row> rows, Stamp carrier) {
+        Work work = exchange.begin(carrier, true);
         work.isExhaustive = true;
+        rows.forEach(parts.rows()::thaw);
+        work.supports = Supports.of(rows);
+        return work;
+    }
+
+    private Exchange.Result give(List<Row> rows, IntPredicate isChosen, Work work) {
         Firing.Run run = new Firing.Run(work, -1, false);
         Triggers triggers = exchange.triggers(isChosen);
         for (Row row : rows) {
-            parts.rows().thaw(row);
             if (row.id.isOfTable()) {
                 triggers.fireDrivers(row, run);
                 scouts.resend(row, isChosen, work.mail);

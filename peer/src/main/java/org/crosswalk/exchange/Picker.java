@@ -225,6 +225,9 @@ final class Picker {
         if (isStillborn && work.marks.areAmong(requireNonNull(killer).needs, work.needs)) {
             return false;
         }
+        if (!isStillborn && !next.is(Derivation.COPY) && work.supports.has(next.token)) {
+            return true;
+        }
         Stamp[] fewestDoubts = null;
         boolean coverShows = false;
         int picks = 0;

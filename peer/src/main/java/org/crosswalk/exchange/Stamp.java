@@ -32,6 +32,11 @@ public record Stamp(long clock, int origin) implements Comparable<Stamp> {
         return new Stamp(clock - clock % REPAIR_EVERY + REPAIR_EVERY - 1, origin);
     }
 
+    /** For a repair, the latest one that its origin can have drawn before it. */
+    Stamp previousRepair() {
+        return new Stamp(clock - REPAIR_EVERY, origin);
+    }
+
     /** A repair travels as a transaction does, but only brings again what others have done. No transaction has such a clock. */
     public boolean isRepair() {
         return clock == 0 || clock % REPAIR_EVERY == REPAIR_EVERY - 1;

@@ -23,7 +23,7 @@ final class Work {
     final Stamp carrier;
     final Marks marks;
 
-    /** The carrier, unless it is stable. */
+    /** The carrier unless it is stable, and a repair that it takes for granted. */
     final Stamp[] needs;
 
     /** What was picked or added after this count is new to the neighbours. */
@@ -37,6 +37,9 @@ final class Work {
 
     /** Whether it leaves out no derivation for another, since it has to make again whichever were sent before. */
     boolean isExhaustive;
+
+    /** What it makes and reads again, whatever covers that. */
+    Supports supports = Supports.NONE;
 
     /** Whether the board has the first transaction show only with the second. Only a supply needs to know. */
     BiPredicate<Stamp, Stamp> isAfter = (_, _) -> false;
@@ -64,14 +67,14 @@ final class Work {
     private List<Stamp> relied = List.of();
     private long count;
 
-    Work(Stamp carrier, boolean avoidsReliance, long startedAt, Marks marks, Rows rows, Quota quota) {
+    Work(Stamp carrier, Stamp[] needs, boolean avoidsReliance, long startedAt, Marks marks, Rows rows, Quota quota) {
         this.quota = quota;
         this.carrier = carrier;
         this.avoidsReliance = avoidsReliance;
         this.startedAt = startedAt;
         this.marks = marks;
         this.rows = rows;
-        needs = marks.isStable(carrier) ? Marks.NO_NEEDS : new Stamp[] {carrier};
+        this.needs = needs;
         count = startedAt;
         rows.work = this;
     }
@@ -248,6 +251,9 @@ final class Work {
     void close() {
         for (Change change : changes) {
             change.row.change = null;
+            if (needs.length > 1) {
+                rely(needs, change.row.id);
+            }
             if (change.hasRevisableEnd) {
                 dropNeedless(change.row);
             }

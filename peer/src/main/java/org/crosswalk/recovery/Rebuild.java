@@ -202,7 +202,8 @@ final class Rebuild {
     private void send() {
         Stamp repair = repair(RESENT);
         if (!walk.isDone()) {
-            completion.spread(repair, 1, parts.exchange().inventory().give(walk.next(), peer -> peer != self, repair));
+            completion.spread(
+                    repair, 1, parts.exchange().inventory().giveAgain(walk.next(), peer -> peer != self, repair));
         } else if (!hasPosted) {
             neighbours.forEach(neighbour -> completion.post(neighbour.link, repair, Errands.given()));
             hasPosted = true;
