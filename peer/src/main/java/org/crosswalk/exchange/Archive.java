@@ -130,7 +130,9 @@ final class Archive {
                             segment.derivations.stream().map(derivation -> derivation.needs))
                     .reduce(marks.union(Marks.NO_NEEDS, row.archived.needs()), marks::union);
             row.archived = new Top(horizon, latestCut, row.archived.segments() + 1, needs);
-            batch.put(key(row), Writer.record(segment, marks));
+            Encoder out = new Encoder();
+            new Writer(out, marks).row(segment);
+            batch.put(key(row), out);
         }
     }
 
@@ -138,16 +140,9 @@ final class Archive {
         return row.derivations.stream().anyMatch(derivation -> derivation.fact.saysSame(fact));
     }
 
-    /** Those that are gone are some of the items, in the same order. */
     private static <T> List<T> without(List<T> items, List<T> gone) {
-        List<T> left = new ArrayList<>(items.size() - gone.size());
-        for (int i = 0, passed = 0; i < items.size(); i++) {
-            if (passed < gone.size() && gone.get(passed).equals(items.get(i))) {
-                passed++;
-            } else {
-                left.add(items.get(i));
-            }
-        }
+        List<T> left = new ArrayList<>(items);
+        left.removeAll(new HashSet<>(gone));
         return left;
     }
 

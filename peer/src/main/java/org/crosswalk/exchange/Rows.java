@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Rows {
     private static final int GENERATION = 2048;
 
+    /** Enough for most rows, so that the buffer seldom grows. */
+    private static final int BYTES_PER_ITEM = 96;
+
     private final Batch batch;
     private final Marks marks;
     private final Archive archive;
@@ -125,7 +128,9 @@ public final class Rows {
             Row row = dirty.get(i);
             batch.pace();
             archive.push(row);
-            batch.put(key(row.id), Writer.record(row, marks));
+            Encoder out = new Encoder(BYTES_PER_ITEM * (2 + row.derivations.size() + row.ends.size()));
+            new Writer(out, marks).row(row);
+            batch.put(key(row.id), out);
             row.isDirty = false;
         }
         dirty.clear();

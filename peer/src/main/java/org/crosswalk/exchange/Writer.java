@@ -32,9 +32,6 @@ public final class Writer {
     static final Derivation BLANK = new Derivation(
             Fact.binding(Value.NULL, Stamp.FIRST), 0, Time.ALWAYS, Tokens.NONE, Tokens.NONE, Marks.NO_NEEDS);
 
-    /** Enough for most rows, so that the buffer seldom grows. */
-    private static final int BYTES_PER_ITEM = 96;
-
     private final Encoder out;
     private final Marks marks;
     private final Stamp[] recent = new Stamp[RECENT_STAMPS];
@@ -51,13 +48,6 @@ public final class Writer {
         delivery.row.write(out);
         items(delivery.derivations, delivery.ends);
         rowIds(delivery.parents);
-    }
-
-    /** What the store keeps of a row. */
-    static Encoder record(Row row, Marks marks) {
-        Encoder out = new Encoder(BYTES_PER_ITEM * (2 + row.derivations.size() + row.ends.size()));
-        new Writer(out, marks).row(row);
-        return out;
     }
 
     void row(Row row) {
