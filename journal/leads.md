@@ -49,6 +49,27 @@ Both repeat from one message to the next, and a message has one or two rows in t
 | Deflate each connection as one stream | A quarter of the bytes. But whoever can enter a value and see lengths could guess at other values. |
 | **The same, with all real values kept out, and only after a frame with long witnesses or several notices** | 1.2 and 1.4 MB. In a virtual week with an outage it takes about 7% of the engines' time; on processes it has not been measured. |
 
+## The cost of each piece of work
+
+The profile of 2081973 was flat, so the same work was made cheaper in many places. A hash of all frames stayed the same for that seed, `nested_ids` 1, the other knots and 60 drawn seeds.
+Runs on the shared machine differ by a tenth or more, which hides most single changes, so each is given as its share of the engines' samples, before and after. The total shrank meanwhile.
+
+| change | where | before | after |
+|---|---|---|---|
+| A world's deaths are found without sorting, and not at all without doubts | `Coverage.sort` | 10% | 3% |
+| `Ends` works out once which are revised; a row finds ends by token | `End.isRevisedAmong`, then `Ends.inForce` | 5% | 2% |
+| The youngest member of the leads is found once for all ends | `Combination.sendEnds` | 3% | under 2% |
+| Times compare without their stamps | `Time.isBefore` | 6% | 3% |
+| A sieve of 128 bits before a witness is searched | `Derivation.restsOn` | 4% | 2% |
+| Cuts and old ends are passed over first | `Lives.lift` | 6% | 4% |
+| No list of kin for each spell | `History.lingers` | 3% | under 2% |
+| An end that has arrived is not weighed again | `Excuses`, in `nested_ids` 1 | 16% | not profiled again |
+| A timeline looks only at the rows that its fact is in. Dropped. | `Timeline.play` | 6% | 6% |
+| The archive takes items out by position, and sizes its buffer ahead. Dropped: whole runs were about a tenth slower, for no reason that was found. | `Archive.push` | 5% | 5% |
+
+On four cores 2081973 went from 15 to 17 s to 11 to 13 s as the first work of a JVM, and from 12 s to 6 to 8 s as its second. The aim of half was missed.
+Verdicts (14%), saving rows (10%) and searching a row's ends again after each trip to the archive (6%) are the largest parts that are left. Sparing that search would change the order of ends in frames.
+
 ## Wrong guesses
 
 - That the first rewrite would cut the traffic. It cut the search, and sent more.
