@@ -1,6 +1,6 @@
 # The runs before the last
 
-> This page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
+> But for [its last section](#earlier-runs-of-the-second-core), this page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
 
 [The manual](../docs/faults.md) has the method. These are the earlier runs, each a single one, and [the last](#the-last-runs-of-the-first-core) follow. All the earlier ones on three machines failed.
 
@@ -122,3 +122,18 @@ No seed lost an acknowledged edit, broke a constraint or ended with wrong tables
 | `faults --virtual N --peers 5 --seconds 40 --rate 4` | 25d0bc5; f937073 without 31faf9e | 0 of 1,000 from seed 300000; 0 of 400 each from 307000 and 311000 |
 | `StormTest`: grading week under overlapping faults | f937073 without 31faf9e; 1305993 | **2** of 288 from 52000, both overtaken and not held (52103, 52340); 0 of 80 more |
 | `LostDiskStormTest`: the same with lost disks | 29ab6f3 | **2** of 60 from 400 |
+
+## Earlier runs of the second core
+
+| run | commit | result |
+|---|---|---|
+| three machines, 135 peers | e7e8432; aa04457 | older values showed for up to 1.5 s; passed, with half of the edits shown within 12.4 s |
+| 300 peers, 300,000 rows | 89dc8ab, f301ecc, 8d548ed, 402de38 | none caught up, and memory ran out or nearly so. [The board](the-board.md#on-three-machines) has the figures. Without faults, 99% of the edits showed within 6 to 8 s |
+| 300 peers, 1,000,000 rows | 4d56daf; 89dc8ab | out of memory after 430 s; given up while loading |
+| `faults --peers 8 --seconds 90` | aa04457; 44b895a | two of three plain rings and both tangled ones failed `ConnectedPeersGoOn`, with up to 44 s; two with restores passed |
+| `faults --peers 5 --seconds 60 --rate 4` | cf3872a, on a busy machine | broke off, as a peer did not recover in 90 s |
+| `week` with 24 peers and mishaps | aa04457 | passed |
+| `week --peers 30 --rows 1000000 --rate 300 --laptop-edits 200000 --seconds 180`, on 32 cores | 006e64b, 0575a65 | no difference in three runs. The backlog took 141 to 158 s, and live edits 2.0 to 2.4 s at p99. Of two runs before the present choice of premises, one had **six differences** and one did not get through its check. Neither cause is known |
+| virtual rings | 44b895a | 5 of 300 plain and 67 of 100 tangled ones failed `ConnectedPeersGoOn` |
+| `simulate`, 33,000 seeds | 1fa9b59 with 6334514 and 2301c96 | 15 wrong, 19 over 2 MB, 402 slow. `ReadsKeepToTheLimit` did not exist yet |
+| 2,000 seeds with wipes or restores; 52 storms with lost disks | f3f22d6 | 2 wrong; 4 wrong |
