@@ -23,7 +23,7 @@ final class Coverage {
     /** An inventory gives what each member of a lead would give only if there are no more than this. */
     private static final int MOST_GIVEN = 3;
 
-    private static final int MOST_TRIED = 256;
+    private static final int MOST_TRIED = 4_096;
 
     private final Lead[] leads;
     private final int count;
@@ -243,7 +243,9 @@ final class Coverage {
     /** Another member may have been chosen before the disk was lost. Whatever is not given again is ended, with all that rests on it. */
     private void giveOthers(Premise[] chosen, Consumer<Premise[]> sink) {
         for (int i = 0; work.isExhaustive && i < count; i++) {
-            for (Premise other : leads[i].members.size() <= MOST_GIVEN ? leads[i].members : List.<Premise>of()) {
+            List<Premise> all = leads[i].members;
+            boolean mustGuess = all.size() <= MOST_GIVEN && all.stream().noneMatch(work.supports::has);
+            for (Premise other : mustGuess ? all : List.<Premise>of()) {
                 if (!other.equals(chosen[i]) && other.derivation.mayHaveBeenRead()) {
                     Premise[] variant = chosen.clone();
                     variant[i] = other;

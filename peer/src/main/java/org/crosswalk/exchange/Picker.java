@@ -225,7 +225,7 @@ final class Picker {
         if (isStillborn && work.marks.areAmong(requireNonNull(killer).needs, work.needs)) {
             return false;
         }
-        if (!isStillborn && !next.is(Derivation.COPY) && work.supports.has(next.token)) {
+        if (!isStillborn && work.supports.has(next.token)) {
             return true;
         }
         Stamp[] fewestDoubts = null;
