@@ -82,14 +82,26 @@ Of 1,160 seeds, with the same numbers before and after, 35 sent over 2 MB and 11
 
 On two cores of an idle machine, the first four seeds above take 5 to 8 s of engine time as the first work of a JVM, and 3 to 4 s as its second. Their profile is flat.
 
-2081973 takes 25 s. A fifth of its derivations come from its edits, and the rest from three recoveries. On a cycle a recovered peer's inputs rest on its own earlier tokens. It seldom makes the same choices again, so nearly all
-of those are withdrawn, and the whole history is derived anew, lap by lap. Two cures were thought out and not built:
-
-| cure | what it needs |
-|---|---|
-| Prefer the choices whose tokens are in the witnesses that the neighbours bring back | All witnesses before the first choice, and passes that begin where a wrong guess once began them. |
-| A choice that does not depend on arrival, by an additive weight | A better derivation that comes late is then sent on, in every network. |
-
-Either cure would leave about half of the work, since each recovery derives its own peer's history once.
-
 Of the twelve plays of the two random networks, five ended within 20 s before. Now ten end within a minute, one takes five minutes, and one had not ended after seven.
+
+## Recoveries on a cycle
+
+After all that, 2081973 still took 25 s, and 12 s in a warm JVM. A fifth of its derivations came from its edits, and the rest from recoveries. On a cycle a recovered peer's inputs rest on its own earlier tokens. It seldom made
+the same choices again, so those were withdrawn, and the whole history was derived anew in rows of twice the size. Of 326 withdrawals after one recovery, 25 rested on no other. Nearly each of those had a twin in the
+inventory, which lacked one to three of its tokens.
+
+The runs are single, and chaotic: any change moves the second recovery's counts by a third. They are the derivations that the two sweeps sent.
+
+| option | first sweep | second | kept? |
+|---|---|---|---|
+| As it was | 2,843 | 1,865 | |
+| Withdraw only what still lives | 2,588 | 209 | No: a late transaction can bring the rest back. The 16 living ones caused the whole first cascade. |
+| Withdraw nothing that a stable withdrawal has killed, and send no withdrawal after another | 2,843 | 1,865 | No gain. We had guessed that the ends were quadratic, but each sweep derived the history just once. |
+| The second repair relies on the first | 2,842 | 1,720 | Yes. Most firings lose half of their worlds, and the engine took 6.5 s for 9.4 in one pair of runs. |
+| The recovered peer also gives the combinations whose tokens it finds in witnesses | 704 | 2,646 | Not enough: what it had chosen was often missing from the neighbours' supply, which is chosen anew too. |
+| **The neighbours do the same (`Supports`)**, and the recovered peer takes its own steps again first | 618 | 931 | Yes |
+| Also look at each supplied message's witnesses while gathering | 151 | 1,192 | No: no faster. |
+| Guess at other members only where no witness names one | 618 | 932 | Yes. The inventories are a tenth smaller. |
+
+With the cheaper ends above, the seed takes 3.1 to 4.4 s in a warm JVM, and 7 s in a cold one. A choice that does not depend on arrival, by an additive weight, would need no witnesses. It was not built, since a better
+derivation that comes late would then be sent on in every network.

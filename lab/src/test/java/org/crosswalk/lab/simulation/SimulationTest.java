@@ -74,7 +74,7 @@ class SimulationTest {
         assertNull(verdict.failure(), verdict::describe);
     }
 
-    /** The first takes more than the simulator's time, and the others may in a cold JVM. */
+    /** In a cold JVM these may take more than the simulator's time. */
     @ParameterizedTest
     @ValueSource(
             longs = {
