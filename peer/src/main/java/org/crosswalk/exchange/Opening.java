@@ -56,8 +56,8 @@ public final class Opening {
             Derivation next = row.derivations.get(i);
             boolean isReturned = next.is(Derivation.RETURNED);
             if (!next.isVisible()
-                    && ((next.needs == lastNeeds && !isReturned)
-                            || (mayShow(next.needs, isReturned, id) && !awaitsOwnCut(row, next)))) {
+                    && ((next.needs == lastNeeds && !isReturned) || mayShow(next.needs, isReturned, id))
+                    && !awaitsOwnCut(row, next)) {
                 lastNeeds = next.needs;
                 next.state = (next.state | Derivation.VISIBLE) & ~Derivation.RETURNED;
                 result = name(row, next, result == null ? new Opened() : result);
@@ -118,9 +118,11 @@ public final class Opening {
         return false;
     }
 
-    /** An own value may come back under a placeholder after it was deleted here. It then shows only with what comes of the delete. */
+    /** An own value may come back under a placeholder after it was deleted here, whatever brings it. It then shows only with what comes of the delete. */
     private boolean awaitsOwnCut(Row row, Derivation derivation) {
-        for (int i = 0; derivation.is(Derivation.RETURNED) && i < row.places.size(); i++) {
+        boolean isEcho =
+                derivation.is(Derivation.RETURNED) || (!derivation.isLocal() && policy.isOwn(derivation.fact.source()));
+        for (int i = 0; isEcho && i < row.places.size(); i++) {
             Row place = rows.get(row.places.get(i));
             rows.thawCuts(place, derivation.fact.source());
             rows.thaw(place, derivation.bornIn());

@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.crosswalk.lab.sim.Host;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -20,6 +21,12 @@ class LostDiskStormTest {
     static LongStream seeds() {
         long first = Long.getLong("crosswalk.seed", 6);
         return LongStream.range(first, first + Integer.getInteger("crosswalk.seeds", 1));
+    }
+
+    /** A neighbour's recovery brings an exam back under its course's invented id, just after its origin has deleted it. */
+    @Test
+    void anEchoInARepairDoesNotUndoAnOwnDelete(@TempDir Path folder) throws IOException {
+        nothingFlickersOrShowsInParts(12000178, folder);
     }
 
     @ParameterizedTest
