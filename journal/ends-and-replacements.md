@@ -43,3 +43,9 @@ excused delete can leave a stuck child without its parent, so that a constraint 
 would cure that, and was not tried, since all that needs their transaction would then wait for the last absent peer.
 
 In the last runs, 1 of 80 fresh crowded storms and none of 51 weeks with single mishaps had a finding. The runs before those had 4 of 97 and none of 58, and three of those four are mended.
+
+## An echo that a repair brings
+
+Lost-disk storms went from 9 to 15 wrong in 448 after inventories changed. We suspected that they now withdrew more, but they withdrew less: 36,430 against 42,969 in twelve storms.
+Most findings, old and new, were a grade that its origin had deleted and showed again for a step. An own value that comes back under a placeholder must stay hidden until the own delete is complete,
+and did so only if an own transaction had brought it. A neighbour's recovery brings it under a repair. With the rule applied to every carrier, nine of the 15 pass.
