@@ -40,9 +40,13 @@ public record Rule(
         return new Rule(id, mapping, all, target, key, cells, structural, ifPlaceholder, group, erases, toll, echoes);
     }
 
-    /** Whether a cell takes its source from another body row than the one that the head row stands for. */
+    /**
+     * Whether a cell takes its source from a body row that the head row does not stand for, or not for that one alone. The head's
+     * existence then says nothing of whether that row is still there.
+     */
     public boolean isJoinedIn(Cell cell) {
-        return cell.carrier().atom() != cells.getFirst().carrier().atom();
+        return cell.sharing() == Sharing.ANY_SOURCE
+                || cell.carrier().atom() != cells.getFirst().carrier().atom();
     }
 
     /** Whether a cell is shared, and takes its source from a row that only lets the match through, as an enrolment does. */
