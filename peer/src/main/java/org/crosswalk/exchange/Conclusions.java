@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.crosswalk.plan.Carriers;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
@@ -63,6 +64,7 @@ final class Conclusions {
             isPlaced |= chosen[i].derivation.spelt != null;
         }
         if ((head.ignoresKey && isOfferedAtHome(chosen, count) && combination.isSpeltOneWay())
+                || !carries(cell, carrier.fact(), chosen, reads, count)
                 || !holds(chosen, reads, count, slots, isPlaced)) {
             return;
         }
@@ -104,6 +106,12 @@ final class Conclusions {
         if (isPlaced) {
             pairNames(cell, fact.source(), carrier, spelt, slots, run);
         }
+    }
+
+    /** An erasure is aimed at what its own input has carried. */
+    private static boolean carries(Program.Cell cell, Fact carrier, Premise[] chosen, Program.Read[] reads, int count) {
+        int place = cell.reads[cell.carrier].input();
+        return place < 0 || carrier.is(Fact.ERASURE) || Precedence.first(cell.rule, chosen, reads, count) == place;
     }
 
     /** An offer takes its id as spelt, so it gains nothing by reading the facts of one row in another that they are placed in. */
@@ -210,7 +218,9 @@ final class Conclusions {
         boolean returnsErasure = carrier.is(Fact.ERASURE)
                 && source.origin() == program.target
                 && program.target != context.policy().self();
-        if (returnsErasure || context.policy().distrusts(table, source) || !isWanted(spelt)) {
+        Carriers carriers = cell.rule.carriers();
+        boolean guessesPart = carriers.splits() && carriers.returning().contains(source.origin());
+        if (returnsErasure || guessesPart || context.policy().distrusts(table, source) || !isWanted(spelt)) {
             return null;
         }
         int depth = 0;
@@ -363,7 +373,8 @@ final class Conclusions {
             common = combination.take();
             shared = common;
         }
-        long own = hash;
+        int place = cell.reads[cell.carrier].input();
+        long own = place > 0 ? Tokens.mix(hash, place) : hash;
         long existence = 0;
         combination.add(carrier.derivation.root());
         for (int i = 0; i < count; i++) {

@@ -39,6 +39,7 @@ final class Program {
      * @param spelling the positions of its atom's key whose spelling reaches the head, as bits
      * @param spellsValue whether that of its value does
      * @param namesHolder whether the entry that it starts from decides where a gathered head is kept
+     * @param input its place among the inputs that may carry the value, or -1 unless it is one of several
      */
     record Read(
             int atom,
@@ -49,7 +50,8 @@ final class Program {
             int list,
             int spelling,
             boolean spellsValue,
-            boolean namesHolder) {}
+            boolean namesHolder,
+            int input) {}
 
     /** One cell of a head. Children are read before parents, so that the derivations which they bring can be preferred. */
     static final class Cell {
@@ -285,7 +287,7 @@ final class Program {
         for (int i = 0; i < reads.length; i++) {
             Rule.Read read = ordered.get(i);
             boolean isStructural = read.slot() < 0 || rule.structural().get(read.slot());
-            boolean tests = read.slot() >= 0 && (isStructural || !read.equals(cell.carrier()));
+            boolean tests = rule.tests(cell, read);
             List<Integer> key = body.atoms().get(read.atom()).key();
             int spelling = IntStream.range(0, key.size())
                     .filter(position ->
@@ -305,7 +307,8 @@ final class Program {
                     read.equals(cell.carrier())
                             || (isChildless
                                     && namesHolder(rule, read.atom())
-                                    && (i == 0 || reads[i - 1].atom() != read.atom())));
+                                    && (i == 0 || reads[i - 1].atom() != read.atom())),
+                    cell.carriers().inputs().size() > 1 ? cell.carriers().placeOf(read) : -1);
             columns[read.atom()] |= Change.bit(read.column());
         }
         return new Cell(cell, reads, ordered.indexOf(cell.carrier()), rule.isCarriedByGuard(cell));

@@ -11,7 +11,8 @@ record Reading(Program.Read read, boolean carries) implements Candidates.Likenes
                 && read.isStructural() == other.isStructural()
                 && read.spelling() == other.spelling()
                 && read.spellsValue() == other.spellsValue()
-                && read.namesHolder() == other.namesHolder();
+                && read.namesHolder() == other.namesHolder()
+                && (read.input() < 0) == (other.input() < 0);
     }
 
     @Override
@@ -32,7 +33,7 @@ record Reading(Program.Read read, boolean carries) implements Candidates.Likenes
         Derivation b = other.derivation;
         boolean isAlike = carries
                 ? a.fact.saysSame(b.fact) && a.echo == b.echo && (a.echo == 0 || a.sender == b.sender)
-                : ((a.fact.flags() ^ b.fact.flags()) & (Fact.FAILED | Fact.ERASURE)) == 0;
+                : ((a.fact.flags() ^ b.fact.flags()) & (Fact.FAILED | Fact.ERASURE)) == 0 && areLevel(a.fact, b.fact);
         return isAlike
                 && (!read.namesHolder() || a.root() == b.root())
                 && hasValueOf(one, other)
@@ -52,8 +53,13 @@ record Reading(Program.Read read, boolean carries) implements Candidates.Likenes
                 : a.depth() <= b.depth()
                         && a.is(Fact.FAILED) == b.is(Fact.FAILED)
                         && (b.is(Fact.ERASURE) || !a.is(Fact.ERASURE))
+                        && areLevel(a, b)
                         && hasValueOf(one, other);
         return isAsGood && isSpeltAs(one, other);
+    }
+
+    private boolean areLevel(Fact one, Fact other) {
+        return read.input() < 0 || Precedence.areLevel(one, other);
     }
 
     private boolean hasValueOf(Premise one, Premise other) {

@@ -48,7 +48,7 @@ public final class CellFlows {
                 .forEach((body, heads) -> heads.stream()
                         .filter(head -> flows.fires(body, head))
                         .forEach(head -> {
-                            Rule rule = Rules.compile(0, 0, body, head, Toll.NONE, Set.of());
+                            Rule rule = Rules.outline(catalogue.drafts(), body, head);
                             for (Rule.Cell cell : rule.cells()) {
                                 makings.computeIfAbsent(
                                                 new Cell(head.relation(), cell.column()), _ -> new ArrayList<>())

@@ -126,7 +126,8 @@ public final class Distinctions {
                                 && mentionsNull(term.expression()));
     }
 
-    private static boolean mentionsNull(Expression expression) {
+    /** Only such an expression can make NULL of real values. A CASE without ELSE is one. */
+    static boolean mentionsNull(Expression expression) {
         return expression.equals(new Expression.Literal(Value.NULL))
                 || expression.operands().stream().anyMatch(Distinctions::mentionsNull);
     }

@@ -15,6 +15,7 @@ final class Drafts {
     final Map<Body, List<Head>> byBody = new LinkedHashMap<>();
     final List<Inventor.Key> inventedKeys = new ArrayList<>();
     final Flows flows;
+    final InputFlows inputFlows;
 
     Drafts(Catalogue catalogue) {
         for (Mapping mapping : catalogue.network().mappings()) {
@@ -27,5 +28,6 @@ final class Drafts {
             byBody.computeIfAbsent(body, _ -> new ArrayList<>()).addAll(heads);
         }
         flows = new Flows(byBody);
+        inputFlows = new InputFlows(byBody);
     }
 }

@@ -161,22 +161,12 @@ final class Flows {
         });
     }
 
-    /** Kosaraju's algorithm. Columns share a number exactly if each reaches the other. */
     private void findCycles() {
-        List<Node> finished = new ArrayList<>();
-        Traverser.<Node>forGraph(node -> node.successors)
-                .depthFirstPostOrder(nodes.values())
-                .forEach(finished::add);
-        Traverser<Node> backwards = Traverser.forGraph(node ->
-                node.predecessors.stream().filter(before -> before.cycle < 0).toList());
-        int cycle = 0;
-        for (Node root : finished.reversed()) {
-            for (Node member : root.cycle < 0 ? backwards.breadthFirst(root) : List.<Node>of()) {
-                member.cycle = cycle;
-                columnsOnCycle.add(cycle);
-            }
-            cycle++;
-        }
+        Cycles.of(nodes.values(), node -> node.successors, node -> node.predecessors)
+                .forEach((node, cycle) -> {
+                    node.cycle = cycle;
+                    columnsOnCycle.add(cycle);
+                });
     }
 
     /** A cycle makes new rows if the rows that it passes through are keyed by what it carries, or by something made from that. */

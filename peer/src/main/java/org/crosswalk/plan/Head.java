@@ -15,6 +15,13 @@ record Head(Relation relation, SortedMap<Integer, Term> terms, Set<Integer> defa
         return termsOf(relation.table().key());
     }
 
+    /** Whether the mapping says nothing of a column, so that its value only fills the gap. */
+    boolean isStopgap(int column) {
+        return relation.keyPosition(column) < 0
+                && (defaults.contains(column)
+                        || (terms.get(column) instanceof Term.Invented term && term.sort() == Names.Sort.LOOSE));
+    }
+
     List<Term> termsOf(List<Integer> columns) {
         return columns.stream().map(terms::get).toList();
     }

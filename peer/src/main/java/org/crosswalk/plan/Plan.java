@@ -44,6 +44,7 @@ public record Plan(
                 Head head = heads.get(i);
                 if (flows.fires(body, head)) {
                     rules.add(Rules.compile(
+                            drafts,
                             Ids.of(mapping.name() + "#" + i),
                             Ids.of(mapping),
                             body,

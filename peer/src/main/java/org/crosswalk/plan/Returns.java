@@ -3,7 +3,6 @@ package org.crosswalk.plan;
 import static org.crosswalk.plan.Relation.EXISTS;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.crosswalk.plan.CellFlows.Cell;
 
@@ -21,7 +20,7 @@ record Returns(Subjects subjects, String supplier, Set<String> peers, Set<String
     /** @param routes whether the stuck rows are of a table that routes */
     boolean addsNothing(Subjects.Step step, boolean routes) {
         for (Head head : step.heads()) {
-            for (Rule.Cell cell : cellsOf(step, head)) {
+            for (Rule.Cell cell : subjects.cellsOf(step, head)) {
                 boolean onlyNames = onlyNames(head, cell);
                 Cell start = new Cell(head.relation(), onlyNames ? EXISTS : cell.column());
                 if (!(onlyNames && isParent(step, head))
@@ -35,14 +34,16 @@ record Returns(Subjects subjects, String supplier, Set<String> peers, Set<String
 
     /** Whether all that a head can newly put in a cell has come from one cell of the supplier, under the same key. */
     private boolean leftFrom(Subjects.Step step, Head head, Source made, Cell start, Set<Source> seen) {
-        for (Rule.Cell cell : cellsOf(step, head)) {
+        for (Rule.Cell cell : subjects.cellsOf(step, head)) {
             if (cell.column() == made.cell().column()) {
                 Cell carrier = new Cell(
                         step.body().atoms().get(cell.carrier().atom()).relation(),
                         cell.carrier().column());
                 boolean mayOpen = made.mayOpen() || cell.reads().stream().anyMatch(read -> isFilter(step, cell, read));
-                return head.key().stream().allMatch(term -> isKept(step.body(), term))
-                        && leftFrom(new Source(carrier, mayOpen), start, seen);
+                if (!head.key().stream().allMatch(term -> isKept(step.body(), term))
+                        || !leftFrom(new Source(carrier, mayOpen), start, seen)) {
+                    return false;
+                }
             }
         }
         return true;
@@ -76,10 +77,6 @@ record Returns(Subjects subjects, String supplier, Set<String> peers, Set<String
                 && !(cell.column() == EXISTS && read.atom() == cell.carrier().atom())
                 && !((read.column() == EXISTS || isName)
                         && (read.atom() == cell.carrier().atom() || Guard.isParent(step.body(), atom)));
-    }
-
-    private static List<Rule.Cell> cellsOf(Subjects.Step step, Head head) {
-        return Rules.compile(0, 0, step.body(), head, Toll.NONE, Set.of()).cells();
     }
 
     /** Whether it says no more than that the row exists. */

@@ -55,21 +55,29 @@ public record Rule(
                 && !body.keyConstants(body.atoms().get(cell.carrier().atom())).isEmpty();
     }
 
+    /** Whether a read takes only the values that win their cell, and not just the stopgaps that do. */
+    public boolean tests(Cell cell, Read read) {
+        return read.slot() >= 0 && (structural.get(read.slot()) || cell.needsWinner() || !read.equals(cell.carrier()));
+    }
+
     /** The value of an entry that could not be computed. It names no data, since the mapping may not select any. */
     public Value failure(Catalogue catalogue) {
         return new Value.Text("mapping " + catalogue.mapping(mapping).name() + " could not compute it");
     }
 
     /**
-     * How one cell of the head is made.
+     * How one cell of the head is made. A column has one of these for each input that may carry its value.
      *
      * @param reads the cells of the body that it needs; the first is the carrier, whose source the new fact inherits
+     * @param needsWinner whether a loser must not carry: it would be combined with winners, or outlast a winner that gives NULL
      * @param isStopgap whether it only fills a column that the mapping does not know, and so comes and goes with the existence
      */
     public record Cell(
             int column,
             Term term,
             List<Read> reads,
+            Carriers carriers,
+            boolean needsWinner,
             boolean isDefault,
             boolean isStopgap,
             boolean converts,

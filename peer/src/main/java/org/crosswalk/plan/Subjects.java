@@ -163,6 +163,10 @@ public final class Subjects {
                         .toList();
     }
 
+    List<Rule.Cell> cellsOf(Step step, Head head) {
+        return Rules.outline(catalogue.drafts(), step.body(), head).cells();
+    }
+
     /** Whether an atom is about the subject in this slot. */
     boolean isAbout(Step step, Body.Atom atom, int slot) {
         Subject subject = of(atom.relation());

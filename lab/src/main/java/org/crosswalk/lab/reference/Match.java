@@ -1,6 +1,7 @@
 package org.crosswalk.lab.reference;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +10,7 @@ import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.plan.Body;
+import org.crosswalk.plan.Carriers;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
 import org.crosswalk.value.Expression;
@@ -48,12 +50,6 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
             new Match(rule, cell, List.of(), slots).complete(rows, budget, found);
         }
         return found;
-    }
-
-    /** Whether a read tests even the facts that are no stopgaps. */
-    static boolean tests(Rule rule, Rule.Cell cell, Rule.Read read) {
-        return read.column() != Relation.EXISTS
-                && (!read.equals(cell.carrier()) || rule.structural().get(read.slot()));
     }
 
     Fact carrier() {
@@ -111,7 +107,7 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
 
     private void complete(List<Row> rows, Budget budget, List<Match> found) {
         if (met.size() == cell.reads().size()) {
-            if (rule.body().conditions().stream().allMatch(this::isTrue)) {
+            if (isCarriedByLatestInput() && rule.body().conditions().stream().allMatch(this::isTrue)) {
                 found.add(this);
             }
             return;
@@ -129,7 +125,8 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
         for (Reading reading : rows.get(read.atom()).readings()) {
             if (reading.fact().column() == read.column()
                     && mayMeet(read, reading)
-                    && (met.isEmpty() || tried.add(reading.look()))) {
+                    && (met.isEmpty()
+                            || tried.add(reading.look(cell.carriers().inputs().size() > 1)))) {
                 budget.spend(1);
                 List<@Nullable Value> bound = new ArrayList<>(slots);
                 if (read.column() == Relation.EXISTS || bind(read, reading.placement(), bound)) {
@@ -137,6 +134,34 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
                 }
             }
         }
+    }
+
+    private boolean isCarriedByLatestInput() {
+        List<Carriers.Input> inputs = cell.carriers().inputs();
+        if (inputs.size() == 1 || carrier().is(Fact.ERASURE)) {
+            return true;
+        }
+        boolean haveReturned = inputs.stream()
+                .filter(input -> input.role() == Carriers.Role.ALWAYS)
+                .allMatch(input -> cell.carriers()
+                        .returning()
+                        .contains(ageOf(input).source().origin()));
+        return inputs.stream()
+                .filter(input -> switch (input.role()) {
+                    case ALWAYS -> true;
+                    case CHOOSER -> ageOf(input).isUpdate();
+                    case ADDED -> haveReturned;
+                })
+                .sorted(Comparator.comparing(this::ageOf, Reading.Age.LATEST_FIRST))
+                .findFirst()
+                .orElseThrow()
+                .read()
+                .equals(cell.carrier());
+    }
+
+    private Reading.Age ageOf(Carriers.Input input) {
+        return Objects.requireNonNull(met.get(cell.reads().indexOf(input.read())))
+                .age();
     }
 
     private boolean mayMeet(Rule.Read read, Reading reading) {
@@ -152,7 +177,7 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
                     !isCarrier && joinsPatch() && read.atom() == cell.carrier().atom();
             return isCarrier || (!fact.is(Fact.FAILED) && (!isOfPatchedRow || Winners.belongs(carrier(), fact)));
         }
-        return reading.passes() || !(tests(rule, cell, read) || fact.is(Fact.STOPGAP));
+        return reading.passes() || !(rule.tests(cell, read) || fact.is(Fact.STOPGAP));
     }
 
     private boolean bind(Rule.Read read, Placement placement, List<@Nullable Value> bound) {

@@ -36,7 +36,7 @@ final class Site {
         for (Rule rule : plan.rules()) {
             for (Rule.Cell cell : rule.cells()) {
                 for (Rule.Read read : cell.reads()) {
-                    if (Match.tests(rule, cell, read)) {
+                    if (rule.tests(cell, read)) {
                         Relation relation = rule.body().atoms().get(read.atom()).relation();
                         tested.computeIfAbsent(relation.id(), _ -> new HashSet<>())
                                 .add(read.column());

@@ -1,0 +1,33 @@
+package org.crosswalk.plan;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The inputs of a head's cell that its value may belong to. Of those that count in a firing, the latest edit carries it.
+ *
+ * @param returning where it matters, the origins whose values can reach the inputs only by way of the head's table
+ * @param splits whether the value may be a part of one that was combined from this column and others. It then has no fact for
+ *     the returning origins, whose parts it could only guess.
+ */
+public record Carriers(List<Input> inputs, Set<Integer> returning, boolean splits) {
+    public record Input(Rule.Read read, Role role) {}
+
+    /** When an input counts. */
+    public enum Role {
+        ALWAYS,
+        /** It chooses a joined row, and counts once that choice has been changed. */
+        CHOOSER,
+        /** It is added to a cycle, and counts while all the inputs on that have returning origins. */
+        ADDED
+    }
+
+    static Carriers only(Rule.Read read) {
+        return new Carriers(List.of(new Input(read, Role.ALWAYS)), Set.of(), false);
+    }
+
+    /** The place of a read among the inputs, or -1. */
+    public int placeOf(Rule.Read read) {
+        return inputs.stream().map(Input::read).toList().indexOf(read);
+    }
+}

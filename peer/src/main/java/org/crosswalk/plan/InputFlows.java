@@ -1,0 +1,121 @@
+package org.crosswalk.plan;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.crosswalk.plan.Carriers.Input;
+import org.crosswalk.plan.Carriers.Role;
+import org.crosswalk.plan.Flows.Column;
+import org.crosswalk.plan.Rule.Read;
+
+/**
+ * Which cells of the whole network are inputs of which, and so which inputs may carry a value. One that can flow back into an
+ * input belongs to that input, or it would not be known when it comes home.
+ */
+final class InputFlows {
+    private final SetMultimap<Column, Column> inputsOf = LinkedHashMultimap.create();
+    private final Map<Column, Integer> cycles;
+
+    /** The columns that an expression combines with another, where the result can flow back into both. */
+    private final Set<Column> combined = new HashSet<>();
+
+    InputFlows(Map<Body, List<Head>> mappings) {
+        List<Map.Entry<Column, List<Column>>> combinations = new ArrayList<>();
+        mappings.forEach((body, heads) -> heads.forEach(head -> add(new Inputs(body, head), head, combinations)));
+        SetMultimap<Column, Column> outputsOf = Multimaps.invertFrom(inputsOf, LinkedHashMultimap.create());
+        cycles = Cycles.of(inputsOf.keySet(), inputsOf::get, outputsOf::get);
+        for (Map.Entry<Column, List<Column>> each : combinations) {
+            List<Column> parts = each.getValue().stream()
+                    .filter(operand -> shareCycle(operand, each.getKey()))
+                    .toList();
+            combined.addAll(parts.size() > 1 ? parts : List.of());
+        }
+    }
+
+    Carriers carriers(Inputs inputs, Column head, Term term) {
+        List<Read> operands = inputs.operands(term);
+        if (operands.isEmpty()) {
+            return Carriers.only(inputs.row(term));
+        }
+        List<Read> choosers = inputs.choosers(operands);
+        Predicate<Read> returns = read -> shareCycle(inputs.columnOf(read), head);
+        List<Read> onCycle = (operands.stream().anyMatch(returns) ? operands : choosers)
+                .stream().filter(returns).toList();
+        if (onCycle.isEmpty()) {
+            return new Carriers(join(operands, choosers, Role.CHOOSER), Set.of(), false);
+        }
+        List<Column> columns = onCycle.stream().map(inputs::columnOf).toList();
+        List<Read> added = operands.stream()
+                .filter(read -> read.atom() == inputs.driver && !returns.test(read))
+                .filter(read -> isIndependent(inputs.columnOf(read), columns, head))
+                .toList();
+        boolean splits = combined.contains(head);
+        return new Carriers(
+                join(onCycle, added, Role.ADDED),
+                splits || !added.isEmpty() ? returning(columns, head.relation()) : Set.of(),
+                splits);
+    }
+
+    private void add(Inputs inputs, Head head, List<Map.Entry<Column, List<Column>>> combinations) {
+        head.terms().forEach((position, term) -> {
+            if (head.relation().keyPosition(position) < 0 && !head.isStopgap(position)) {
+                Column column = new Column(head.relation(), position);
+                List<Read> operands = inputs.operands(term);
+                Stream.concat(operands.stream(), inputs.choosers(operands).stream())
+                        .forEach(read -> inputsOf.put(column, inputs.columnOf(read)));
+                if (operands.size() > 1 && term instanceof Term.Computed) {
+                    combinations.add(Map.entry(
+                            column,
+                            operands.stream().map(inputs::columnOf).distinct().toList()));
+                }
+            }
+        });
+    }
+
+    /**
+     * Whether it has no part in the rest of the cycle. The maximum that turns points into a percentage has: it also turns them
+     * back, and if it carried either, the rounded points would replace those that were entered.
+     */
+    private boolean isIndependent(Column input, List<Column> onCycle, Column head) {
+        return Collections.disjoint(ancestors(List.of(input), head::equals), ancestors(onCycle, head::equals));
+    }
+
+    private Set<Integer> returning(List<Column> inputs, Relation target) {
+        return ImmutableSortedSet.copyOf(Sets.difference(
+                peers(ancestors(inputs, _ -> false)),
+                peers(ancestors(inputs, column -> column.relation().equals(target)))));
+    }
+
+    private Set<Column> ancestors(List<Column> columns, Predicate<Column> isAvoided) {
+        return Sets.newHashSet(
+                Traverser.<Column>forGraph(column -> Sets.filter(inputsOf.get(column), isAvoided.negate()::test))
+                        .breadthFirst(columns));
+    }
+
+    private boolean shareCycle(Column input, Column head) {
+        return cycles.getOrDefault(input, -1).equals(cycles.getOrDefault(head, -2));
+    }
+
+    private static Set<Integer> peers(Set<Column> columns) {
+        return columns.stream().map(column -> Ids.of(column.relation().peer())).collect(Collectors.toSet());
+    }
+
+    private static List<Input> join(List<Read> always, List<Read> others, Role role) {
+        return Stream.concat(
+                        always.stream().map(read -> new Input(read, Role.ALWAYS)),
+                        others.stream().map(read -> new Input(read, role)))
+                .toList();
+    }
+}
