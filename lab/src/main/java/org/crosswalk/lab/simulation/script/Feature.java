@@ -65,7 +65,11 @@ public enum Feature {
     /** Keys are renamed, or deleted and entered again, while others edit their rows. */
     KEY_REUSE,
     /** One of two routes is out for longer than any time-out, while transactions go down both. */
-    LEG_OUTAGES;
+    LEG_OUTAGES,
+    /** Values are computed from several columns, or may come out as NULL. A case has it only on request. */
+    EXPRESSIONS,
+    /** Conditions that cannot be computed for some values. A case has it only on request. */
+    FAILING_CONDITIONS;
 
     /** Those that stage what random edits and faults would seldom bring about. */
     public static final Set<Feature> STAGED = Sets.immutableEnumSet(EnumSet.range(NESTED_IDS, LEG_OUTAGES));

@@ -48,6 +48,12 @@ final class RandomMapping {
                     Text.of(dice.among("%s > 1", "%s < 3", "%s <> 2", "%s IN (1, 3)", "%s <= %s", "coalesce(%s, 1) = 1")
                             .formatted(integer(), integer())));
         }
+        if (dice.uses(Feature.FAILING_CONDITIONS, 40)) {
+            body.add(Text.of(
+                    variables.contains("t0") && dice.chance(50)
+                            ? "CAST(t0 AS INTEGER) > 1"
+                            : "2 / (%s - 1) > 1".formatted(integer())));
+        }
     }
 
     private void bodyAtom(Shape table, Map<String, String> joins) {
@@ -102,7 +108,9 @@ final class RandomMapping {
         String variable = !lookedUp.isEmpty() && dice.chance(60)
                 ? dice.oneOf(lookedUp)
                 : dice.chance(75) ? like(column) : integer();
-        if (dice.uses(Feature.INVENTED_IDS, invented.isEmpty() ? 15 : 40)) {
+        if (dice.uses(Feature.EXPRESSIONS, 50)) {
+            return expression();
+        } else if (dice.uses(Feature.INVENTED_IDS, invented.isEmpty() ? 15 : 40)) {
             return invention();
         } else if (dice.uses(Feature.FAILING_CASTS, 30)) {
             return failing();
@@ -119,6 +127,21 @@ final class RandomMapping {
                             .formatted(variable, integer());
         }
         return dice.uses(Feature.CONSTANTS, 15) ? constant() : variable;
+    }
+
+    /** Its operands are mostly cells, since a key column is no input. Its values stay small, also on a cycle. */
+    private String expression() {
+        List<String> cells = variables.stream()
+                .filter(variable -> Shape.isInteger(variable) && !variable.startsWith("k"))
+                .toList();
+        return dice.among(
+                        "(%s + %s) %% 3 + 1",
+                        "(%s + %s + %s) / 3",
+                        "coalesce(%s, %s)",
+                        "CASE WHEN %s > 1 THEN %s ELSE %s END",
+                        "CASE WHEN %s > 1 THEN %s END",
+                        "CASE WHEN %s < 3 THEN 2 END")
+                .formatted(dice.oneOf(cells), dice.oneOf(cells), integer());
     }
 
     private String textTerm() {
