@@ -111,7 +111,7 @@ public final class Opening {
 
     private static boolean awaitsReturn(Row row, End end) {
         for (Derivation derivation : row.derivations) {
-            if (derivation.isAtHome() && Row.awaitsReturn(derivation, end) && derivation.restsOn(end.token)) {
+            if (derivation.isAtHome() && derivation.restsOn(end.token) && row.awaitsReturn(derivation, end)) {
                 return true;
             }
         }

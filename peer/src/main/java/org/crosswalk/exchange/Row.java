@@ -162,8 +162,21 @@ public final class Row {
                 .stamp();
     }
 
-    /** What a neighbour has made of an own value lasts until what it makes of the new one has come. */
-    static boolean awaitsReturn(Derivation derivation, End end) {
+    /**
+     * What a neighbour has made of an own value lasts until what it makes of the new one has come. An echo of something in the same
+     * cell that goes at once does not, or it would keep alive what it came from.
+     */
+    boolean awaitsReturn(Derivation derivation, End end) {
+        return isFromNeighbour(derivation, end)
+                && derivations.stream()
+                        .noneMatch(source -> source.isAtHome()
+                                && source.fact.column() == derivation.fact.column()
+                                && !isFromNeighbour(source, end)
+                                && source.restsOn(end.token)
+                                && derivation.restsOn(source.token));
+    }
+
+    private static boolean isFromNeighbour(Derivation derivation, End end) {
         return derivation.sender != 0 && derivation.token != end.token;
     }
 
