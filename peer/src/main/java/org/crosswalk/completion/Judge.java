@@ -5,7 +5,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Exchange;
@@ -82,12 +81,7 @@ final class Judge {
                                 parts.policy().isOwn(next.stamp) ? shownRows.apply(next.stamp).stream() : Stream.of())
                         .distinct()
                         .map(parts.rows()::get)));
-        // One that waits already does so until all that may let something through has come.
-        Predicate<Part> isOutrun = next.state == Pending.State.WAITING
-                ? _ -> true
-                : relevance
-                        .outrunAmong(next.stamp, notices)
-                        .and(_ -> !next.rows(batch).isEmpty());
+
         for (Notice notice : notices) {
             if (next.harmless.contains(notice)) {
                 continue;
@@ -119,7 +113,6 @@ final class Judge {
                         next.obstacle = relevance.obstacle(
                                 claim,
                                 claim.isTaken() ? null : Bounds.of(claim, notices),
-                                isOutrun,
                                 claim.isTaken()
                                         ? () -> new Excuses(next.stamp, Stream.of())
                                         : Suppliers.memoize(() -> excuses.get().beside(claim, notices, detours)));

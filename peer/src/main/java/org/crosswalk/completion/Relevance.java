@@ -6,7 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Losses;
@@ -65,22 +64,16 @@ final class Relevance {
         for (Part part : after.parts()) {
             if (!catalogue.hasRelation(part.table())
                     ? anyTarget(ITSELF, after.peer()) != null
-                    : !targets(after.carrier(), ITSELF, part, Bounds.ALL, _ -> false)
-                            .isEmpty()) {
+                    : !targets(after.carrier(), ITSELF, part, Bounds.ALL, true).isEmpty()) {
                 return true;
             }
         }
         return false;
     }
 
-    /** See {@link Spillage#outrunAmong}. */
-    Predicate<Part> outrunAmong(Stamp carrier, List<Notice> notices) {
-        return spillage.outrunAmong(carrier, notices);
-    }
-
     /** What keeps a claim's transaction from showing; null if nothing of the message may come, or all of that is excused. */
     @Nullable
-    Obstacle obstacle(Claim claim, @Nullable Bounds bounds, Predicate<Part> isOutrun, Supplier<Excuses> excuses) {
+    Obstacle obstacle(Claim claim, @Nullable Bounds bounds, Supplier<Excuses> excuses) {
         if (claim.parts.isEmpty()) {
             Relation any = anyTarget(claim.carrier().isRepair() ? ITSELF : claim.sender, claim.addressee);
             return any == null ? null : new Obstacle(claim, any);
@@ -98,7 +91,7 @@ final class Relevance {
                 }
                 continue;
             }
-            for (Relation target : targets(claim.carrier(), claim.sender, part, within, isOutrun)) {
+            for (Relation target : targets(claim.carrier(), claim.sender, part, within, true)) {
                 if (!part.effects().stream().allMatch(effect -> isExcused(part, effect, target, excuses))) {
                     return new Obstacle(claim, target);
                 }
@@ -110,7 +103,7 @@ final class Relevance {
     /** The same, were there no bounds and no excuses. */
     @Nullable
     Obstacle unexcused(Claim claim) {
-        return obstacle(claim, null, _ -> true, () -> new Excuses(claim.carrier(), Stream.of()));
+        return obstacle(claim, null, () -> new Excuses(claim.carrier(), Stream.of()));
     }
 
     /**
@@ -127,7 +120,7 @@ final class Relevance {
                         && ((!loss.isByDelete()
                                         && loss.cameOnlyThrough(
                                                 catalogue.peer(claim.sender), catalogue.peer(claim.addressee)))
-                                || !targets(claim.carrier(), claim.sender, part, Bounds.ALL, _ -> false)
+                                || !targets(claim.carrier(), claim.sender, part, Bounds.ALL, false)
                                         .contains(loss.table()))) {
                     return new Obstacle(claim, loss.table());
                 }
@@ -189,8 +182,12 @@ final class Relevance {
         return table.table().foreignKeys().stream().map(Table.ForeignKey::parent);
     }
 
-    /** The tables here that a change of the row may affect. What it does to its own subject is {@code within} these {@link Bounds}. */
-    private Set<Relation> targets(Stamp carrier, int sender, Part part, int within, Predicate<Part> isOutrun) {
+    /**
+     * The tables here that a change of the row may affect. What it does to its own subject is {@code within} these {@link Bounds}.
+     *
+     * @param withLetThrough whether to count the rows that it may let through at a relay. No scout has come for those yet
+     */
+    private Set<Relation> targets(Stamp carrier, int sender, Part part, int within, boolean withLetThrough) {
         Relation table = catalogue.relation(part.table());
         Supplier<Boolean> spills = Suppliers.memoize(() -> spillage.spills(carrier, table, part));
         Set<Relation> targets = new LinkedHashSet<>();
@@ -202,7 +199,7 @@ final class Relevance {
                                     || (isWithin
                                             && way.manner() == Way.Manner.LETS_THROUGH
                                             && !part.isRestated()
-                                            && isOutrun.test(part))
+                                            && withLetThrough)
                             : isWithin && isOpen(way, table, part))) {
                 targets.add(way.target());
             }

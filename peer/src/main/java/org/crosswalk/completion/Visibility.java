@@ -342,7 +342,7 @@ public final class Visibility implements Opening.Shown {
 
         private void review(Notice notice, boolean opensWay) {
             Pending found = docket.find(notice.carrier());
-            // A claim that has closed no longer names a routing row, which may then have got further than the others.
+            // The message of a claim that has closed may have brought scouts, which make other claims matter.
             if (found != null
                     && (opensWay
                             || (found.state == Pending.State.IN_FLIGHT

@@ -6,7 +6,6 @@ import java.util.function.Supplier;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Holds;
 import org.crosswalk.admission.Tables;
-import org.crosswalk.exchange.Companions;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Index;
 import org.crosswalk.exchange.Marks;
@@ -86,13 +85,7 @@ final class Workspace {
         holds = new Holds(catalogue, batch);
         tables = new Tables(parts, self);
         admission = new Admission(parts, tables, holds);
-        author = new Author(
-                self,
-                parts,
-                tables,
-                admission,
-                new Runs(batch, admission, setup.flows(), self),
-                new Companions(catalogue));
+        author = new Author(self, parts, tables, admission, new Runs(batch, admission, setup.flows(), self));
         ids = new IdMaker(setup.idBlocks(), peerKey, nonce);
     }
 

@@ -42,11 +42,6 @@ public final class Tokens {
         return offset(transaction, token) >>> HINT_BITS < MOST_WRITES;
     }
 
-    /** The {@link Transaction.Write#hint} of an edit of this transaction. */
-    public static int hintOf(Stamp transaction, long edit) {
-        return (int) offset(transaction, edit) & ((1 << HINT_BITS) - 1);
-    }
-
     public static boolean isOfExistence(long token) {
         return (token & COLUMN_MASK) == 0;
     }

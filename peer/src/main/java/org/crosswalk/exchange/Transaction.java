@@ -10,7 +10,7 @@ import org.crosswalk.store.Encoder;
 
 /** A committed transaction as its origin logs it: the entries that it makes, in rows of its tables or in aliases. */
 public record Transaction(Stamp stamp, List<Write> writes) {
-    /** {@code hint} goes into the tokens of the entries, and tells other peers whom the edit can concern. */
+    /** {@code hint} goes into the tokens of the entries. Only logs of format 6 have another than 0. */
     public record Write(RowId row, List<Entry> entries, int hint) {
         public Write(RowId row, List<Entry> entries) {
             this(row, entries, 0);

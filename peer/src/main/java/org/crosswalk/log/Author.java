@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToIntFunction;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Tables;
-import org.crosswalk.exchange.Companions;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.RowId;
@@ -16,8 +14,7 @@ import org.crosswalk.exchange.Transaction;
 import org.crosswalk.protocol.Edit;
 
 /** Makes a transaction of a client's edits. */
-public record Author(
-        String self, Exchange.Parts parts, Tables tables, Admission admission, Runs runs, Companions companions) {
+public record Author(String self, Exchange.Parts parts, Tables tables, Admission admission, Runs runs) {
     /** Runs a transaction at this peer. It may change nothing but the rows and the batch. */
     public interface Stage {
         Admission.Result run(Transaction transaction);
@@ -47,8 +44,8 @@ public record Author(
                 (row, draft) -> draft.addEntries(row, stamp, admission.inspect(row), parts.policy(), runs, entries));
         editor.fills.addEntries(stamp, entries);
         List<Transaction.Write> writes = new ArrayList<>(entries.size());
-        ToIntFunction<RowId> hints = companions.hints(entries.keySet());
-        entries.forEach((row, ofRow) -> writes.add(new Transaction.Write(row, ofRow, hints.applyAsInt(row))));
+
+        entries.forEach((row, ofRow) -> writes.add(new Transaction.Write(row, ofRow)));
         Transaction applied = rehearsal.apply(new Transaction(stamp, writes), editor);
         runs.keep();
         return applied;
