@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.exchange.Timeline.Life;
@@ -75,13 +76,25 @@ class TimelineTest {
         Life own = life(5, 1, 0, at(1, 0), Time.NEVER);
         List<Life> lives = List.of(own, life(7, 2, 0, at(2, 0), Time.NEVER), life(8, 5, 0, at(5, 0), Time.NEVER));
 
-        assertThat(turns(timeline(own).play(lives, stamp(3), true, List.of())))
+        assertThat(turns(timeline(own).play(lives, stamp(3), true, List.of(), Set.of())))
                 .containsExactly(at(3, Integer.MAX_VALUE), at(5, 1));
-        assertThat(turns(timeline(own).play(lives, stamp(3), false, List.of()))).isEmpty();
+        assertThat(turns(timeline(own).play(lives, stamp(3), false, List.of(), Set.of())))
+                .isEmpty();
+    }
+
+    @Test
+    void aConvertedValueThatWouldReturnByItsOwnPassIsRefusedWhetherOrNotItIsThere() {
+        Life gone = life(5, 1, 1, at(1, 0), at(2, 0));
+        Life echo = life(5, 1, 1, at(3, 0), at(4, 0));
+        Timeline.Moment refusal = new Timeline.Moment(at(3, 0), false);
+        assertThat(timeline(gone).play(List.of(gone, echo), Stamp.FIRST, false, List.of(), Set.of()))
+                .contains(refusal);
+        assertThat(timeline(gone).play(List.of(gone), Stamp.FIRST, false, List.of(), Set.of(at(3, 0))))
+                .contains(refusal);
     }
 
     private List<Time> turns(Life own, List<Life> lives) {
-        return turns(timeline(own).play(lives, Stamp.FIRST, false, List.of()));
+        return turns(timeline(own).play(lives, Stamp.FIRST, false, List.of(), Set.of()));
     }
 
     /** When it begins to pass, when it stops, and so on. */

@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.crosswalk.plan.Distinctions;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Encoder;
@@ -164,7 +166,11 @@ final class Passes {
                 .anyMatch(pass -> pass.start.isBefore(atFloor)
                         && atFloor.isBefore(home.endsOf(pass).death()));
         List<Timeline.Moment> moments = timeline.play(
-                near, floor, passedThen, passes.stream().map(pass -> pass.start).toList());
+                near,
+                floor,
+                passedThen,
+                passes.stream().map(pass -> pass.start).toList(),
+                returns(timeline, lives, passes));
         List<Time[]> stretches = new ArrayList<>();
         passes.sort(Comparator.comparing(pass -> pass.start));
         for (Pass pass : passes) {
@@ -190,6 +196,16 @@ final class Passes {
                 amendments.add(new Amendment(time, pass.token, pass, stop(moments, start), Time.NEVER));
             }
         }
+    }
+
+    /** The births of the fact's echoes that rest on its own passes, and are dead at birth. */
+    private static Set<Time> returns(Timeline timeline, List<Timeline.Life> lives, List<Pass> passes) {
+        return lives.stream()
+                .filter(life -> !life.born().isBefore(life.died()) && timeline.isOwn(life))
+                .filter(life ->
+                        passes.stream().anyMatch(pass -> life.derivation().restsOn(pass.token)))
+                .map(Timeline.Life::born)
+                .collect(Collectors.toSet());
     }
 
     /** A verdict relies on everything that it has weighed, and on the verdicts before it. */

@@ -34,7 +34,7 @@ final class Timeline {
         }
     }
 
-    /** A phase in which the fact is there. */
+    /** A phase in which the fact is there, or would be if it passed. */
     record Moment(Time time, boolean passes) {}
 
     private record Winner(Value value, Stamp source) {}
@@ -88,8 +88,9 @@ final class Timeline {
      * @param floor the verdicts up to the end of this transaction stay as they are
      * @param passedThen whether it passed at that end
      * @param starts further times to look at
+     * @param returns when the fact would come back if it passed. It is judged then as if it had, or its verdict would depend on itself
      */
-    List<Moment> play(List<Life> lives, Stamp floor, boolean passedThen, List<Time> starts) {
+    List<Moment> play(List<Life> lives, Stamp floor, boolean passedThen, List<Time> starts, Set<Time> returns) {
         Time first = new Time(floor, Integer.MAX_VALUE);
         Set<Time> changes = new HashSet<>();
         for (Life life : lives) {
@@ -101,6 +102,7 @@ final class Timeline {
             }
         }
         NavigableSet<Time> times = new TreeSet<>(starts);
+        times.addAll(returns);
         for (Time time : changes) {
             times.add(time);
             times.add(time.next());
@@ -136,7 +138,7 @@ final class Timeline {
                 isThere = !placements.isEmpty();
                 found = obstacle(placements, lives, time);
             }
-            if (isThere) {
+            if (isThere || (!passes && returns.contains(time))) {
                 moments.add(new Moment(time, passes));
             }
         }

@@ -42,6 +42,9 @@ public final class Verdicts {
     /** In a row with more derivations, it works out what a change concerns only once for each column. */
     private static final int FEW = 16;
 
+    /** Verdicts are revised in the order of their time, so one that comes back to the same stop this often depends on itself. */
+    private static final int MOST_LAPS = 100;
+
     private final Exchange.Parts parts;
     private final Rows rows;
     private final Tested tested;
@@ -208,6 +211,19 @@ public final class Verdicts {
             rows.touch(row);
         }
         if (!amendment.stop().equals(amendment.stated())) {
+            if (!amendment.stop().equals(Time.NEVER)
+                    && work.stops.add(List.of(amendment.token(), amendment.stop()), 1) > MOST_LAPS) {
+                throw new IllegalStateException("the verdict on column %d of %s does not settle at %s"
+                        .formatted(
+                                cell.column(),
+                                row.id.isOfTable()
+                                        ? parts.catalogue()
+                                                .relation(row.id.owner())
+                                                .table()
+                                                .name()
+                                        : "a placeholder",
+                                amendment.stop()));
+            }
             Stamp from = amendment.stop().min(amendment.stated()).stamp();
             work.add(
                     row,

@@ -1,5 +1,7 @@
 package org.crosswalk.exchange;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,6 +64,9 @@ final class Work {
     final List<Derivation> remembered = new ArrayList<>(0);
 
     final Set<Stamp> earlier = new LinkedHashSet<>(2);
+
+    /** How often it has stopped each token at each time. */
+    final Multiset<List<Object>> stops = HashMultiset.create(0);
 
     private final Rows rows;
     private List<Stamp> relied = List.of();
