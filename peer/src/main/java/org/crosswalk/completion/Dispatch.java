@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Stamp;
@@ -115,9 +116,7 @@ final class Dispatch {
         List<Launcher.Letter> letters = new ArrayList<>(outgoing.size());
         for (Map.Entry<Integer, List<Delivery>> each : outgoing.entrySet()) {
             Link link = links.get(each.getKey());
-            for (List<Delivery> some : link == null
-                    ? List.<List<Delivery>>of()
-                    : Lists.partition(each.getValue(), limits.rowsPerMessage())) {
+            for (List<Delivery> some : link == null ? List.<List<Delivery>>of() : cut(carrier, each.getValue())) {
                 letters.add(new Launcher.Letter(
                         each.getKey(),
                         Message.of(carrier, depth, requireNonNull(link).inventory(), some, parts.marks())));
@@ -127,7 +126,25 @@ final class Dispatch {
     }
 
     /**
-     * A claim lets an origin go on, and each stuck transaction costs every peer that follows its page. Where they have no time for
+     * The receiver runs its mappings on each message as it comes. So if there are several, all ends go first, or a new exam could
+     * meet an enrolment that the same transaction deletes, and be sent on. A repair brings whole histories, and needs no such order.
+     */
+    private List<List<Delivery>> cut(Stamp carrier, List<Delivery> deliveries) {
+        List<Delivery> ordered = deliveries;
+        if (deliveries.size() > limits.rowsPerMessage() && !carrier.isRepair()) {
+            ordered = Stream.concat(
+                            deliveries.stream()
+                                    .filter(each -> !each.ends().isEmpty())
+                                    .map(Delivery::onlyEnds),
+                            deliveries.stream()
+                                    .filter(each -> each.ends().isEmpty()
+                                            || !each.derivations().isEmpty()))
+                    .toList();
+        }
+        return Lists.partition(ordered, limits.rowsPerMessage());
+    }
+
+    /** A claim lets an origin go on, and each stuck transaction costs every peer that follows its page. Where they have no time for
      * that, more of them would only keep the absent peers from coming back.
      */
     private boolean mustBrake() {

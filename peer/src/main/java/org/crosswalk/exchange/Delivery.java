@@ -35,6 +35,14 @@ public final class Delivery {
         return parents;
     }
 
+    /** The same without its derivations. */
+    public Delivery onlyEnds() {
+        Delivery copy = new Delivery(row);
+        copy.ends = ends;
+        copy.parents = parents;
+        return copy;
+    }
+
     /** Visits the transactions that its items need, some perhaps twice. */
     public void forEachNeed(Consumer<Stamp> action) {
         Stamp[] last = Marks.NO_NEEDS;
