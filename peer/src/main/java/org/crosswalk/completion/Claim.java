@@ -13,6 +13,12 @@ import org.crosswalk.store.Encoder;
 final class Claim implements Notice {
     static final int CLOSED = Integer.MAX_VALUE;
 
+    /**
+     * In place of a number, in the will of an unfinished fan-out: whatever the origin has yet to make for the addressee. No message
+     * has it, so only the origin closes such a claim, once all that it has made is acknowledged or claimed.
+     */
+    static final long UNMADE = Long.MAX_VALUE;
+
     private final Stamp carrier;
     final int sender;
     final int addressee;

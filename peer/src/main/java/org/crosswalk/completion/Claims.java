@@ -66,9 +66,8 @@ final class Claims implements Board.Listener {
             taken.stream().filter(Claim::isTaken).forEach(claim -> board.add(claim.at(claim.stage + 1), null));
         }
         if (!link.wills.isEmpty() && nowMs >= link.absentAtMs()) {
-            List<Frame.Will> wills =
-                    link.wills.values().stream().flatMap(List::stream).toList();
-            link.wills.clear();
+            List<Frame.Will> wills = link.wills.all();
+            link.wills.dropUpTo(Long.MAX_VALUE);
             wills.forEach(will -> board.add(
                     new Claim(will.carrier(), link.id, will.addressee(), will.number(), 1, 0, List.of()), null));
             board.seal(wills.getLast().carrier(), null);
@@ -101,20 +100,29 @@ final class Claims implements Board.Listener {
         if (!claim.isOpen()) {
             return;
         }
-        if (link == null || (claim.sender == self && !link.outbox.has(origin, claim.number))) {
+        if (link != null && claim.sender == self && claim.number == Claim.UNMADE) {
+            closeWhenPaid(claim, new Wave(claim.carrier(), claim.depth));
+        } else if (link == null || (claim.sender == self && !link.outbox.has(origin, claim.number))) {
             close(claim);
         } else if (claim.sender != self && link.hasTaken(origin, claim.number)) {
             Wave caused = new Wave(claim.carrier(), claim.depth + 1);
-            if (watched.add(claim)) {
-                if (debts.isOpen(caused) && !claim.isTaken()) {
-                    board.add(claim.at(claim.stage + 1), null);
-                }
-                debts.whenPaid(caused, () -> {
-                    watched.remove(claim);
-                    close(claim);
-                });
+            boolean isNew = closeWhenPaid(claim, caused);
+            if (isNew && debts.isOpen(caused) && !claim.isTaken()) {
+                board.add(claim.at(claim.stage + 1), null);
             }
         }
+    }
+
+    /** Returns false if that was planned already. */
+    private boolean closeWhenPaid(Claim claim, Wave wave) {
+        boolean isNew = watched.add(claim);
+        if (isNew) {
+            debts.whenPaid(wave, () -> {
+                watched.remove(claim);
+                close(claim);
+            });
+        }
+        return isNew;
     }
 
     /** After a restart, and when closings may be published again. */

@@ -1,7 +1,9 @@
 package org.crosswalk.completion;
 
 import java.util.ArrayDeque;
+import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.crosswalk.exchange.Exchange;
@@ -42,15 +44,15 @@ final class FanOuts {
         list(next);
     }
 
-    /** The clock of the first own transaction whose own messages are not all made, or the last clock. */
-    long firstOwn() {
-        long first = Long.MAX_VALUE;
+    /** The clocks of the own transactions whose own messages are not all made. */
+    NavigableSet<Long> own() {
+        NavigableSet<Long> clocks = new TreeSet<>();
         for (Open next : open) {
-            first = next.wave().depth() == 1
-                    ? Math.min(first, next.wave().carrier().clock())
-                    : first;
+            if (next.wave().depth() == 1) {
+                clocks.add(next.wave().carrier().clock());
+            }
         }
-        return first;
+        return clocks;
     }
 
     boolean hasAny(Predicate<Wave> maySend) {

@@ -11,7 +11,15 @@ final class Frame {
     record Acknowledgement(int origin, long number) {}
 
     /** The claim on a message that a neighbour is to publish, should the origin vanish before it seals. */
-    record Will(Stamp carrier, int addressee, long number) {}
+    record Will(Stamp carrier, int addressee, long number) {
+        static Will read(Decoder in) {
+            return new Will(Stamp.read(in), in.fixed32(), in.number());
+        }
+
+        Encoder write(Encoder out) {
+            return carrier.write(out).fixed32(addressee).number(number);
+        }
+    }
 
     /** A row that takes more has long witnesses, most of which the link has carried before. */
     private static final int WORDY_ROW_BYTES = 256;
@@ -52,7 +60,7 @@ final class Frame {
         frame.marks = in.list(() -> Stamp.read(in));
         frame.notices = in.list(() -> Notice.read(in));
         frame.seals = in.list(() -> Stamp.read(in));
-        frame.wills = in.list(() -> new Will(Stamp.read(in), in.fixed32(), in.number()));
+        frame.wills = in.list(() -> Will.read(in));
         frame.acknowledgements = in.list(() -> new Acknowledgement(in.fixed32(), in.number()));
         frame.messages = in.list(() -> Message.read(in, whole));
         return frame;
@@ -73,9 +81,7 @@ final class Frame {
         out.list(interests, interest -> interest.write(out)).list(extents, each -> each.write(out));
         out.list(instalments, each -> each.write(out)).list(marks, mark -> mark.write(out));
         out.list(notices, notice -> notice.write(out)).list(seals, seal -> seal.write(out));
-        out.list(
-                wills,
-                will -> will.carrier().write(out).fixed32(will.addressee()).number(will.number()));
+        out.list(wills, will -> will.write(out));
         out.list(acknowledgements, each -> out.fixed32(each.origin()).number(each.number()));
         Encoder data = new Encoder(dataBytes);
         out.list(messages, message -> message.write(out, data));

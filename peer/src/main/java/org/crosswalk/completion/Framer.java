@@ -55,11 +55,13 @@ final class Framer {
             message.needs().forEach(connection.gossip::await);
             if (message.carrier().origin() == self && !message.carrier().isRepair()) {
                 escort.accompany(link.name, message.carrier());
+            }
+            if (message.carrier().origin() == self) {
                 lastOwn = Math.max(lastOwn, message.carrier().clock());
             }
         }
         if (!link.isLaptop) {
-            launcher.bequeath(connection, lastOwn, links, frame);
+            launcher.bequeath(link, connection, lastOwn, links, frame);
         }
         connection.feed.addNews(frame);
         connection.gossip.addInterests(frame);

@@ -82,12 +82,10 @@ final class Intake {
         frame.notices.forEach(notice -> board.add(notice, link));
         frame.seals.forEach(seal -> board.seal(seal, link));
         frame.interests.forEach(connection.gossip::answer);
-        for (Frame.Will will : frame.wills) {
-            if (!board.isSealed(will.carrier())) {
-                link.wills
-                        .computeIfAbsent(will.carrier().clock(), _ -> new ArrayList<>(2))
-                        .add(will);
-            }
+        if (!frame.wills.isEmpty()) {
+            link.wills.put(frame.wills.stream()
+                    .filter(will -> !board.isSealed(will.carrier()))
+                    .toList());
         }
         for (Frame.Acknowledgement each : frame.acknowledgements) {
             turn.activity++;

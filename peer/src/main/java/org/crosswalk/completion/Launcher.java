@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -182,29 +185,58 @@ final class Launcher {
             }
         }
         long clock = flights.isEmpty() ? batch.counter(queued() > 0 ? LAUNCHED : COMMITTED) : flights.firstKey() - 1;
-        return new Stamp(Math.min(clock, fanOuts.firstOwn() - 1), self);
+        NavigableSet<Long> unmade = fanOuts.own();
+        return new Stamp(unmade.isEmpty() ? clock : Math.min(clock, unmade.first() - 1), self);
     }
 
     /** Gives a neighbour the claims that would let it seal every transaction up to this one, if this peer vanished. */
-    void bequeath(Link.Connection heir, long upTo, Map<Integer, Link> links, Frame frame) {
-        if (upTo <= heir.willsTold) {
+    void bequeath(Link heir, Link.Connection connection, long upTo, Map<Integer, Link> links, Frame frame) {
+        long last = queued() == 0 ? upTo : Math.min(upTo, batch.counter(LAUNCHED));
+        if (last <= connection.willsTold && connection.vagueWills.isEmpty()) {
             return;
         }
-        for (Map.Entry<Long, Flight> flight :
-                flights.subMap(heir.willsTold, false, upTo, true).entrySet()) {
-            Stamp carrier = new Stamp(flight.getKey(), self);
-            if (carrier.isRepair() || carrier.clock() >= fanOuts.firstOwn()) {
-                // Its messages are not known beforehand.
-                return;
-            }
-            for (Map.Entry<Integer, Long> last : flight.getValue().last.entrySet()) {
-                Link link = links.get(last.getKey());
-                if (link != null && !link.isLaptop && link.outbox.isUnclaimed(self, last.getValue())) {
-                    frame.wills.add(new Frame.Will(carrier, link.id, last.getValue()));
-                }
-            }
-            heir.willsTold = flight.getKey();
+        NavigableSet<Long> unmade = fanOuts.own();
+        NavigableSet<Long> due = new TreeSet<>(Sets.difference(connection.vagueWills, unmade));
+        connection.vagueWills.removeAll(due);
+        if (last > connection.willsTold) {
+            due.addAll(flights.subMap(connection.willsTold, false, last, true).keySet());
+            due.addAll(unmade.subSet(connection.willsTold, false, last, true));
         }
+        for (long clock : due) {
+            Stamp carrier = new Stamp(clock, self);
+            Flight flight = flights.get(clock);
+            if (unmade.contains(clock)) {
+                connection.vagueWills.add(clock);
+                links.keySet().forEach(addressee -> frame.wills.add(new Frame.Will(carrier, addressee, Claim.UNMADE)));
+            } else if (flight != null && flight.isHeld) {
+                // This peer is recovering, and makes no transaction until that is sealed.
+                return;
+            } else if (flight != null) {
+                lastMessages(carrier, flight, links).forEach((addressee, number) -> {
+                    Link link = links.get(addressee);
+                    // The heir's own message is named even if it is claimed, so that it knows how far it may seal.
+                    if (link != null
+                            && !link.isLaptop
+                            && (addressee == heir.id || link.outbox.isUnclaimed(self, number))) {
+                        frame.wills.add(new Frame.Will(carrier, addressee, number));
+                    }
+                });
+            }
+            connection.willsTold = Math.max(connection.willsTold, clock);
+        }
+    }
+
+    /** By addressee. Some of a repair's messages do not go by way of its flight. */
+    private Map<Integer, Long> lastMessages(Stamp carrier, Flight flight, Map<Integer, Link> links) {
+        if (!carrier.isRepair()) {
+            return flight.last;
+        }
+        Map<Integer, Long> last = new LinkedHashMap<>(flight.last);
+        links.forEach((addressee, link) -> link.outbox
+                .unclaimed(self)
+                .filter(message -> message.wave().equals(new Wave(carrier, 1)))
+                .forEach(message -> last.merge(addressee, message.number(), Math::max)));
+        return last;
     }
 
     private boolean hasRoom(long nowMs) {

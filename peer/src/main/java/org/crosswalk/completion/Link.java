@@ -6,10 +6,8 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Translator;
@@ -41,6 +39,10 @@ public final class Link {
         long toldAtMs;
         long heardAtMs;
         long willsTold;
+
+        /** The clocks of the own transactions whose wills, as last told, were for {@linkplain Claim#UNMADE unmade} messages. */
+        final Set<Long> vagueWills = new LinkedHashSet<>();
+
         long backlogThere;
         boolean hasUnsentThere;
 
@@ -61,8 +63,7 @@ public final class Link {
     final Outbox outbox;
     final Unpacker unpacker = new Unpacker();
 
-    /** The neighbour's wills, by which this peer seals for it if it vanishes. Losing them costs only time. */
-    final NavigableMap<Long, List<Frame.Will>> wills = new TreeMap<>();
+    final Wills wills;
 
     /** This peer's claims at which the neighbour is working. */
     final Set<Claim> taken = new LinkedHashSet<>();
@@ -101,6 +102,7 @@ public final class Link {
         seenCounter = "inventory of " + id;
         receiptBytes = limits.untakenBytes() / 4;
         outbox = new Outbox(batch, id, limits.untakenBytes(), debts);
+        wills = new Wills(batch, id);
         firstNumber = batch.counter("first number of " + id);
     }
 

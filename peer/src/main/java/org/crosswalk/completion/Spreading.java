@@ -92,7 +92,7 @@ final class Spreading implements Board.Listener {
                 link.connection.gossip.sealed(page, link == from);
             }
             if (link.id == page.origin && !link.wills.isEmpty()) {
-                link.wills.headMap(page.sealed, true).clear();
+                link.wills.dropUpTo(page.sealed);
             }
         }
     }

@@ -52,6 +52,8 @@ public enum Space {
     OUTBOX('o'),
     /** transaction, the notice's identity: a claim or a reliance. */
     BOARD('b'),
+    /** neighbour, clock: the claims to publish for a transaction of that neighbour, should it vanish. */
+    WILL('W'),
     /** number: the seals and marks that a turn has changed. */
     PROGRESS('e'),
     /** transaction, number: rows that have hidden items which need it. */
