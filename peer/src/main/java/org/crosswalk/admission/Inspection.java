@@ -34,6 +34,10 @@ public final class Inspection {
         return seen;
     }
 
+    public boolean isOn(Spell spell) {
+        return view.isOn(spell);
+    }
+
     /** What a cell shows, or would if the row did. */
     public @Nullable Spell shown(int column) {
         return view.shown(column);

@@ -250,8 +250,9 @@ final class Conclusions {
             }
             return null;
         }
-        int flags =
-                (carrier.flags() & ~(Fact.STOPGAP | Fact.FAILED)) | cell.flags | (failure != null ? Fact.FAILED : 0);
+        int flags = (carrier.flags() & ~(Fact.STOPGAP | Fact.FAILED | Fact.OWN_UPDATE))
+                | cell.flags
+                | (failure != null ? Fact.FAILED : 0);
         // The head's existence says nothing of a joined row, so the firing has seen to it that the patch is not stale.
         boolean isVouchedFor = carrier.is(Fact.PATCH) && !isErasure && rule.isJoinedIn(cell.rule);
         return new Fact(

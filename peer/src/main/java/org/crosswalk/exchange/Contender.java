@@ -26,10 +26,10 @@ public interface Contender {
         return true;
     }
 
-    /** Whether it is a patch of another row with this key than those whose existence is among these. */
+    /** Whether it is an update of another row with this key than those whose existence is among these. */
     default boolean isStaleAmong(List<? extends Contender> others) {
         boolean isStale = false;
-        for (int i = 0; fact().is(Fact.PATCH) && i < others.size(); i++) {
+        for (int i = 0; fact().is(Fact.TIED) && i < others.size(); i++) {
             Fact other = others.get(i).fact();
             if (other.column() == Relation.EXISTS) {
                 if (fact().belongsTo(other)) {

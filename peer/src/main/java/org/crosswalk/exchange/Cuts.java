@@ -45,9 +45,7 @@ final class Cuts {
 
     /** Gives a row that bindings lead to another that one's wide markers, and the undos that lift them. */
     void extend(Row place, Row member, Work work) {
-        List<Marker> wide = place.markers.stream()
-                .filter(marker -> marker.reach() != Marker.Reach.EXACT)
-                .toList();
+        List<Marker> wide = place.markers.stream().filter(Marker::isWide).toList();
         if (!wide.isEmpty()) {
             rows.thaw(member);
             List<Marker> lacking = place.markers.stream()

@@ -11,9 +11,10 @@ import org.crosswalk.value.Value;
  * @param column a position, or {@link Relation#EXISTS}
  * @param reference for a marker, the source that it is aimed at; for a patch, the latest source that its author saw in the
  *     row; else since when its origin has said this value
- * @param patch whether it is an edit of a row that was entered elsewhere; for a marker, whether its reach is more than exact
- * @param replacing whether the cell showed a real value before; for such a marker, whether it is beside one
- * @param row for a marker, the {@link OriginRow} of what it is aimed at; for a patch, that of the existence that its author saw
+ * @param patch whether it is an edit of a row that was entered elsewhere
+ * @param replacing whether the cell showed a real value before. For a marker, this and {@code patch} give its reach
+ * @param row for a marker, the {@link OriginRow} of what it is aimed at; for an update, that of the existence that its author
+ *     saw
  */
 public record Entry(int column, Kind kind, Value value, Stamp reference, boolean patch, boolean replacing, long row) {
     public static final Value TRUE = new Value.Bool(true);
@@ -52,9 +53,21 @@ public record Entry(int column, Kind kind, Value value, Stamp reference, boolean
                 : new Entry(fact.column(), Kind.REJECT, Value.NULL, fact.source(), isWide, false, fact.row());
     }
 
+    /** The marker for setting a cell to NULL, which has no value with which to beat this peer's earlier updates of that row. */
+    public static Entry clearing(int column, long row, Stamp transaction) {
+        return new Entry(column, Kind.REJECT, Value.NULL, transaction, false, true, row);
+    }
+
     Marker marker(Stamp transaction, long edit) {
-        Marker.Reach reach = !patch ? Marker.Reach.EXACT : replacing ? Marker.Reach.FILLING : Marker.Reach.WIDE;
-        return new Marker(column, reference, transaction, kind == Kind.UNDO, edit, reach, row);
+        return new Marker(column, reference, transaction, kind == Kind.UNDO, edit, reach(), row);
+    }
+
+    /** Of a marker. */
+    public Marker.Reach reach() {
+        if (patch) {
+            return replacing ? Marker.Reach.FILLING : Marker.Reach.WIDE;
+        }
+        return replacing ? Marker.Reach.CLEARING : Marker.Reach.EXACT;
     }
 
     public boolean isMarker() {
@@ -75,8 +88,9 @@ public record Entry(int column, Kind kind, Value value, Stamp reference, boolean
         int flags = (isDefault() ? Fact.DEFAULT : 0)
                 | (kind == Kind.ERASE ? Fact.ERASURE | Fact.PATCH : 0)
                 | (patch ? Fact.PATCH : 0)
+                | (kind == Kind.VALUE && !patch && row != OriginRow.NONE ? Fact.OWN_UPDATE : 0)
                 | (replacing ? Fact.REPLACING : 0);
-        long origin = (flags & Fact.PATCH) != 0 ? row : OriginRow.of(transaction, write);
+        long origin = (flags & Fact.TIED) != 0 ? row : OriginRow.of(transaction, write);
         return new Fact(column, value, transaction.stamp(), reference, flags, isDefault() ? 1 : 0, 0, origin);
     }
 

@@ -12,7 +12,7 @@ import org.crosswalk.value.Value;
  * @param flags its kind, whether it failed, and its sharing
  * @param conversions how often it was changed on its way
  * @param depth the cost of the steps on its way that could make rows without end
- * @param row the {@link OriginRow} that it was entered in; for a patch or an erasure, see {@link Entry#row}
+ * @param row the {@link OriginRow} that it was entered in; for an update or an erasure, see {@link Entry#row}
  */
 public record Fact(
         int column, Value value, Stamp source, Stamp reference, int flags, int conversions, int depth, long row) {
@@ -32,6 +32,12 @@ public record Fact(
 
     /** It is {@link Inherited}. */
     public static final int INHERITED = 512;
+
+    /** It was logged here as an update of a row that was entered here. What rules make of it is a plain value. */
+    public static final int OWN_UPDATE = 1024;
+
+    /** The kinds that count only with an existence that they {@linkplain #belongsTo belong to}. */
+    public static final int TIED = PATCH | OWN_UPDATE;
 
     /** A cycle that converts is ended long before this; it is the last resort. */
     public static final int MAX_CONVERSIONS = 250;
@@ -60,8 +66,11 @@ public record Fact(
         return column != Relation.EXISTS && value.isReal() && !is(DEFAULT | STOPGAP);
     }
 
-    /** Whether this patch can have been made in the row that has this existence. */
+    /** Whether this patch or own update can have been made in the row that has this existence. */
     public boolean belongsTo(Fact existence) {
+        if (is(OWN_UPDATE)) {
+            return row == existence.row;
+        }
         return !reference.isBefore(existence.source)
                 && !OriginRow.areRivals(row, existence.row)
                 && !(existence.row == OriginRow.MENTIONED && OriginRow.isKnown(row));

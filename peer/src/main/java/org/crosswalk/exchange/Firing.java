@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Firing implements Matcher.Sink, Choice.Step {
     private enum Mode {
         PLAIN,
+        OWN_UPDATE,
         PATCH,
         ERASURE
     }
@@ -39,7 +40,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
     private Mode mode = Mode.PLAIN;
     private int carrier;
 
-    /** While the patches of a joined row are carried, one of the family whose turn it is. */
+    /** While own updates, or the patches of a joined row, are carried, one of the family whose turn it is. */
     private @Nullable Fact joinedPatch;
 
     /**
@@ -169,14 +170,17 @@ final class Firing implements Matcher.Sink, Choice.Step {
         List<Premise> carriers = premises(cell.reads[cell.carrier]);
         for (int i = 0; i < carriers.size(); i++) {
             Fact fact = carriers.get(i).fact();
-            isPlain |= !fact.is(Fact.PATCH);
-            kinds |= fact.is(Fact.ERASURE) ? Fact.ERASURE : fact.flags() & Fact.PATCH;
+            isPlain |= !fact.is(Fact.TIED);
+            kinds |= fact.is(Fact.ERASURE) ? Fact.ERASURE : fact.flags() & Fact.TIED;
         }
         if (isPlain) {
             choose(Mode.PLAIN);
         }
+        if ((kinds & Fact.OWN_UPDATE) != 0) {
+            chooseByFamily(carriers, Mode.OWN_UPDATE);
+        }
         if ((kinds & Fact.PATCH) != 0 && head.rule.isJoinedIn(cell.rule)) {
-            chooseJoinedPatches(carriers);
+            chooseByFamily(carriers, Mode.PATCH);
         } else if ((kinds & Fact.PATCH) != 0) {
             choose(Mode.PATCH);
         }
@@ -188,14 +192,14 @@ final class Firing implements Matcher.Sink, Choice.Step {
     }
 
     /** Each needs an existence that it belongs to, so one existence can stand for another only for one family at a time. */
-    private void chooseJoinedPatches(List<Premise> carriers) {
+    private void chooseByFamily(List<Premise> carriers, Mode wanted) {
         List<Fact> families = new ArrayList<>(1);
         for (Premise next : carriers) {
             Fact fact = next.fact();
-            if (modeOf(fact) == Mode.PATCH && families.stream().noneMatch(fact::isOfFamily)) {
+            if (modeOf(fact) == wanted && families.stream().noneMatch(fact::isOfFamily)) {
                 families.add(fact);
                 joinedPatch = fact;
-                choose(Mode.PATCH);
+                choose(wanted);
             }
         }
         joinedPatch = null;
@@ -278,6 +282,9 @@ final class Firing implements Matcher.Sink, Choice.Step {
     }
 
     private static Mode modeOf(Fact carrier) {
-        return carrier.is(Fact.ERASURE) ? Mode.ERASURE : carrier.is(Fact.PATCH) ? Mode.PATCH : Mode.PLAIN;
+        if (carrier.is(Fact.PATCH)) {
+            return carrier.is(Fact.ERASURE) ? Mode.ERASURE : Mode.PATCH;
+        }
+        return carrier.is(Fact.OWN_UPDATE) ? Mode.OWN_UPDATE : Mode.PLAIN;
     }
 }

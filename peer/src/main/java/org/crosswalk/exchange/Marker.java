@@ -21,7 +21,9 @@ public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long ed
          */
         WIDE,
         /** The same beside a real value, which binds a linked placeholder and does not cut it. */
-        FILLING
+        FILLING,
+        /** It cuts this peer's earlier updates of its origin row, also those that an old copy of the peer has not seen. */
+        CLEARING
     }
 
     static final Reach[] REACHES = Reach.values();
@@ -29,6 +31,10 @@ public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long ed
     /** The latest source that it may cut. */
     Stamp latestCut() {
         return reach == Reach.EXACT ? target : at;
+    }
+
+    boolean isWide() {
+        return reach == Reach.WIDE || reach == Reach.FILLING;
     }
 
     boolean cuts(Fact fact) {
@@ -42,6 +48,13 @@ public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long ed
     private boolean aimsAt(Fact fact) {
         if (reach == Reach.EXACT) {
             return target.equals(fact.source());
+        }
+        if (reach == Reach.CLEARING) {
+            return fact.is(Fact.TIED)
+                    && fact.conversions() == 0
+                    && fact.row() == row
+                    && fact.source().origin() == at.origin()
+                    && fact.source().isBefore(at);
         }
         boolean isLinked = Policy.isLinked(fact.value());
         boolean isRestated = fact.is(Fact.RESTATED)

@@ -212,7 +212,7 @@ final class Passes {
     private void relyOnAll(Row home, Timeline timeline, List<Timeline.Life> lives, List<Pass> passes, Work work) {
         boolean weighsExistence = !hasWeighedExistences
                 && lives.stream()
-                        .anyMatch(life -> life.fact().is(Fact.PATCH)
+                        .anyMatch(life -> life.fact().is(Fact.TIED)
                                 || (life.fact().column() == Relation.EXISTS && timeline.isRival(life)));
         Stamp[] needs = work.needs;
         for (Timeline.Life life : weighsExistence || !hasWeighedValues ? lives : List.<Timeline.Life>of()) {

@@ -80,7 +80,7 @@ final class Timeline {
             return true;
         }
         return life.fact().column() == Relation.EXISTS
-                ? fact.is(Fact.PATCH) && !fact.belongsTo(life.fact())
+                ? fact.is(Fact.TIED) && !fact.belongsTo(life.fact())
                 : !isOwn(life) && !agree(own, life);
     }
 

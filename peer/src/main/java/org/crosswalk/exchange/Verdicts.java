@@ -157,7 +157,7 @@ public final class Verdicts {
             if (other.parent == null
                     && itsColumn != Relation.EXISTS
                     && !other.fact.is(Fact.ERASURE)
-                    && other.fact.is(Fact.PATCH | Fact.STOPGAP)
+                    && other.fact.is(Fact.TIED | Fact.STOPGAP)
                     && (itsColumn >= Long.SIZE || (noted & 1L << itsColumn) == 0)) {
                 noted |= itsColumn < Long.SIZE ? 1L << itsColumn : 0;
                 note(row, itsColumn, since);

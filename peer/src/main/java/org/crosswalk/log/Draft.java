@@ -7,6 +7,7 @@ import java.util.Map;
 import org.crosswalk.admission.Inspection;
 import org.crosswalk.admission.Spell;
 import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
@@ -76,7 +77,10 @@ final class Draft {
         Spell existence = visible.shown(Relation.EXISTS);
         Stamp latest = Stamp.FIRST;
         for (Spell spell : seen) {
-            latest = latest.max(spell.fact().source());
+            // An update says nothing of how old its row is.
+            latest = spell.fact().is(Fact.TIED)
+                    ? latest
+                    : latest.max(spell.fact().source());
             existence = spell.column() == Relation.EXISTS && isBetterHome(spell, existence, id) ? spell : existence;
         }
         boolean isOwnRow = existence != null && existence.isEnteredHere();
@@ -103,11 +107,14 @@ final class Draft {
         }
         RowId home = isInserted || existence == null ? id : existence.spelt();
         boolean isPatch = !isInserted && !isOwnRow;
-        long patched = isPatch && existence != null ? onlyRow(existence, seen) : OriginRow.NONE;
+        long patched = isInserted || existence == null ? OriginRow.NONE : originRow(existence, seen, visible);
         for (int column = isInserted ? Relation.EXISTS : 0; column < row.size(); column++) {
             boolean isExistence = column == Relation.EXISTS;
             boolean isGiven = isExistence || written.get(column);
-            if (isExistence || ((isGiven || isInserted) && relation.keyPosition(column) < 0 && !clears(column))) {
+            if (isGiven && !isInserted && clears(column)) {
+                add(entries, home, Entry.clearing(column, patched, stamp));
+            } else if (isExistence
+                    || ((isGiven || isInserted) && relation.keyPosition(column) < 0 && !clears(column))) {
                 Stamp reference =
                         isPatch ? latest : runs.since(relation, column, id, row, overridden.get(column + 1), stamp);
                 boolean replaces =
@@ -128,9 +135,12 @@ final class Draft {
         }
     }
 
-    /** A row that two rows of one table support is neither's alone. */
-    private static long onlyRow(Spell existence, List<Spell> seen) {
+    /** The row that an update is made in. A derived row that two rows of one table support is neither's alone. */
+    private static long originRow(Spell existence, List<Spell> seen, Inspection visible) {
         long row = existence.fact().row();
+        if (existence.isEnteredHere()) {
+            return visible.isOn(existence) ? row : OriginRow.NONE;
+        }
         boolean isShared = seen.stream()
                 .anyMatch(spell -> spell.column() == Relation.EXISTS
                         && OriginRow.areRivals(row, spell.fact().row()));

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.Marker.Reach;
 import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -33,7 +34,11 @@ final class Cuts {
         }
     }
 
+    /** This peer's updates of one cell of one origin row. */
+    private record Updates(RowId row, int column, long originRow) {}
+
     private final Site site;
+    private final Map<Updates, List<Stamp>> clearings = new HashMap<>();
     private final Map<Aim, List<Marker>> markers = new HashMap<>();
 
     /** The latest source of each accepted erasure. */
@@ -54,6 +59,7 @@ final class Cuts {
     Cuts(Cuts earlier) {
         site = earlier.site;
         markers.putAll(earlier.markers);
+        clearings.putAll(earlier.clearings);
         logged.addAll(earlier.logged);
         accepted.putAll(earlier.accepted);
         existences.addAll(earlier.existences);
@@ -65,11 +71,14 @@ final class Cuts {
     }
 
     void log(Stamp transaction, RowId row, Entry marker) {
-        markers.merge(
-                new Aim(row, marker.column(), marker.reference()),
-                List.of(new Marker(transaction, marker.kind(), marker.row())),
-                (earlier, added) ->
-                        Stream.concat(earlier.stream(), added.stream()).toList());
+        if (marker.reach() == Reach.CLEARING) {
+            append(clearings, new Updates(row, marker.column(), marker.row()), transaction);
+        } else {
+            append(
+                    markers,
+                    new Aim(row, marker.column(), marker.reference()),
+                    new Marker(transaction, marker.kind(), marker.row()));
+        }
     }
 
     /** Accepts the erasures among the facts of a phase, for all later ones. Returns whether more is cut now. */
@@ -101,12 +110,17 @@ final class Cuts {
     /** The transactions whose markers cut a fact. */
     List<Stamp> markersThatCut(Statement statement) {
         Fact fact = statement.fact();
-        List<Marker> aimed = markers.get(Aim.at(statement));
-        if (aimed == null || fact.value() instanceof Value.Null) {
+        if (fact.value() instanceof Value.Null) {
             return List.of();
         }
         List<Stamp> cutting = new ArrayList<>();
-        for (Marker marker : aimed) {
+        if (fact.is(Fact.PATCH | Fact.OWN_UPDATE) && !fact.is(Fact.ERASURE) && logged.contains(statement)) {
+            clearings.getOrDefault(new Updates(statement.row(), fact.column(), fact.row()), List.of()).stream()
+                    .filter(fact.source()::isBefore)
+                    .filter(clearing -> !isUndone(new Aim(statement.row(), fact.column(), clearing)))
+                    .forEach(cutting::add);
+        }
+        for (Marker marker : markers.getOrDefault(Aim.at(statement), List.of())) {
             if ((marker.kind() == Entry.Kind.UNDO || !fact.is(Fact.ERASURE))
                     && !OriginRow.areRivals(marker.originRow(), fact.row())
                     && !isUndone(new Aim(statement.row(), fact.column(), marker.transaction()))) {
@@ -143,6 +157,15 @@ final class Cuts {
                 && !site.isOwn(fact.source())
                 && site.trust()
                         .acceptsDeletes(site.relation(statement.row()).table().name(), site.origin(fact.source()));
+    }
+
+    /** Copies of these maps share their lists. */
+    private static <K, V> void append(Map<K, List<V>> lists, K key, V value) {
+        lists.merge(
+                key,
+                List.of(value),
+                (earlier, added) ->
+                        Stream.concat(earlier.stream(), added.stream()).toList());
     }
 
     private static <K> boolean raise(Map<K, Stamp> latest, K key, Stamp stamp) {

@@ -173,8 +173,9 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
                     ? !isOfExistence || (cell.column() == Relation.EXISTS && rule.erases())
                     : isOfExistence && carrier().is(Fact.ERASURE);
         } else if (isOfExistence) {
-            boolean isOfPatchedRow =
-                    !isCarrier && joinsPatch() && read.atom() == cell.carrier().atom();
+            boolean isOfPatchedRow = !isCarrier
+                    && (joinsPatch() || carrier().is(Fact.OWN_UPDATE))
+                    && read.atom() == cell.carrier().atom();
             return isCarrier || (!fact.is(Fact.FAILED) && (!isOfPatchedRow || Winners.belongs(carrier(), fact)));
         }
         return reading.passes() || !(rule.tests(cell, read) || fact.is(Fact.STOPGAP));

@@ -109,7 +109,7 @@ record Winners(Site site) {
     }
 
     private static boolean isStale(Fact fact, List<Placement> row) {
-        if (!fact.is(Fact.PATCH)) {
+        if (!fact.is(Fact.PATCH | Fact.OWN_UPDATE)) {
             return false;
         }
         List<Fact> existences = row.stream()
@@ -120,6 +120,9 @@ record Winners(Site site) {
     }
 
     static boolean belongs(Fact patch, Fact existence) {
+        if (patch.is(Fact.OWN_UPDATE)) {
+            return patch.row() == existence.row();
+        }
         return existence.source().compareTo(patch.reference()) <= 0
                 && !OriginRow.areRivals(patch.row(), existence.row())
                 && (existence.row() != OriginRow.MENTIONED || !OriginRow.isKnown(patch.row()));
