@@ -62,13 +62,18 @@ public final class IdBlocks {
     }
 
     /** A block that is not listed, and that this start has not given out before. */
-    synchronized long take(Batch batch) {
+    long take(Batch batch) {
         long block;
         do {
-            place = Math.floorMod(place + 1, HALF / sharers);
-            block = first + place * sharers;
+            block = next();
         } while (isUsed(block, batch));
         return block;
+    }
+
+    /** No lock is held over a read of the store: large work may pause there, until the thread that wants the lock resumes it. */
+    private synchronized long next() {
+        place = Math.floorMod(place + 1, HALF / sharers);
+        return first + place * sharers;
     }
 
     static void noteUsed(long block, Batch batch) {

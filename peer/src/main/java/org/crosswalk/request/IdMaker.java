@@ -12,7 +12,7 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Value;
 
-/** Makes one peer's ids, for all its tables, without asking another peer. Several threads may use it. */
+/** Makes one peer's ids, for all its tables, without asking another peer. Each workspace has its own. */
 public final class IdMaker {
     private final IdBlocks blocks;
     private final HashFunction secret;
@@ -44,7 +44,7 @@ public final class IdMaker {
         return ids;
     }
 
-    synchronized Value next(Table table, int column, Batch batch) {
+    Value next(Table table, int column, Batch batch) {
         return table.generators().get(column) == Table.Generator.UUID ? nextUuid() : nextInteger(batch);
     }
 
