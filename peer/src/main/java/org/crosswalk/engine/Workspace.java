@@ -121,7 +121,7 @@ final class Workspace {
         List<Run> runs = new ArrayList<>(1);
         Transaction transaction;
         try {
-            transaction = author.apply(request.edits(), stamp, own -> {
+            transaction = author.apply(request, stamp, own -> {
                 Exchange.Result exchanged = exchange.commit(own, stamp);
                 Opening opening = opening(shown);
                 exchanged.arrivals().forEach(row -> opening.open(row, stamp));

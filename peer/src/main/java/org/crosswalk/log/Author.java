@@ -11,7 +11,10 @@ import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
+import org.crosswalk.network.Table;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.request.Intake;
 
 /** Makes a transaction of a client's edits. */
 public record Author(String self, Exchange.Parts parts, Tables tables, Admission admission, Runs runs) {
@@ -25,18 +28,20 @@ public record Author(String self, Exchange.Parts parts, Tables tables, Admission
      *
      * @throws RefusedException if they are not sound; nothing has changed then
      */
-    public Transaction apply(List<Edit> edits, Stamp stamp, Stage stage) {
+    public Transaction apply(Intake.Accepted request, Stamp stamp, Stage stage) {
+        List<Edit> edits = request.changes();
         Rehearsal rehearsal = new Rehearsal(parts, tables, admission, stage);
         if (edits.size() == 1 && edits.getFirst() instanceof Edit.Undo undo) {
             return new Undo(self, parts, admission).apply(undo, stamp, rehearsal);
         }
         Editor editor = new Editor(tables, new Fills(parts, admission));
-        for (Edit edit : edits) {
+        request.forEachChange((table, key) -> editor.get(relation(table), key), edit -> {
             if (!(edit instanceof Edit.OfRow ofRow)) {
                 throw new RefusedException(Undo.REFUSED, "an undo must be the only edit of its transaction");
             }
-            editor.apply(parts.catalogue().relation(self, ofRow.table().name()), ofRow);
-        }
+            editor.apply(relation(ofRow.table()), ofRow);
+        });
+        editor.checkRestrictions();
         editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor));
         Map<RowId, List<Entry>> entries = new LinkedHashMap<>();
         runs.begin();
@@ -49,5 +54,9 @@ public record Author(String self, Exchange.Parts parts, Tables tables, Admission
         Transaction applied = rehearsal.apply(new Transaction(stamp, writes), editor);
         runs.keep();
         return applied;
+    }
+
+    private Relation relation(Table table) {
+        return parts.catalogue().relation(self, table.name());
     }
 }

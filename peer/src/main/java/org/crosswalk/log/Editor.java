@@ -1,16 +1,20 @@
 package org.crosswalk.log;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import org.crosswalk.admission.Overlay;
 import org.crosswalk.admission.Reference;
 import org.crosswalk.admission.Slot;
@@ -27,7 +31,14 @@ import org.jspecify.annotations.Nullable;
 final class Editor {
     /** {@code isFill} if the row gets its new key by a binding. */
     private record Change(
-            Relation relation, List<Value> before, @Nullable List<Value> after, boolean isFill) {}
+            Relation relation,
+            Ties.Identity row,
+            @Nullable List<Value> before,
+            @Nullable List<Value> after,
+            boolean isFill) {}
+
+    /** The children that a parent has left behind, although their foreign key says RESTRICT. */
+    private record Restriction(Reference reference, List<Value> parent, Set<Ties.Identity> children) {}
 
     final Map<RowId, Draft> drafts = new LinkedHashMap<>();
     final Fills fills;
@@ -38,12 +49,18 @@ final class Editor {
 
     private final Queue<Change> unfollowed = new ArrayDeque<>();
     private boolean isFollowing;
+    private final Ties ties;
+    private final List<Restriction> restrictions = new ArrayList<>(0);
+
+    /** The rows that an action has deleted, and no edit has named since. */
+    private final Set<RowId> cascaded = new HashSet<>();
 
     @SuppressWarnings("NullAway") // The overlay calls back only once the editor is complete.
     Editor(Tables tables, Fills fills) {
         this.fills = fills;
         this.tables = tables;
         overlay = new Overlay(tables, this::get);
+        ties = new Ties(overlay);
     }
 
     void apply(Relation relation, Edit.OfRow edit) {
@@ -52,12 +69,42 @@ final class Editor {
             case Edit.Insert insert -> insert(relation, insert.cells());
             case Edit.Upsert upsert -> upsert(relation, upsert.cells());
             case Edit.Update update -> update(named(relation, update.key()), update.cells());
-            case Edit.Delete delete -> delete(named(relation, delete.key()));
+            case Edit.Delete delete -> {
+                RowId row = named(relation, delete.key());
+                if (!cascaded.contains(row)) {
+                    delete(row);
+                }
+                cascaded.remove(row);
+            }
         }
         isFollowing = true;
         while (!unfollowed.isEmpty()) {
             Change change = unfollowed.remove();
             tables.toChildren(change.relation()).forEach(reference -> act(reference, change));
+        }
+    }
+
+    /** The row as the edits so far have left it. */
+    @Nullable
+    List<Value> get(Relation relation, List<Value> key) {
+        return get(row(relation, key));
+    }
+
+    /** Under RESTRICT a child may go after its parent, but cannot pass to another. If there is none, that is for {@link Checks}. */
+    void checkRestrictions() {
+        for (Restriction left : restrictions) {
+            Reference reference = left.reference();
+            Slot parent =
+                    requireNonNull(Slot.of(reference.parent(), reference.key().parentColumns(), left.parent()));
+            if (!overlay.find(parent).isEmpty()
+                    && overlay.find(requireNonNull(reference.childrenOf(left.parent()))).stream()
+                            .anyMatch(child -> left.children().contains(ties.of(child)))) {
+                throw new RefusedException(
+                        "foreign_key",
+                        Violation.describe(parent.relation(), parent.columns(), parent.values()) + " has rows in "
+                                + reference.child().table().name()
+                                + ", which RESTRICT does not let pass to another row with that value");
+            }
         }
     }
 
@@ -77,12 +124,21 @@ final class Editor {
     }
 
     private void insert(Relation relation, Map<Integer, Value> cells) {
+        RowId row = place(relation, cells);
+        if (!relation.table().uniques().isEmpty()) {
+            unfollowed.add(new Change(relation, ties.of(row), null, get(row), false));
+        }
+    }
+
+    private RowId place(Relation relation, Map<Integer, Value> cells) {
         List<Value> values = withDefaults(relation, cells);
         RowId row = claim(relation, relation.keyOf(values));
         Draft draft = set(row, values);
         draft.isInserted = true;
         draft.written.clear();
         cells.keySet().forEach(draft.written::set);
+        cascaded.remove(row);
+        return row;
     }
 
     private RowId claim(Relation relation, List<Value> key) {
@@ -106,6 +162,7 @@ final class Editor {
     private void update(RowId row, Map<Integer, Value> cells) {
         Relation relation = tables.relation(row);
         List<Value> old = existing(row);
+        Ties.Identity identity = ties.of(row);
         List<Value> values = new ArrayList<>(old);
         cells.forEach(values::set);
         List<Integer> moved = relation.table().key().stream()
@@ -120,7 +177,9 @@ final class Editor {
             if (!moved.isEmpty()) {
                 Checks.row(relation, values);
                 rekeyed.values().remove(row);
-                rekeyed.put(claim(relation, relation.keyOf(values)), row);
+                RowId claimed = claim(relation, relation.keyOf(values));
+                rekeyed.put(claimed, row);
+                cascaded.remove(claimed);
             }
             moved.forEach(column -> fills.fill(relation, row, column, values.set(column, old.get(column))));
             Draft draft = set(row, values);
@@ -132,55 +191,57 @@ final class Editor {
             set(row, null);
             Map<Integer, Value> all = new HashMap<>();
             values.forEach(value -> all.put(all.size(), value));
-            insert(relation, all);
+            ties.move(row, place(relation, all));
         }
-        unfollowed.add(new Change(relation, old, after, stays && !moved.isEmpty()));
+        unfollowed.add(new Change(relation, identity, old, after, stays && !moved.isEmpty()));
     }
 
     private void delete(RowId row) {
-        unfollowed.add(new Change(tables.relation(row), existing(row), null, false));
+        unfollowed.add(new Change(tables.relation(row), ties.of(row), existing(row), null, false));
         set(row, null);
+        ties.move(row, null);
+        if (isFollowing) {
+            cascaded.add(row);
+        }
     }
 
-    /** NO ACTION and RESTRICT are left to the check at the end of the transaction. */
+    /** NO ACTION is left to the check at the end of the transaction. */
     private void act(Reference reference, Change change) {
-        Table.Action action = change.after() == null
-                ? reference.key().onDelete()
-                : reference.key().onUpdate();
-        Slot slot = reference.childrenOf(change.before());
+        Table.ForeignKey key = reference.key();
+        List<Value> before = change.before();
+        List<Value> after = change.after();
+        Slot from = reference.childrenOf(before);
+        Slot to = reference.childrenOf(after);
         if (change.isFill()
-                && slot != null
-                && reference
-                        .key()
-                        .parentColumns()
-                        .equals(change.relation().table().key())) {
-            follow(reference, slot, requireNonNull(reference.childrenOf(change.after())));
+                && from != null
+                && key.parentColumns().equals(change.relation().table().key())) {
+            follow(reference, from, requireNonNull(to));
             return;
         }
-        if (action == Table.Action.NO_ACTION
-                || action == Table.Action.RESTRICT
-                || slot == null
-                || slot.equals(reference.childrenOf(change.after()))) {
+        if (Objects.equals(from, to)
+                || (key.onDelete() == Table.Action.NO_ACTION && key.onUpdate() == Table.Action.NO_ACTION)) {
             return;
         }
-        List<Value> parent = change.after();
-        Map<Integer, Value> cells = new HashMap<>();
-        for (int i = 0; i < slot.columns().size(); i++) {
-            Table.Column column =
-                    reference.child().table().columns().get(slot.columns().get(i));
-            Value value = action == Table.Action.CASCADE && parent != null
-                    ? column.type()
-                            .fitOrKeep(
-                                    parent.get(reference.key().parentColumns().get(i)))
-                    : action == Table.Action.SET_DEFAULT ? column.defaultValue() : Value.NULL;
-            cells.put(slot.columns().get(i), value);
+        Table.Action action = after == null ? key.onDelete() : key.onUpdate();
+        List<RowId> children = before == null || action == Table.Action.NO_ACTION
+                ? List.of()
+                : ties.children(reference, change.row(), before);
+        if (after != null) {
+            ties.arrive(reference, change.row(), after, action == Table.Action.CASCADE ? children : List.of());
         }
-        for (RowId child : overlay.find(slot)) {
-            if (action == Table.Action.CASCADE && parent == null) {
-                delete(child);
-            } else {
-                update(child, cells);
-            }
+        if (children.isEmpty()) {
+            return;
+        }
+        if (action == Table.Action.RESTRICT) {
+            restrictions.add(new Restriction(
+                    reference,
+                    requireNonNull(before),
+                    children.stream().map(ties::of).collect(toSet())));
+        } else if (action == Table.Action.CASCADE && after == null) {
+            children.forEach(this::delete);
+        } else {
+            Map<Integer, Value> cells = key.cellsOfChild(reference.child().table(), after);
+            children.forEach(child -> update(child, cells));
         }
     }
 

@@ -1,5 +1,6 @@
 package org.crosswalk.network;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -42,7 +43,21 @@ public record Table(
 
     /** {@code parentColumns} equals the parent's key or one of its uniques, in that one's order. */
     public record ForeignKey(
-            List<Integer> columns, String parent, List<Integer> parentColumns, Action onDelete, Action onUpdate) {}
+            List<Integer> columns, String parent, List<Integer> parentColumns, Action onDelete, Action onUpdate) {
+        /** What an action that keeps the children sets in them, once their parent has become this row or has gone. */
+        public Map<Integer, Value> cellsOfChild(Table child, @Nullable List<Value> parentRow) {
+            Action action = parentRow == null ? onDelete : onUpdate;
+            Map<Integer, Value> cells = new HashMap<>();
+            for (int i = 0; i < columns.size(); i++) {
+                Column column = child.columns().get(columns.get(i));
+                Value value = action == Action.CASCADE && parentRow != null
+                        ? column.type().fitOrKeep(parentRow.get(parentColumns.get(i)))
+                        : action == Action.SET_DEFAULT ? column.defaultValue() : Value.NULL;
+                cells.put(columns.get(i), value);
+            }
+            return cells;
+        }
+    }
 
     /** It is broken only if the condition is false or cannot be computed. {@code text} is its source. */
     public record Check(Expression condition, String text) {}

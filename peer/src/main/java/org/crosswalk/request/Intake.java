@@ -1,6 +1,7 @@
 package org.crosswalk.request;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.store.Batch;
@@ -10,25 +11,49 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Intake {
     record Refused(Outcome.Refused refusal) implements Intake {}
 
-    /**
-     * It may run.
-     *
-     * @param edits with their ids, and without expectations
-     * @param memo to be logged with the transaction, if the request has an id
-     */
-    record Accepted(
-            List<Edit> edits,
-            List<Outcome.Generated> generated,
-            @Nullable Memo memo) implements Intake {}
+    /** It may run, once. */
+    final class Accepted implements Intake {
+        private final @Nullable String id;
+        private final List<Edit> edits;
+        private final IdFiller filler;
+        private @Nullable Memo memo;
+
+        private Accepted(@Nullable String id, List<Edit> edits, IdFiller filler) {
+            this.id = id;
+            this.edits = edits;
+            this.filler = filler;
+        }
+
+        /** Its edits without the expectations, and without the ids that they lack. */
+        public List<Edit> changes() {
+            return edits.stream().filter(edit -> !(edit instanceof Edit.Expect)).toList();
+        }
+
+        /** Hands over each of them with its ids, which depend on the rows as the ones before it have left them. */
+        public void forEachChange(VisibleRows rows, Consumer<Edit> run) {
+            for (int place = 0; place < edits.size(); place++) {
+                if (!(edits.get(place) instanceof Edit.Expect)) {
+                    run.accept(filler.fill(place, edits.get(place), rows));
+                }
+            }
+        }
+
+        /** Known once it has run. */
+        public List<Outcome.Generated> generated() {
+            return filler.generated();
+        }
+
+        /** To be logged with the transaction once that has run, if the request has an id. */
+        public @Nullable Memo memo() {
+            if (memo == null && id != null) {
+                memo = new Memo(id, Fingerprint.of(edits), generated());
+            }
+            return memo;
+        }
+    }
 
     static Intake of(@Nullable String id, List<Edit> edits, VisibleRows rows, IdMaker ids, Batch batch) {
         Outcome.Refused stale = Expectations.check(edits, rows);
-        if (stale != null) {
-            return new Refused(stale);
-        }
-        IdFiller filler = new IdFiller(rows, ids, batch);
-        List<Edit> filled = filler.fill(edits);
-        List<Outcome.Generated> generated = filler.generated();
-        return new Accepted(filled, generated, id == null ? null : new Memo(id, Fingerprint.of(edits), generated));
+        return stale != null ? new Refused(stale) : new Accepted(id, edits, new IdFiller(ids, batch));
     }
 }

@@ -5,7 +5,7 @@ import org.crosswalk.network.Table;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** The peer's tables as they are just before a transaction. */
+/** The peer's tables as they are just before a transaction, or one of its edits. */
 @FunctionalInterface
 public interface VisibleRows {
     /** The row with all its columns, or null if none has this key. */
