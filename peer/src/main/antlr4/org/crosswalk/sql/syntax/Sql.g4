@@ -123,7 +123,8 @@ NUMBER : ([0-9]+ ('.' [0-9]*)? | '.' [0-9]+) ('e' [+-]? [0-9]+)? ;
 STRING : '\'' (~'\'' | '\'\'')* '\'' ;
 QUOTED : '"' (~'"' | '""')+ '"' | '`' ~'`'+ '`' ;
 WORD options { caseInsensitive = false; } : [\p{L}_] [\p{L}\p{N}_]* ;
-SPACE : ([ \t\r\n\f\u00a0\ufeff]+ | '--' ~[\r\n]* | '/*' .*? '*/') -> skip ;
+SPACE : ([ \t\r\n\f\u00a0\ufeff]+ | '--' ~[\r\n]*) -> skip ;
+COMMENT : '/*' { if (Comments.skipRest(this)) skip(); } ;
 
 // These are in no rule, so the parser reports them with their place.
 UNCLOSED : '\'' (~'\'' | '\'\'')* | '"' (~'"' | '""')* ;

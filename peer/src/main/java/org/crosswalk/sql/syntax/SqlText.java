@@ -32,7 +32,7 @@ public final class SqlText {
         return values.stream().map(SqlText::literal).collect(joining(", ", "(", ")"));
     }
 
-    private static String literal(Value value) {
+    public static String literal(Value value) {
         String plain = Values.plain(value);
         return switch (value) {
             case Value.Text _ -> "'" + plain.replace("'", "''") + "'";

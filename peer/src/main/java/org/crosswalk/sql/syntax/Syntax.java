@@ -86,6 +86,15 @@ public final class Syntax {
         return expr instanceof SqlParser.PredicateContext only && only.test() == null ? only.operand() : null;
     }
 
+    /** The same, without any parentheses around it. */
+    public static SqlParser.@Nullable OperandContext unwrapped(SqlParser.ExprContext expr) {
+        SqlParser.OperandContext operand = bare(expr);
+        return operand instanceof SqlParser.TupleContext tuple
+                        && tuple.exprs().expr().size() == 1
+                ? unwrapped(tuple.exprs().expr(0))
+                : operand;
+    }
+
     /** How often this part reads or writes the table. */
     public static long mentions(ParseTree part, String table) {
         return Trees.findAllRuleNodes(part, SqlParser.RULE_table).stream()
@@ -132,6 +141,9 @@ public final class Syntax {
         }
         if (token.getType() == SqlLexer.UNCLOSED) {
             return "this quote is never closed";
+        }
+        if (token.getType() == SqlLexer.COMMENT) {
+            return "this comment is never closed";
         }
         if (NOT_QUERIES.contains(text.toLowerCase(Locale.ROOT))) {
             return text.toUpperCase(Locale.ROOT) + " is not allowed here; " + allowed;

@@ -25,6 +25,11 @@ record Common(Scope.Source source, String sql) {
             Relation rows = around.query(query);
             return of(source(name, common.names(), rows, program), rows.sql());
         }
+        // SQLite runs the recursive part for one row at a time, and not for a round of them.
+        if (union.ALL() != null && union.body(1) instanceof SqlParser.SelectContext step && step.DISTINCT() != null) {
+            throw new StatementException("the recursive part of " + name
+                    + " cannot be DISTINCT after UNION ALL; UNION takes out the repeated rows of all rounds");
+        }
         Relation first = around.body(union.body(0), null);
         Scope.Source self = source(name, common.names(), first, program);
         Relation next = new Queries(program, around.scope().withSource(self)).body(union.body(1), null);

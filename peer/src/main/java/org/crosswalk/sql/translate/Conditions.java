@@ -114,9 +114,20 @@ record Conditions(Expressions expressions, boolean filtering) {
         List<String> texts = rows.stream()
                 .map(row -> row(expressions.program().widen(row, types)))
                 .toList();
+        if (subject.size() > 1
+                && rows.stream().skip(1).flatMap(List::stream).anyMatch(item -> item.constant() == null)) {
+            // In a subquery, an aggregate or a window would be over the list.
+            return Term.condition(
+                    texts.stream()
+                            .skip(1)
+                            .map(item -> texts.getFirst() + " = " + item)
+                            .collect(joining(" OR ")),
+                    List.of());
+        }
         String list = texts.stream().skip(1).collect(joining(", "));
         // SQLite looks rows up in an index only if they come from a plain SELECT.
-        String items = subject.size() > 1 && !list.isEmpty() ? "SELECT * FROM (VALUES " + list + ")" : list;
+        String items =
+                subject.size() > 1 && !list.isEmpty() ? "SELECT * FROM " + Queries.listed(list, subject.size()) : list;
         return Term.condition(texts.getFirst() + " IN (" + items + ")", List.of());
     }
 

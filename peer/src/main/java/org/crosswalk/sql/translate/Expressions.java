@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.crosswalk.sql.layout.Layout;
 import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.sql.syntax.SqlLexer;
 import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.sql.syntax.Syntax;
@@ -60,11 +61,17 @@ record Expressions(Program program, Scope scope) {
                 throw new StatementException("DEFAULT can only stand for a whole value of an INSERT or an UPDATE");
             case SqlParser.CaseContext choice -> choice(choice);
             case SqlParser.CallContext call -> new Aggregates(this, call).translate();
-            case SqlParser.ExistsContext exists ->
-                Term.condition("EXISTS (" + query(exists.query()).sql() + ")", List.of());
+            case SqlParser.ExistsContext exists -> exists(exists.query());
             case SqlParser.SubqueryContext subquery -> oneValue(subquery);
             default -> only(terms(((SqlParser.TupleContext) operand).exprs()), operand);
         };
+    }
+
+    /** SQLite drops a DISTINCT directly under EXISTS, although an OFFSET counts the rows that it leaves. */
+    private Term exists(SqlParser.QueryContext query) {
+        String rows = query(query).sql();
+        return Term.condition(
+                "EXISTS (" + (query.paging().offset == null ? rows : "SELECT 1 FROM (" + rows + ")") + ")", List.of());
     }
 
     /** SQLite would take the first of several rows. */
@@ -107,9 +114,13 @@ record Expressions(Program program, Scope scope) {
 
     private Term termOrPosition(SqlParser.ExprContext key, List<Scope.Column> results) {
         Term term = term(key);
-        if (results.isEmpty()
-                || !(Syntax.bare(key) instanceof SqlParser.ConstantContext
-                        && term.constant() instanceof Value.Int(long n))) {
+        if (results.isEmpty() || !(Syntax.unwrapped(key) instanceof SqlParser.ConstantContext constant)) {
+            return term;
+        }
+        if (constant.start.getType() == SqlLexer.STRING) {
+            throw new StatementException(Syntax.source(key) + " is a text; a column's name takes double quotes");
+        }
+        if (!(term.constant() instanceof Value.Int(long n))) {
             return term;
         }
         if (n < 1 || n > results.size()) {
@@ -119,7 +130,7 @@ record Expressions(Program program, Scope scope) {
     }
 
     private static Optional<Term> result(SqlParser.ExprContext key, List<Scope.Column> results) {
-        return Syntax.bare(key) instanceof SqlParser.ReferenceContext name && name.qualifier == null
+        return Syntax.unwrapped(key) instanceof SqlParser.ReferenceContext name && name.qualifier == null
                 ? Scope.find(results, Syntax.unquoted(name.column)).map(Scope.Column::term)
                 : Optional.empty();
     }

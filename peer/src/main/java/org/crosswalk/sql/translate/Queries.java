@@ -2,10 +2,10 @@ package org.crosswalk.sql.translate;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
+import org.crosswalk.sql.layout.Layout;
 import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.StatementException;
@@ -52,6 +52,15 @@ record Queries(Program program, Scope scope) {
         return " " + compound.op.getText() + (compound.ALL() == null ? " " : " ALL ");
     }
 
+    /**
+     * A list of rows as a source. Outside a WITH, SQLite compiles it into one coroutine, which two halves of a UNION ALL that
+     * are merged in order would both draw from.
+     */
+    static String listed(String rows, int width) {
+        String columns = IntStream.range(0, width).mapToObj(Layout::column).collect(joining(", "));
+        return "(WITH listed (" + columns + ") AS MATERIALIZED (VALUES " + rows + ") SELECT * FROM listed)";
+    }
+
     /** The common type of each column of these rows. */
     static List<SqlType> commonTypes(List<List<Term>> rows) {
         int width = rows.getFirst().size();
@@ -83,13 +92,10 @@ record Queries(Program program, Scope scope) {
         String list = rows.stream()
                 .map(row -> "(" + Term.list(program.widen(row, types)) + ")")
                 .collect(joining(", "));
-        List<String> names = new ArrayList<>();
-        List<Scope.Column> columns = new ArrayList<>();
-        for (SqlType type : types) {
-            names.add("column" + (names.size() + 1));
-            columns.add(new Scope.Column(names.getLast(), Term.open(names.getLast(), type)));
-        }
-        return new Relation("SELECT ", columns, " FROM (VALUES " + list + ")").wrapped(program);
+        List<String> names = IntStream.rangeClosed(1, types.size())
+                .mapToObj(i -> "column" + i)
+                .toList();
+        return Relation.over(listed(list, types.size()), names, types, program);
     }
 
     private long count(SqlParser.@Nullable OperandContext count, String clause, long absent) {
