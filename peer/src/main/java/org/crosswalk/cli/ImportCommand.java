@@ -92,8 +92,7 @@ final class ImportCommand implements Callable<Integer> {
             throw new ParameterException(spec.commandLine(), "--years-from takes a year of four digits, such as 1950");
         }
         ignored.forEach(heading -> columns.put(heading, ""));
-        SheetOptions options =
-                new SheetOptions(encoding, columns, decimal, dates, yearsFrom, nullText, upsert && !eraseEmpty);
+        SheetOptions options = new SheetOptions(encoding, columns, decimal, dates, yearsFrom, nullText, mode());
         PrintWriter err = spec.commandLine().getErr();
         Progress progress = new Progress(err);
         RemoteTables remote = peer.tables();
@@ -118,6 +117,13 @@ final class ImportCommand implements Callable<Integer> {
         } finally {
             forget(onCtrlC);
         }
+    }
+
+    private SheetOptions.Mode mode() {
+        if (!upsert) {
+            return SheetOptions.Mode.INSERT;
+        }
+        return eraseEmpty ? SheetOptions.Mode.UPSERT_ERASING : SheetOptions.Mode.UPSERT;
     }
 
     private static void forget(Thread hook) {

@@ -26,6 +26,8 @@ public final class CheckedSheet {
     /** The columns of the key that the sheet leaves to be generated. */
     final List<Integer> unnamedIds;
 
+    final InnerReferences references;
+
     private final Path file;
     private final SheetOptions options;
     private final RowReader reader;
@@ -36,6 +38,7 @@ public final class CheckedSheet {
         this.file = file;
         this.table = table;
         this.options = options;
+        references = new InnerReferences(table);
         if (!Files.exists(file)) {
             throw new NoSuchFileException(file.toString());
         }
@@ -47,6 +50,9 @@ public final class CheckedSheet {
                 progress.note("The header is on line " + sheet.header.line() + "; what is above it is left out.");
             }
             unnamedIds = sheet.header.unnamedIds(table);
+            if (options.mode() == SheetOptions.Mode.INSERT) {
+                sheet.header.checkForNewRows(table);
+            }
             reader = new RowReader(table, sheet.header, options);
             for (Sheet.Row row = sheet.next(); row != null; row = sheet.next()) {
                 reader.observe(row);
@@ -90,7 +96,9 @@ public final class CheckedSheet {
         try (Sheet sheet = new Sheet(file, table, options)) {
             for (Sheet.Row row = sheet.next(); row != null && problems.size() < MAX_PROBLEMS; row = sheet.next()) {
                 try {
-                    List<Value> values = key(reader.read(row));
+                    Map<Integer, Value> cells = reader.read(row);
+                    references.add(row.line(), cells);
+                    List<Value> values = key(cells);
                     String key = SqlText.row(values);
                     // A key that is still to be generated is like no other.
                     Long earlier = values.contains(Value.NULL) ? null : lineOfKey.putIfAbsent(key, row.line());

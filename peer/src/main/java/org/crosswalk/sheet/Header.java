@@ -92,7 +92,20 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
     }
 
     private List<Integer> missing(Table table) {
-        boolean rowsAreNew = !unnamedIds(table).isEmpty();
+        return missing(table, !unnamedIds(table).isEmpty());
+    }
+
+    void checkForNewRows(Table table) {
+        List<Integer> missing = missing(table, true);
+        if (!missing.isEmpty()) {
+            throw new SheetException(
+                    line,
+                    "the header lacks " + SqlText.columns(table, missing)
+                            + ", which a new row needs (--upsert changes rows that are there)");
+        }
+    }
+
+    private List<Integer> missing(Table table, boolean rowsAreNew) {
         return IntStream.range(0, table.columns().size())
                 .filter(column -> rowsAreNew
                         ? table.columns().get(column).notNull()
@@ -112,6 +125,10 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
     private static List<Integer> columns(List<String> headings, Table table, SheetOptions options) {
         Map<String, Integer> loosely = new HashMap<>();
         table.columns().forEach(column -> loosely.put(plain(column.name()), table.position(column.name())));
+        Map<String, Integer> guarded = new HashMap<>();
+        table.columns()
+                .forEach(column ->
+                        guarded.put(Guard.write(new Value.Text(column.name())), table.position(column.name())));
         Map<String, Integer> given = new HashMap<>();
         options.columns().forEach((heading, name) -> {
             if (!name.isEmpty() && table.position(name) < 0) {
@@ -122,7 +139,7 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
         });
         List<Integer> columns = new ArrayList<>();
         for (String heading : headings) {
-            int exact = table.position(heading);
+            int exact = guarded.getOrDefault(heading, table.position(heading));
             columns.add(given.getOrDefault(
                     plain(heading), exact >= 0 ? exact : loosely.getOrDefault(plain(heading), UNNAMED)));
         }

@@ -39,6 +39,12 @@ public final class Import {
     private boolean stopped;
     private boolean inDoubt;
 
+    /** The first line of the batch that adds a row each time that it is sent, and so tells whether it was. Zero if none does. */
+    private long witness;
+
+    /** The batch cannot end before this line, since it refers to it. */
+    private long lastNeeded;
+
     public Import(RemoteTables remote, Plan plan, Progress progress) {
         this.remote = remote;
         this.plan = plan;
@@ -53,18 +59,49 @@ public final class Import {
         }
         int batchRows =
                 Objects.requireNonNullElse(plan.batchRows(), sheet.rows() <= WHOLE_ROWS ? WHOLE_ROWS : PIECE_ROWS);
+        if (!plan.upsert() && sheet.rows() > RemoteTables.MAX_EDITS && !sheet.references.isEmpty()) {
+            checkBatches(sheet, batchRows);
+        }
         sheet.forEach((line, cells) -> {
             passedRows++;
             if (line >= plan.fromLine()) {
                 batch.put(line, cells);
+                lastNeeded = Math.max(lastNeeded, sheet.references.lastNeededBy(line));
+                if (witness == 0 && (!plan.upsert() || sheet.key(cells).contains(Value.NULL))) {
+                    witness = line;
+                }
             }
-            if (batch.size() == batchRows) {
+            if ((batch.size() >= batchRows && line >= lastNeeded) || batch.size() == RemoteTables.MAX_EDITS) {
                 commit(sheet.table);
                 progress.show("Importing", passedRows, sheet.rows());
             }
         });
         if (!batch.isEmpty()) {
             commit(sheet.table);
+        }
+    }
+
+    /** Refuses a sheet in which references to later lines would make a batch too large. */
+    private void checkBatches(CheckedSheet sheet, int batchRows) throws IOException {
+        List<Long> lines = new ArrayList<>();
+        sheet.forEach((line, _) -> lines.add(line));
+        lines.removeIf(line -> line < plan.fromLine());
+        long child = 0;
+        long parent = 0;
+        int rows = 0;
+        for (long line : lines) {
+            if (sheet.references.lastNeededBy(line) > parent) {
+                child = line;
+                parent = sheet.references.lastNeededBy(line);
+            }
+            rows = rows + 1 >= batchRows && line >= parent ? 0 : rows + 1;
+            if (rows == RemoteTables.MAX_EDITS) {
+                throw new SheetException(
+                        child,
+                        "it refers to line " + parent + ", which makes a transaction of over " + rows
+                                + " rows; put rows above those that refer to them, or first import the file"
+                                + " with --ignore for that column, and then again with --upsert");
+            }
         }
     }
 
@@ -84,9 +121,11 @@ public final class Import {
     public synchronized String stop() {
         stopped = true;
         if (inDoubt) {
-            return committed() + " Look for the row of line " + batch.firstKey() + ": if it is there, go on with"
-                    + " --from-line " + (batch.lastKey() + 1) + ", and else with --from-line "
-                    + batch.firstKey() + ".";
+            String again = "--from-line " + batch.firstKey() + ".";
+            return witness == 0
+                    ? committed() + " Go on with " + again
+                    : committed() + " Look for the row of line " + witness + ": if it is there, and was not before,"
+                            + " go on with --from-line " + (batch.lastKey() + 1) + ", and else with " + again;
         }
         return committed()
                 + (transactions.isEmpty() ? "" : " No later row was; go on with --from-line " + (lastLine + 1) + ".");
@@ -110,6 +149,7 @@ public final class Import {
         lastLine = batch.lastKey();
         committedRows += batch.size();
         batch.clear();
+        witness = 0;
     }
 
     /** The first line that has the refused values, or else the whole batch. */

@@ -2,6 +2,7 @@ package org.crosswalk.sheet;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,10 +47,7 @@ final class RowReader {
         this.options = options;
         numbers = new Convention<>("--decimal", DecimalMark.class, options.decimal(), NumberSpelling::read);
         dates = new Convention<>(
-                "--dates",
-                DateOrder.class,
-                options.dates(),
-                (text, order) -> TimeSpelling.read(text, order, options.yearsFrom()));
+                "--dates", DateOrder.class, options.dates(), (text, order) -> TimeSpelling.read(text, order, options));
     }
 
     void observe(Sheet.Row row) {
@@ -105,10 +103,18 @@ final class RowReader {
     /** The peer checks too, but stops at the first row, and perhaps after earlier batches are committed. */
     private void check(Table.Check check, Map<Integer, Value> cells, long line) {
         Value[] slots = new Value[table.columns().size()];
+        // An upsert keeps what it leaves out, unless its row is new.
+        if (options.mode() == SheetOptions.Mode.INSERT) {
+            Arrays.setAll(
+                    slots,
+                    i -> table.generators().containsKey(i)
+                            ? null
+                            : table.columns().get(i).defaultValue());
+        }
         cells.forEach((position, value) -> slots[position] = value);
         List<Integer> read = check.condition().slots();
         try {
-            if (cells.keySet().containsAll(read)
+            if (read.stream().allMatch(position -> slots[position] != null)
                     && check.condition().evaluate(slots).equals(new Value.Bool(false))) {
                 String values = SqlText.row(
                         read.stream().map(position -> slots[position]).toList());
@@ -127,9 +133,13 @@ final class RowReader {
                 if (!table.isFilledIn(position)) {
                     throw new ValueException("it is empty, but needs a value");
                 }
+                if (options.mode() == SheetOptions.Mode.UPSERT_ERASING
+                        && !table.generators().containsKey(position)) {
+                    cells.put(position, column.defaultValue());
+                }
                 return;
             }
-            if (value instanceof Value.Null && options.skipsEmpty()) {
+            if (value instanceof Value.Null && options.mode() == SheetOptions.Mode.UPSERT) {
                 firstSkipped = firstSkipped == null ? "line " + row.line() + ": " + column.name() : firstSkipped;
                 return;
             }

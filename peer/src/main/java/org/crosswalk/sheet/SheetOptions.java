@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param columns the table's column for a heading of another name; an empty name leaves that column of the file out
  * @param yearsFrom the first of the hundred years that two digits may stand for
  * @param nullText a text that stands for an empty cell, such as {@code n/a}
- * @param skipsEmpty an empty cell gives no value, as if its column were not in the file
  */
 public record SheetOptions(
         Charset encoding,
@@ -20,7 +19,15 @@ public record SheetOptions(
         @Nullable DateOrder dates,
         @Nullable Integer yearsFrom,
         @Nullable String nullText,
-        boolean skipsEmpty) {
+        Mode mode) {
+    public enum Mode {
+        INSERT,
+        /** An empty cell gives no value, as if its column were not in the file. */
+        UPSERT,
+        /** An empty cell gives what it would in a new row. */
+        UPSERT_ERASING
+    }
+
     public enum DecimalMark {
         POINT,
         COMMA

@@ -18,8 +18,8 @@ import org.apache.commons.io.input.ProxyReader;
 
 /** The characters of a file. It lets no row grow without end, as one with an unclosed quote would. */
 final class SheetText extends ProxyReader {
-    /** Unicode keeps this out of all texts. Bytes that cannot be decoded become it, so that their line can be named. */
-    private static final String UNDECODABLE = "\uFFFF";
+    /** Half a surrogate pair, which no text has by itself. Bytes that cannot be decoded become it, so that their line can be named. */
+    private static final char UNDECODABLE = '\uDFFF';
 
     private static final int MAX_ROW_CHARS = 50_000_000;
     private static final int MAX_HEAD_CHARS = 1_000_000;
@@ -51,10 +51,12 @@ final class SheetText extends ProxyReader {
     }
 
     static void checkEncoding(String text, long line, SheetOptions options) {
-        if (line > 1 && text.contains("\0") && !text.contains(UNDECODABLE)) {
+        boolean isUndecodable =
+                text.indexOf(UNDECODABLE) >= 0 && text.codePoints().anyMatch(c -> c == UNDECODABLE);
+        if (line > 1 && text.contains("\0") && !isUndecodable) {
             throw new SheetException(line, "it has a NUL character, as a damaged file does; take that out");
         }
-        if (text.contains(UNDECODABLE) || text.contains("\0")) {
+        if (isUndecodable || text.contains("\0")) {
             throw new SheetException(
                     line,
                     "this is not " + options.encoding() + " text; save the file as CSV in UTF-8,"
@@ -85,7 +87,7 @@ final class SheetText extends ProxyReader {
                 encoding.newDecoder()
                         .onMalformedInput(CodingErrorAction.REPLACE)
                         .onUnmappableCharacter(CodingErrorAction.REPLACE)
-                        .replaceWith(UNDECODABLE));
+                        .replaceWith(String.valueOf(UNDECODABLE)));
     }
 
     /** Only in UTF-16 is every other byte of a text zero. */

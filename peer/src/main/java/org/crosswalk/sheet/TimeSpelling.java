@@ -41,11 +41,14 @@ final class TimeSpelling {
     private static final Pattern SHORT_YEAR = Pattern.compile(
             "(?:\\d\\d?[-/. ]+(?:\\d\\d?|\\p{L}+)|\\p{L}+\\.? \\d\\d?)[-/., ]+(?<year>\\d\\d)(?![\\d:])");
 
-    /** The first whose start fits is the one. Where dots part a date, the day always comes first. */
+    /** Where dots part a date, the day comes first unless the user says otherwise. */
+    private static final Spelling DOTTED = new Spelling("\\d\\d?\\. ?\\d", "d.[ ]M.[ ]uuuu[.]", "M.[ ]d.[ ]uuuu[.]");
+
+    /** The first whose start fits is the one. */
     private static final List<Spelling> SPELLINGS = List.of(
             new Spelling("\\d{8}$", "uuuuMMdd"),
             new Spelling("\\d{4}\\D", "uuuu" + GAP + "M" + GAP + "d"),
-            new Spelling("\\d\\d?\\. ?\\d", "d.[ ]M.[ ]uuuu[.]"),
+            DOTTED,
             new Spelling("\\d\\d?[-/]\\d", "d[-][/]M[-][/]uuuu", "M[-][/]d[-][/]uuuu"),
             new Spelling("\\d", "d" + GAP + MONTH + GAP + "uuuu"),
             new Spelling("\\p{L}+,? \\d\\d?\\W+\\p{L}", WEEKDAY + "d" + GAP + MONTH + GAP + "uuuu"),
@@ -58,7 +61,8 @@ final class TimeSpelling {
     }
 
     /** A timestamp in UTC, which a time without an offset is taken to be in. */
-    static @Nullable Value read(String written, DateOrder order, @Nullable Integer yearsFrom) {
+    static @Nullable Value read(String written, DateOrder order, SheetOptions options) {
+        Integer yearsFrom = options.yearsFrom();
         String text = FLOURISH.matcher(written).replaceAll("");
         Matcher shortYear = SHORT_YEAR.matcher(text);
         if (yearsFrom != null && shortYear.lookingAt()) {
@@ -67,9 +71,8 @@ final class TimeSpelling {
         }
         for (Spelling spelling : SPELLINGS) {
             if (spelling.start().matcher(text).lookingAt()) {
-                return read(
-                        text.replace('\u202F', ' '),
-                        order == DateOrder.DMY ? spelling.dayFirst() : spelling.monthFirst());
+                boolean isDayFirst = order == DateOrder.DMY || (spelling.equals(DOTTED) && options.dates() == null);
+                return read(text.replace('\u202F', ' '), isDayFirst ? spelling.dayFirst() : spelling.monthFirst());
             }
         }
         return null;
@@ -91,8 +94,11 @@ final class TimeSpelling {
                 .parseCaseInsensitive()
                 .appendPattern(date + "[[,][ ]['T']h:mm[:ss][ ]a]")
                 .optionalStart()
-                .appendPattern("[,][ ]['T']H:mm[:ss]")
+                .appendPattern("[,][ ]['T']H:mm")
+                .optionalStart()
+                .appendPattern(":ss")
                 .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+                .optionalEnd()
                 .appendPattern("[ ]['UTC'][XXX][XX][X]")
                 .toFormatter(Locale.ENGLISH)
                 .withResolverStyle(ResolverStyle.STRICT);

@@ -39,7 +39,8 @@ class SheetTest {
             .peer("north")
             .tables()
             .get("grade");
-    private static final SheetOptions PLAIN = new SheetOptions(UTF_8, Map.of(), null, null, null, null, false);
+    private static final SheetOptions PLAIN =
+            new SheetOptions(UTF_8, Map.of(), null, null, null, null, SheetOptions.Mode.INSERT);
     private static final String CLEAN = "student_id,name,mark,day\n1001,Zoë,8.5,2025-06-30\n1002,Bo,,2025-02-01\n";
     private static final List<String> ROWS = List.of("1001|Zoë|8.500|2025-06-30", "1002|Bo|NULL|2025-02-01");
 
@@ -96,6 +97,8 @@ class SheetTest {
             student_id,day~1,45838                 | line 2: day: '45838' is a spreadsheet's number for a day
             ,student_id~0,1                        | line 2: cell 1, '0', is under no heading; give it one
             student_id,day~1,2025-02-30            | line 2: day: '2025-02-30' is not a date
+            student_id,sat~1,2025-06-30 14:05.30   | line 2: sat: '2025-06-30 14:05.30' is not a date
+            student_id,sat~1,30.06.2025 9:05.5Z    | line 2: sat: '30.06.2025 9:05.5Z' is not a date
             student_id,mark~1,8~2,8500             | line 3: (8500.000) breaks CHECK (mark <= 2000)
             student_id,mark~1,8,5                  | line 2: cell 3, '5', is under no heading
             student_id,name,mark~1,8               | line 2: the row ends before the column mark
@@ -125,7 +128,7 @@ class SheetTest {
                 SheetOptions.DateOrder.MDY,
                 1950,
                 "n/a",
-                false);
+                SheetOptions.Mode.INSERT);
         String text =
                 "Nr;name;Room;mark;day;passed\n1.001;Zoë;7;1,234;01/02/2025;Yes\n2;n/a;;n/a;;\n3;;;;1/2/49;\n4;;;;2-Jan-50;\n";
         assertThat(lines(text.getBytes(ISO_8859_1), options))
@@ -183,6 +186,8 @@ class SheetTest {
                 "\u2003",
                 "a",
                 "é",
+                "\uFFFF",
+                "\uD83C\uDFFF",
                 "#",
                 "?placeholder:");
         Random random = new Random(1);

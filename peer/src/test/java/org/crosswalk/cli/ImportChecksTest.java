@@ -1,0 +1,105 @@
+package org.crosswalk.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.crosswalk.client.PeerClient;
+import org.crosswalk.client.RemoteTables;
+import org.crosswalk.network.Peer;
+import org.crosswalk.sheet.CheckedSheet;
+import org.crosswalk.sheet.Import;
+import org.crosswalk.sheet.Progress;
+import org.crosswalk.sheet.SheetOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class ImportChecksTest extends WithRegistry {
+    @Override
+    Path network() {
+        return Path.of("src/test/resources/networks/actions");
+    }
+
+    @Test
+    void optionsHoldForEverySpellingAndColumn() throws IOException {
+        registry.ok("sql", "north", "INSERT INTO note (id, status) VALUES (1, 'blocked'), (2, 'blocked')");
+        Path file = sheet("id,day,status", "1,06.07.2025,", "2,6. 30. 2025,late", "3,06-07-2025,");
+        registry.ok("import", "north", "note", file, "--upsert", "--erase-empty", "--dates", "mdy");
+        assertThat(registry.rows("north", "SELECT day, status FROM note ORDER BY id"))
+                .containsExactly("2025-06-07,open", "2025-06-30,late", "2025-06-07,open");
+    }
+
+    @Test
+    void whatTheFileLeavesOutIsCheckedFirstToo() throws IOException {
+        assertThat(registry.failure("import", "north", "note", sheet("id,points", "1,10", "2,11"), "--batch", 1))
+                .contains("line 3: ", "CHECK (points <= most)", "Nothing was committed.");
+        assertThat(registry.failure("import", "north", "guest", sheet("no,mark", "1,5"), "--dry-run"))
+                .contains("the header lacks \"name\"");
+
+        registry.ok("sql", "north", "INSERT INTO note (id, most) VALUES (2, 20)");
+        registry.ok("import", "north", "note", sheet("id,points", "2,11"), "--upsert");
+    }
+
+    @Test
+    void aBatchGoesOnToTheRowsThatItRefersTo() throws IOException {
+        Path file = sheet("id,parent", "1,", "2,4", "3,1", "4,5", "5,2", "6,6", "7,5");
+        assertThat(registry.ok("import", "north", "unit", file, "--batch", 1)).contains("7 rows", "as 4 transactions");
+    }
+
+    @Test
+    void referencesThatNoTransactionCanSpanAreRefusedFirst() throws IOException {
+        Path file = sheet(IntStream.rangeClosed(0, 102_000)
+                .mapToObj(id -> id == 0 ? "id,parent" : id + (id == 1500 ? ",102000" : ","))
+                .toArray(String[]::new));
+        assertThat(registry.failure("import", "north", "unit", file))
+                .contains("line 1501: it refers to line 102001", "Nothing was committed.");
+    }
+
+    @Test
+    void afterALostAnswerTheAdviceSkipsNoBatchAndAddsNoRowTwice() throws IOException {
+        Peer north = registry.network.peer("north");
+        RemoteTables remote = new RemoteTables(north, PeerClient.of(registry.folder, north), Duration.ZERO);
+        registry.stop("north");
+        try (ServerSocket silent = new ServerSocket(north.api().port(), 9, InetAddress.getLoopbackAddress())) {
+            Thread.ofVirtual().start(() -> hangUp(silent));
+            assertThat(advice(remote, "unit", sheet("id,parent", "1,", "2,1"))).endsWith(" Go on with --from-line 2.");
+            assertThat(advice(remote, "ticket", sheet("id,text", "1,a", ",b")))
+                    .contains("the row of line 3: if it is there", "--from-line 4", "--from-line 2");
+        }
+    }
+
+    private static String advice(RemoteTables remote, String table, Path file) {
+        Progress progress = new Progress(new PrintWriter(Writer.nullWriter()));
+        SheetOptions options = new SheetOptions(UTF_8, Map.of(), null, null, null, null, SheetOptions.Mode.UPSERT);
+        Import job = new Import(remote, new Import.Plan(true, null, 0), progress);
+        assertThatThrownBy(() -> job.run(new CheckedSheet(file, remote.table(table), options, progress)))
+                .hasMessageContaining("may or may not be committed");
+        return job.stop();
+    }
+
+    private static void hangUp(ServerSocket api) {
+        try {
+            while (true) {
+                api.accept().close();
+            }
+        } catch (IOException _) {
+            // The test has closed the socket.
+        }
+    }
+
+    private Path sheet(String... lines) throws IOException {
+        return Files.write(scratch.resolve("sheet.csv"), List.of(lines));
+    }
+}

@@ -1,0 +1,31 @@
+CREATE TABLE student (id INTEGER PRIMARY KEY, name TEXT);
+CREATE TABLE exam (
+  student INTEGER REFERENCES student ON UPDATE CASCADE ON DELETE CASCADE,
+  course  TEXT,
+  grade   INTEGER,
+  token   UUID DEFAULT gen_random_uuid(),
+  PRIMARY KEY (student, course)
+);
+CREATE TABLE appeal (
+  id      INTEGER PRIMARY KEY,
+  student INTEGER,
+  course  TEXT,
+  FOREIGN KEY (student, course) REFERENCES exam ON UPDATE CASCADE ON DELETE SET NULL
+);
+CREATE TABLE archive (student INTEGER, course TEXT, grade INTEGER, PRIMARY KEY (student, course));
+CREATE TABLE room (id INTEGER PRIMARY KEY, nr INTEGER UNIQUE);
+CREATE TABLE booking (id INTEGER PRIMARY KEY, room INTEGER REFERENCES room (nr) ON UPDATE CASCADE ON DELETE CASCADE);
+CREATE TABLE unit (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES unit ON UPDATE CASCADE ON DELETE CASCADE);
+CREATE TABLE note (
+  id     INTEGER PRIMARY KEY,
+  text   TEXT,
+  share  DECIMAL,
+  at     TIMESTAMP,
+  day    DATE,
+  status TEXT NOT NULL DEFAULT 'open',
+  points INTEGER,
+  most   INTEGER DEFAULT 10,
+  CHECK (points <= most)
+);
+CREATE TABLE guest (no INTEGER PRIMARY KEY, name TEXT NOT NULL, mark INTEGER);
+CREATE TABLE ticket (id SERIAL PRIMARY KEY, text TEXT);
