@@ -45,13 +45,13 @@ final class SqlCommand implements Callable<Integer> {
     @SuppressWarnings("SystemConsoleNull") // It is null again without a terminal, since Java 25.
     public Integer call() throws IOException {
         RemoteTables remote = peer.tables();
-        Session session = new Session(remote);
         Console console = System.console();
         if (sql == null && console != null && console.isTerminal()) {
+            Session session = new Session(remote);
             new SqlShell(remote.peer(), session, statement -> run(session, statement)).run();
         } else {
             runScript(
-                    session,
+                    Session.ofScript(remote),
                     Script.of(sql == null ? standardInput() : checked(sql)).statements());
         }
         return 0;
@@ -89,12 +89,13 @@ final class SqlCommand implements Callable<Integer> {
         }
     }
 
-    private static String checked(String argument) throws IOException {
-        if (argument.contains("\uFFFD")) {
+    /** Arguments and the terminal are read in the locale's encoding, which puts U+FFFD for what it lacks. */
+    static String checked(String typed) throws IOException {
+        if (typed.contains("\uFFFD")) {
             throw new IOException(
                     "the locale cannot pass on a letter of the SQL; set LC_ALL=C.UTF-8, or use standard input");
         }
-        return argument;
+        return typed;
     }
 
     private static String standardInput() throws IOException {

@@ -69,10 +69,12 @@ record SqlShell(Peer peer, Session session, Runner runner) {
 
     private void runAll(String input, PrintWriter out) {
         try {
-            for (Script.Statement statement : Script.of(input).statements()) {
+            for (Script.Statement statement :
+                    Script.of(SqlCommand.checked(input)).statements()) {
                 runner.run(statement.text());
             }
         } catch (IOException | RuntimeException e) {
+            session.fail();
             out.println("Error: " + String.valueOf(e.getMessage()).replaceAll("\\p{Cc}", " "));
         } finally {
             var _ = Thread.interrupted();

@@ -1,15 +1,11 @@
 package org.crosswalk.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.crosswalk.client.RemoteTables;
-import org.crosswalk.json.Json;
-import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Table;
 import org.crosswalk.shell.Lookup;
 import org.crosswalk.value.Value;
@@ -56,8 +52,7 @@ final class WhyCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         WhyReport report = new WhyReport(peer.network, peer.name(), out);
         for (List<Value> key : keys.subList(0, Math.min(keys.size(), MAX_ROWS))) {
-            byte[] json = Json.bytes(generator -> ValueJson.writeKey(generator, table, key));
-            report.print(remote.client().why(table.name(), new String(json, UTF_8)));
+            report.print(remote.why(table, key));
         }
         if (keys.size() > MAX_ROWS) {
             out.println("These are the first " + MAX_ROWS + " rows; name more columns to see others.");

@@ -1,8 +1,10 @@
 package org.crosswalk.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
@@ -48,11 +50,15 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
         return query(sql, List.of());
     }
 
-    /** Answers as if the pending changes were made. */
     public Answer query(String sql, List<Step.Change> pending) throws IOException {
+        return query(List.of(sql), pending).getFirst();
+    }
+
+    /** Answers on one snapshot, as if the pending changes were made. */
+    public List<Answer> query(List<String> queries, List<Step.Change> pending) throws IOException {
         byte[] request = Json.bytes(out -> {
             out.writeStartObject();
-            Json.writeStrings(out, "sql", List.of(sql));
+            Json.writeStrings(out, "sql", queries);
             out.writeObjectFieldStart("pending");
             for (var table : pending.stream()
                     .collect(groupingBy(change -> change.table().name()))
@@ -66,7 +72,17 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
             out.writeEndObject();
             out.writeEndObject();
         });
-        return Answer.of(client.send("POST", "/v1/query", request).at("/results/0"));
+        return client.send("POST", "/v1/query", request)
+                .path("results")
+                .valueStream()
+                .map(Answer::of)
+                .toList();
+    }
+
+    /** What {@code /v1/why} says of a row. */
+    public JsonNode why(Table table, List<Value> key) throws IOException {
+        byte[] json = Json.bytes(out -> ValueJson.writeKey(out, table, key));
+        return client.why(table.name(), new String(json, UTF_8));
     }
 
     /** Up to {@link #MAX_IDS} new ids for a generated column. */
@@ -97,7 +113,9 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
             try {
                 return client.commit(request).path("transaction").asText();
             } catch (IOException e) {
-                boolean refused = e instanceof ApiException answer && answer.status() < 500;
+                // Only a 409 comes after the peer has looked for an earlier try.
+                boolean refused = e instanceof ApiException answer
+                        && (mayHaveArrived ? answer.status() == 409 : answer.status() < 500);
                 boolean unreached = e.getCause() instanceof ConnectException;
                 if (refused || (unreached && !mayHaveArrived)) {
                     throw e;

@@ -1,12 +1,14 @@
 package org.crosswalk.shell;
 
-import static java.util.stream.Collectors.joining;
-
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.crosswalk.client.Answer;
 import org.crosswalk.network.Table;
 import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.StatementException;
@@ -17,8 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The cells that an INSERT gives its rows. One that says DEFAULT is left out. */
 record NewRows(Table table, SqlParser.InsertContext insert) {
+    /** The columns of a query share the room that it has for long values. */
+    private static final int VALUES_IN_QUERY = 50;
+
     interface Queries {
-        List<List<Value>> run(String sql) throws IOException;
+        /** On one snapshot. */
+        List<Answer> run(List<String> queries) throws IOException;
     }
 
     static boolean isDefault(SqlParser.ExprContext expr) {
@@ -32,12 +38,11 @@ record NewRows(Table table, SqlParser.InsertContext insert) {
         }
         List<Integer> columns = Writes.positionsOrAll(
                 table, insert.names() == null ? List.of() : insert.names().name());
-        List<List<SqlParser.ExprContext>> written = query.body() instanceof SqlParser.ValuesContext values
-                        && Syntax.source(values).equals(Syntax.source(query))
-                ? values.exprs().stream().map(SqlParser.ExprsContext::expr).toList()
-                : List.of();
+        List<List<SqlParser.ExprContext>> written = written(query);
         List<Map<Integer, Value>> rows = new ArrayList<>();
-        for (List<Value> values : written.isEmpty() ? peer.run(Syntax.source(query)) : values(written, peer)) {
+        for (List<Value> values : written.isEmpty()
+                ? peer.run(List.of(Syntax.source(query))).getFirst().rows()
+                : values(written, peer)) {
             Map<Integer, Value> cells = Writes.cells(table, columns, values);
             for (int i = 0; i < columns.size() && !written.isEmpty(); i++) {
                 if (isDefault(written.get(rows.size()).get(i))) {
@@ -50,34 +55,46 @@ record NewRows(Table table, SqlParser.InsertContext insert) {
         return rows;
     }
 
-    /** With NULL for DEFAULT. The peer is asked only if there is more than literals. */
-    private static List<List<Value>> values(List<List<SqlParser.ExprContext>> written, Queries peer)
-            throws IOException {
-        List<List<Value>> constants = constants(written);
-        if (constants != null) {
-            return constants;
+    /** None, unless the query is only a list of rows. */
+    private static List<List<SqlParser.ExprContext>> written(SqlParser.QueryContext query) {
+        if (query.start != query.body().start || query.stop != query.body().stop) {
+            return List.of();
         }
-        return peer.run(written.stream()
-                .map(row -> row.stream()
-                        .map(expr -> isDefault(expr) ? "NULL" : Syntax.source(expr))
-                        .collect(joining(", ", "(", ")")))
-                .collect(joining(", ", "VALUES ", "")));
+        return switch (query.body()) {
+            case SqlParser.ValuesContext values ->
+                values.exprs().stream().map(SqlParser.ExprsContext::expr).toList();
+            case SqlParser.NestedContext nested -> written(nested.query());
+            default -> List.of();
+        };
     }
 
-    private static @Nullable List<List<Value>> constants(List<List<SqlParser.ExprContext>> written) {
+    /**
+     * With NULL for DEFAULT. The peer is asked for what is more than a literal, each in a column of its own, since the values in
+     * one column would be given one type.
+     */
+    private static List<List<Value>> values(List<List<SqlParser.ExprContext>> written, Queries peer)
+            throws IOException {
+        List<String> asked = written.stream()
+                .flatMap(List::stream)
+                .filter(expr -> constant(expr) == null)
+                .map(Syntax::source)
+                .toList();
+        List<String> queries = Lists.partition(asked, VALUES_IN_QUERY).stream()
+                .map(some -> "VALUES (" + String.join(", ", some) + ")")
+                .toList();
+        Iterator<Value> answers = (queries.isEmpty() ? List.<Answer>of() : peer.run(queries))
+                .stream().flatMap(answer -> answer.rows().getFirst().stream()).iterator();
         List<List<Value>> rows = new ArrayList<>();
         for (List<SqlParser.ExprContext> exprs : written) {
             List<Value> row = new ArrayList<>();
-            for (SqlParser.ExprContext expr : exprs) {
-                Value value = isDefault(expr) ? Value.NULL : Literals.constant(Syntax.bare(expr));
-                if (value == null) {
-                    return null;
-                }
-                row.add(value);
-            }
+            exprs.forEach(expr -> row.add(Objects.requireNonNullElseGet(constant(expr), answers::next)));
             rows.add(row);
         }
         return rows;
+    }
+
+    private static @Nullable Value constant(SqlParser.ExprContext expr) {
+        return isDefault(expr) ? Value.NULL : Literals.constant(Syntax.bare(expr));
     }
 
     private void refuseOverriddenIds(Map<Integer, Value> cells) {

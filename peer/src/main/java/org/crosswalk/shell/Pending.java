@@ -1,15 +1,23 @@
 package org.crosswalk.shell;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Iterables;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.crosswalk.client.RemoteTables;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.sql.syntax.SqlText;
 import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.sql.syntax.Syntax;
 import org.crosswalk.value.Value;
@@ -20,16 +28,41 @@ import org.jspecify.annotations.Nullable;
  * query is sent with the rows that they leave.
  */
 final class Pending {
+    /** So many constants fit in one query. */
+    static final int VALUES_IN_QUERY = 5000;
+
+    final Queried queried = new Queried();
     private final List<Edit> edits = new ArrayList<>();
     private final Map<Table, Map<List<Value>, Step.Change>> rows = new LinkedHashMap<>();
     private final Reads reads = new Reads();
 
-    /** One edit, with the cells of its row that it was worked out from, and the row that it leaves, if any. */
+    /** By the table's name: why its rows are not known until the commit. */
+    private final Map<String, String> closed = new HashMap<>();
+
+    private boolean editsQueriedTable;
+
+    /**
+     * One edit, and the row that it leaves, if any.
+     *
+     * @param old the cells that its row had, as far as they matter
+     * @param read the columns of those that the edit was worked out from
+     */
     record Change(
             Edit edit,
             List<Value> oldKey,
-            Map<Integer, Value> read,
-            @Nullable List<Value> row) {}
+            Map<Integer, Value> old,
+            List<Integer> read,
+            @Nullable List<Value> row) {
+        List<Value> oldValues(List<Integer> columns) {
+            return columns.stream()
+                    .map(column -> requireNonNull(old.get(column)))
+                    .toList();
+        }
+
+        boolean fills(int column) {
+            return row != null && row.get(column).isReal() && old.get(column) instanceof Value.Placeholder;
+        }
+    }
 
     static List<Value> key(Table table, List<Value> row) {
         return table.key().stream().map(row::get).toList();
@@ -40,11 +73,29 @@ final class Pending {
                 + " rows; make several, each with a narrower WHERE");
     }
 
-    /** Takes the changes of one statement. Rows go before any comes, since one may take the key of another. */
+    static StatementException unseen(Table table, String reason) {
+        return new StatementException("what the earlier statements do to " + table.name()
+                + " is not known before the commit, because " + reason + "; put this statement in a later transaction");
+    }
+
+    /** Takes the changes of one statement. */
     void add(Table table, List<Change> changes) {
         if (edits.size() + changes.size() > RemoteTables.MAX_EDITS) {
             throw tooMany();
         }
+        show(table, changes);
+        changes.forEach(change -> edits.add(change.edit()));
+        reads.add(table, changes, queried.columns(table), true);
+    }
+
+    /** Takes what one foreign key's action does. That is not sent, since the peer does it by itself. */
+    void addActions(Table table, List<Change> changes) {
+        show(table, changes);
+        reads.add(table, changes, queried.columns(table), queried.has(table));
+    }
+
+    /** Rows go before any comes, since one may take the key of another. */
+    private void show(Table table, List<Change> changes) {
         List<Step.Change> coming = changes.stream()
                 .map(Change::row)
                 .filter(row -> row != null)
@@ -55,16 +106,67 @@ final class Pending {
         }
         Map<List<Value>, Step.Change> byKey = rows.computeIfAbsent(table, _ -> new LinkedHashMap<>());
         for (Change change : changes) {
-            edits.add(change.edit());
             byKey.put(change.oldKey(), new Step.Change(table, change.oldKey(), null));
+            editsQueriedTable |= queried.mayBeUsed(table) && !(change.edit() instanceof Edit.Insert);
         }
         coming.forEach(change -> byKey.put(change.key(), change));
-        reads.add(table, changes);
     }
 
-    /** With the expects that make the peer refuse them if a row has changed since it was read. */
+    /** Whether a row may have changed between a query that has read it and the statement that updates or deletes it. */
+    boolean editsQueriedTable() {
+        return editsQueriedTable;
+    }
+
+    /** They make the peer refuse the edits if a row has changed since it was read. */
+    List<Edit> expects() {
+        return reads.expects();
+    }
+
+    /** With their expects. */
     List<Edit> edits() {
-        return Stream.concat(reads.expects().stream(), edits.stream()).toList();
+        return Stream.concat(expects().stream(), edits.stream()).toList();
+    }
+
+    /** Returns the first reason that was given. */
+    String close(Table table, @Nullable String reason) {
+        return closed.computeIfAbsent(table.name(), _ -> String.valueOf(reason));
+    }
+
+    boolean isClosed(Table table) {
+        return closed.containsKey(table.name());
+    }
+
+    void requireOpen(Table table) {
+        String reason = closed.get(table.name());
+        if (reason != null) {
+            throw unseen(table, reason);
+        }
+    }
+
+    List<Step.Change> rowsOf(Table table) {
+        return List.copyOf(rows.getOrDefault(table, Map.of()).values());
+    }
+
+    /** The rows that have one of these values in these columns, as the transaction sees them. */
+    List<List<Value>> rowsWith(RemoteTables remote, Table table, List<Integer> columns, Set<List<Value>> values)
+            throws IOException {
+        return rowsWith(remote, table, columns, values, rowsOf(table));
+    }
+
+    static List<List<Value>> rowsWith(
+            RemoteTables remote, Table table, List<Integer> columns, Set<List<Value>> values, List<Step.Change> pending)
+            throws IOException {
+        List<List<Value>> found = new ArrayList<>();
+        for (List<List<Value>> some : Iterables.partition(values, Math.max(1, VALUES_IN_QUERY / columns.size()))) {
+            String query = "SELECT " + SqlText.columns(table) + " FROM " + SqlText.name(table.name()) + " WHERE ("
+                    + SqlText.columns(table, columns) + ") IN "
+                    + some.stream().map(SqlText::row).collect(joining(", ", "(", ")"));
+            for (List<Value> row : remote.query(query, pending).rows()) {
+                found.add(
+                        List.copyOf(Writes.cells(table, Writes.all(table), row).values()));
+            }
+        }
+        return found;
     }
 
     /** The pending rows that can matter to a statement. */

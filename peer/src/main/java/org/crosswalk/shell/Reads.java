@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a transaction has read of the rows that it updates or deletes. The peer checks that against its tables as they are
@@ -18,11 +19,15 @@ import org.crosswalk.value.Value;
 final class Reads {
     private record Name(String table, List<Value> key) {}
 
-    /** {@code seen} is the content of the row's expect, if it has one. */
-    private record Row(Map<Integer, Value> seen, Set<Integer> written) {
-        Row() {
-            this(new TreeMap<>(), new HashSet<>());
-        }
+    private static final class Row {
+        /** The content of its expect. */
+        final Map<Integer, Value> seen = new TreeMap<>();
+
+        final Set<Integer> written = new HashSet<>();
+
+        /** Null once it has an expect, and for a row that the transaction has inserted. */
+        @Nullable
+        List<Value> firstKey;
     }
 
     private final List<Edit> expects = new ArrayList<>();
@@ -30,18 +35,29 @@ final class Reads {
     /** By the keys that the statements so far have left them. */
     private final Map<Name, Row> rows = new HashMap<>();
 
-    /** Takes the changes of one statement. */
-    void add(Table table, List<Pending.Change> changes) {
+    /**
+     * Takes the changes of one statement, or of one of its actions.
+     *
+     * @param queried the columns that earlier statements may have read of these rows
+     * @param areExpected false if it does not matter yet what the rows were
+     */
+    void add(Table table, List<Pending.Change> changes, Set<Integer> queried, boolean areExpected) {
         Map<Name, Row> coming = new HashMap<>();
         for (Pending.Change change : changes) {
             Row row = change.edit() instanceof Edit.Insert ? new Row() : take(table, change.oldKey());
-            change.read().forEach((column, value) -> {
-                if (!row.written().contains(column)) {
-                    row.seen().putIfAbsent(column, value);
+            change.old().forEach((column, value) -> {
+                if ((change.read().contains(column) || queried.contains(column))
+                        && !table.key().contains(column)
+                        && !row.written.contains(column)) {
+                    row.seen.putIfAbsent(column, value);
                 }
             });
+            if (areExpected && row.firstKey != null) {
+                expects.add(new Edit.Expect(table, row.firstKey, row.seen));
+                row.firstKey = null;
+            }
             if (change.edit() instanceof Edit.Update update) {
-                row.written().addAll(update.cells().keySet());
+                row.written.addAll(update.cells().keySet());
             }
             if (change.row() != null) {
                 coming.put(new Name(table.name(), Pending.key(table, change.row())), row);
@@ -58,7 +74,7 @@ final class Reads {
         Row row = rows.remove(new Name(table.name(), key));
         if (row == null) {
             row = new Row();
-            expects.add(new Edit.Expect(table, key, row.seen()));
+            row.firstKey = key;
         }
         return row;
     }

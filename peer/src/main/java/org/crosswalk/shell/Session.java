@@ -10,25 +10,49 @@ import org.jspecify.annotations.Nullable;
 /** Runs one user's statements. Outside BEGIN and COMMIT, each is a transaction of its own. */
 public final class Session {
     private final RemoteTables remote;
+    private final boolean isAttended;
     private @Nullable Transaction open;
+    private boolean hasFailed;
 
+    /** For a person, who reads each answer before writing the next statement. */
     public Session(RemoteTables remote) {
+        this(remote, true);
+    }
+
+    private Session(RemoteTables remote, boolean isAttended) {
         this.remote = remote;
+        this.isAttended = isAttended;
+    }
+
+    public static Session ofScript(RemoteTables remote) {
+        return new Session(remote, false);
     }
 
     public boolean inTransaction() {
         return open != null;
     }
 
-    /** A statement that fails has no effect, and leaves its transaction open. Only a failed COMMIT ends it. */
+    /** A statement has failed, so the rest of its transaction must not be committed without it. */
+    public void fail() {
+        hasFailed = open != null;
+    }
+
+    /** A statement that fails has no effect. A failed COMMIT ends its transaction. */
     public Effect run(String text) throws IOException {
         SqlParser.StatementContext statement = Syntax.statement(text);
+        if (hasFailed && !(statement instanceof SqlParser.RollbackContext)) {
+            if (statement instanceof SqlParser.CommitContext) {
+                end();
+                throw new StatementException("nothing was committed, because a statement of the transaction failed");
+            }
+            throw new StatementException("a statement of this transaction has failed; ROLLBACK, and begin again");
+        }
         return switch (statement) {
             case SqlParser.BeginContext _ -> {
                 if (open != null) {
                     throw new StatementException("a transaction is open already");
                 }
-                open = new Transaction(remote);
+                open = new Transaction(remote, isAttended);
                 yield new Effect("Transaction begun.", null);
             }
             case SqlParser.CommitContext _ -> {
@@ -44,7 +68,7 @@ public final class Session {
     }
 
     private Effect runAlone(SqlParser.StatementContext statement) throws IOException {
-        Transaction alone = new Transaction(remote);
+        Transaction alone = new Transaction(remote, isAttended);
         alone.run(statement);
         String id = alone.commit(false);
         return alone.last().endedWith(id == null ? "." : " in " + id + ".");
@@ -56,6 +80,7 @@ public final class Session {
             throw new StatementException("no transaction is open");
         }
         open = null;
+        hasFailed = false;
         return ended;
     }
 }

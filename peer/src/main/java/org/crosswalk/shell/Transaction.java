@@ -2,6 +2,8 @@ package org.crosswalk.shell;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -12,7 +14,6 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.request.Expectations;
 import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.StatementException;
-import org.crosswalk.sql.syntax.Syntax;
 import org.jspecify.annotations.Nullable;
 
 /** Statements that are committed together. If a row changes between their read and the commit, they are run again. */
@@ -23,16 +24,21 @@ final class Transaction {
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(200);
 
     private final RemoteTables remote;
+    private final boolean isAttended;
+    private final FixedTime time = new FixedTime(LocalDateTime.now(ZoneOffset.UTC));
     private List<Ran> statements = new ArrayList<>();
-    private Pending pending = new Pending();
+    private Writes writes;
 
-    Transaction(RemoteTables remote) {
+    /** @param isAttended whether a statement may be written after the answers to earlier ones were read */
+    Transaction(RemoteTables remote, boolean isAttended) {
         this.remote = remote;
+        this.isAttended = isAttended;
+        writes = new Writes(remote);
     }
 
     /** A query, an INSERT, an UPDATE or a DELETE. One that fails has no effect. */
     Effect run(SqlParser.StatementContext statement) throws IOException {
-        return run(statement, new ReservedIds(remote));
+        return run(time.in(statement), new ReservedIds(remote));
     }
 
     /** What the last statement did when it was last run. */
@@ -48,46 +54,63 @@ final class Transaction {
     @Nullable
     String commit(boolean areSeen) throws IOException {
         long startNs = System.nanoTime();
-        for (long pauseNs = FIRST_PAUSE.toNanos(); ; pauseNs = Math.min(2 * pauseNs, LONGEST_PAUSE.toNanos())) {
-            List<Edit> edits = pending.edits();
-            try {
-                return edits.isEmpty() ? null : remote.commit(edits);
-            } catch (ApiException e) {
-                if (!e.code().equals(Expectations.STALE)) {
-                    throw e;
-                }
-                if (System.nanoTime() - startNs > remote.patience().toNanos()
-                        || Thread.currentThread().isInterrupted()) {
-                    throw new StatementException(
-                            "nothing was committed, because others keep changing these rows: " + e.getMessage());
-                }
-                // By chance, so that two who have met do not meet again.
-                LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(pauseNs));
-                runAgain(areSeen, String.valueOf(e.getMessage()));
-            }
+        if (statements.size() > 1) {
+            writes.finish();
         }
+        for (long pauseNs = FIRST_PAUSE.toNanos(); ; pauseNs = Math.min(2 * pauseNs, LONGEST_PAUSE.toNanos())) {
+            String change = "a row has changed since it was read";
+            if (isSteady(areSeen, change)) {
+                List<Edit> edits = writes.pending.edits();
+                try {
+                    return edits.isEmpty() ? null : remote.commit(edits);
+                } catch (ApiException e) {
+                    if (!e.code().equals(Expectations.STALE)) {
+                        throw e;
+                    }
+                    change = String.valueOf(e.getMessage());
+                }
+            }
+            if (System.nanoTime() - startNs > remote.patience().toNanos()
+                    || Thread.currentThread().isInterrupted()) {
+                throw new StatementException(
+                        "nothing was committed, because others keep changing these rows: " + change);
+            }
+            // By chance, so that two who have met do not meet again.
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(pauseNs));
+            runAgain(areSeen, change);
+        }
+    }
+
+    /**
+     * An expect says what a row was when it was edited, and an earlier query may have read it otherwise. Not so in a second run,
+     * if the edited rows are the same before and after its queries.
+     */
+    private boolean isSteady(boolean areSeen, String cause) throws IOException {
+        if (!writes.pending.editsQueriedTable()) {
+            return true;
+        }
+        List<Edit> before = writes.pending.expects();
+        runAgain(areSeen, cause);
+        return writes.pending.expects().equals(before);
     }
 
     private void runAgain(boolean areSeen, String cause) throws IOException {
         List<Ran> before = statements;
         statements = new ArrayList<>();
-        pending = new Pending();
+        writes = new Writes(remote);
         for (Ran ran : before) {
             if (!run(ran.statement(), ran.ids()).equals(ran.effect()) && areSeen) {
                 throw new StatementException("nothing was committed: " + cause
                         + ". The statements would now answer otherwise, so run the transaction again");
             }
         }
+        if (statements.size() > 1) {
+            writes.finish();
+        }
     }
 
     private Effect run(SqlParser.StatementContext statement, ReservedIds ids) throws IOException {
-        Writes writes = new Writes(remote, pending);
-        Effect effect = switch (statement) {
-            case SqlParser.InsertContext insert -> writes.insert(insert, ids);
-            case SqlParser.UpdateContext update -> writes.update(update, ids);
-            case SqlParser.DeleteContext delete -> writes.delete(delete);
-            default -> new Effect(null, remote.query(Syntax.source(statement), pending.seenBy(statement)));
-        };
+        Effect effect = writes.run(statement, ids, isAttended);
         statements.add(new Ran(statement, ids, effect));
         return effect;
     }

@@ -2,13 +2,13 @@ package org.crosswalk.shell;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.ParseTree;
-import org.antlr.v4.runtime.tree.Trees;
 import org.crosswalk.client.Answer;
 import org.crosswalk.client.ApiException;
 import org.crosswalk.client.RemoteTables;
@@ -26,11 +26,55 @@ import org.crosswalk.value.ValueException;
 import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
 
-/** Adds the edits of a statement to a transaction, all or none. The peer finds the rows and computes the values. */
-record Writes(RemoteTables remote, Pending pending) {
-    Effect insert(SqlParser.InsertContext insert, ReservedIds ids) throws IOException {
+/** Adds the edits of statements to one transaction, each's all or none. The peer finds the rows and computes the values. */
+final class Writes {
+    final Pending pending = new Pending();
+    private final RemoteTables remote;
+    private final Actions actions;
+    private final Fills fills;
+
+    Writes(RemoteTables remote) {
+        this.remote = remote;
+        actions = new Actions(remote, pending);
+        fills = new Fills(remote, pending);
+    }
+
+    /** @param isRead whether somebody reads the answer to a query before the next statement is written */
+    Effect run(SqlParser.StatementContext statement, ReservedIds ids, boolean isRead) throws IOException {
+        actions.follow();
+        List<Table> tables = remote.peer().tables().values().stream()
+                .filter(table -> Syntax.mentions(statement, table.name()) > 0)
+                .toList();
+        for (Table table : tables) {
+            pending.requireOpen(table);
+            fills.requireNoneIn(table);
+        }
+        Effect effect = switch (statement) {
+            case SqlParser.InsertContext insert -> insert(insert, ids);
+            case SqlParser.UpdateContext update -> update(update, ids);
+            case SqlParser.DeleteContext delete -> delete(delete);
+            default -> new Effect(null, remote.query(Syntax.source(statement), pending.seenBy(statement)));
+        };
+        tables.forEach(table -> pending.queried.add(statement, table, isRead || effect.message() != null));
+        return effect;
+    }
+
+    /** What the last statement's actions change may have been read, and must then be stated too. */
+    void finish() throws IOException {
+        if (!pending.queried.isEmpty()) {
+            actions.follow();
+        }
+    }
+
+    private void add(Table table, List<Pending.Change> changes) {
+        pending.add(table, changes);
+        actions.add(table, changes);
+        fills.add(table, changes);
+    }
+
+    private Effect insert(SqlParser.InsertContext insert, ReservedIds ids) throws IOException {
         Table table = remote.table(Syntax.unquoted(insert.name()));
-        List<Map<Integer, Value>> rows = new NewRows(table, insert).read(sql -> query(sql, insert));
+        List<Map<Integer, Value>> rows = new NewRows(table, insert).read(queries -> query(queries, insert));
         if (rows.size() > RemoteTables.MAX_EDITS) {
             throw Pending.tooMany();
         }
@@ -43,15 +87,16 @@ record Writes(RemoteTables remote, Pending pending) {
         for (Map<Integer, Value> cells : rows) {
             List<Value> row = changed(defaults, cells);
             whole.add(row);
-            changes.add(new Pending.Change(new Edit.Insert(table, cells), Pending.key(table, row), Map.of(), row));
+            changes.add(new Pending.Change(
+                    new Edit.Insert(table, cells), Pending.key(table, row), Map.of(), List.of(), row));
         }
         Answer returned = insert.returning() == null ? null : returned(table, insert.returning(), whole);
-        pending.add(table, changes);
+        add(table, changes);
         String named = made.isEmpty() ? "" : " as " + table.describe(made, pick(whole.getFirst(), made));
         return Effect.ofEdit(rows.size(), "inserted" + named, returned);
     }
 
-    Effect update(SqlParser.UpdateContext update, ReservedIds ids) throws IOException {
+    private Effect update(SqlParser.UpdateContext update, ReservedIds ids) throws IOException {
         Table table = remote.table(Syntax.unquoted(update.table().name()));
         List<Integer> columns = positions(
                 table,
@@ -69,7 +114,7 @@ record Writes(RemoteTables remote, Pending pending) {
             }
         }
         int width = table.columns().size();
-        List<Integer> read = readBy(update, table);
+        List<Integer> read = Queried.named(update, table);
         List<Pending.Change> changes = new ArrayList<>();
         List<List<Value>> rows = query(select(results.toString(), update.table(), update.expr()), update);
         for (List<Value> found : rows) {
@@ -80,39 +125,30 @@ record Writes(RemoteTables remote, Pending pending) {
                 cells.put(column, ids.get(table, column, changes.size(), rows.size()));
             }
             List<Value> key = Pending.key(table, old);
-            seen.keySet().retainAll(read);
-            changes.add(new Pending.Change(new Edit.Update(table, key, cells), key, seen, changed(old, cells)));
+            changes.add(new Pending.Change(new Edit.Update(table, key, cells), key, seen, read, changed(old, cells)));
         }
-        pending.add(table, changes);
+        Actions.refuseMixed(table, columns, changes);
+        add(table, changes);
         return Effect.ofEdit(changes.size(), "updated", null);
     }
 
-    Effect delete(SqlParser.DeleteContext delete) throws IOException {
+    private Effect delete(SqlParser.DeleteContext delete) throws IOException {
         Table table = remote.table(Syntax.unquoted(delete.table().name()));
-        List<Integer> columns = Stream.concat(table.key().stream(), readBy(delete, table).stream())
+        List<Integer> read = Queried.named(delete, table);
+        List<Integer> columns = Stream.of(
+                        table.key(), read, pending.queried.columns(table), Actions.referenced(remote, table))
+                .flatMap(Collection::stream)
+                .distinct()
                 .toList();
         List<Pending.Change> changes = new ArrayList<>();
         for (List<Value> found :
                 query(select(SqlText.columns(table, columns), delete.table(), delete.expr()), delete)) {
             Map<Integer, Value> seen = cells(table, columns, found);
-            List<Value> key = table.key().stream().map(seen::remove).toList();
-            changes.add(new Pending.Change(new Edit.Delete(table, key), key, seen, null));
+            List<Value> key = table.key().stream().map(seen::get).toList();
+            changes.add(new Pending.Change(new Edit.Delete(table, key), key, seen, read, null));
         }
-        pending.add(table, changes);
+        add(table, changes);
         return Effect.ofEdit(changes.size(), "deleted", null);
-    }
-
-    /** The columns beside the key that a statement may read. A subquery of the same table can do so without naming them. */
-    private static List<Integer> readBy(ParseTree statement, Table table) {
-        Stream<Integer> columns = Syntax.mentions(statement, table.name()) > 1
-                ? all(table).stream()
-                : Trees.findAllRuleNodes(statement, SqlParser.RULE_operand).stream()
-                        .map(operand -> operand instanceof SqlParser.ReferenceContext reference
-                                ? table.position(Syntax.unquoted(reference.column))
-                                : -1);
-        return columns.filter(column -> column >= 0 && !table.key().contains(column))
-                .distinct()
-                .toList();
     }
 
     private static Answer returned(Table table, SqlParser.ReturningContext clause, List<List<Value>> rows) {
@@ -124,7 +160,7 @@ record Writes(RemoteTables remote, Pending pending) {
                 rows.stream().map(row -> pick(row, columns)).toList());
     }
 
-    private static List<Value> pick(List<Value> row, List<Integer> columns) {
+    static List<Value> pick(List<Value> row, List<Integer> columns) {
         return columns.stream().map(row::get).toList();
     }
 
@@ -135,8 +171,12 @@ record Writes(RemoteTables remote, Pending pending) {
     }
 
     private List<List<Value>> query(String sql, ParseTree statement) throws IOException {
+        return query(List.of(sql), statement).getFirst().rows();
+    }
+
+    private List<Answer> query(List<String> queries, ParseTree statement) throws IOException {
         try {
-            return remote.query(sql, pending.seenBy(statement)).rows();
+            return remote.query(queries, pending.seenBy(statement));
         } catch (ApiException e) {
             if (e.status() == 413 && String.valueOf(e.getMessage()).contains("LIMIT and OFFSET")) {
                 throw Pending.tooMany();
@@ -180,13 +220,13 @@ record Writes(RemoteTables remote, Pending pending) {
         return value;
     }
 
-    private static List<Value> changed(List<Value> row, Map<Integer, Value> cells) {
+    static List<Value> changed(List<Value> row, Map<Integer, Value> cells) {
         List<Value> result = new ArrayList<>(row);
         cells.forEach(result::set);
         return result;
     }
 
-    private static List<Integer> all(Table table) {
+    static List<Integer> all(Table table) {
         return IntStream.range(0, table.columns().size()).boxed().toList();
     }
 
