@@ -93,7 +93,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED -XX:+EnableDynamicAgentLoading -Dcrosswalk.fork=${surefire.forkNumber}</argLine>
+          <!-- Test classes run in one JVM for each five cores. The JVM's number decides which ports it takes. -->
+          <forkCount>0.2C</forkCount>
           <excludedGroups>${crosswalk.skip}</excludedGroups>
         </configuration>
       </plugin>

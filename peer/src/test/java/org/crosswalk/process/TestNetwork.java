@@ -24,9 +24,12 @@ public record TestNetwork(Path folder) {
               passed BOOLEAN, day DATE, entered TIMESTAMP, PRIMARY KEY (student, course));
             """;
 
+    /** Tests run in several JVMs at once, and each keeps to its own ports. */
+    private static final int MOST_FORKS = 8;
+
     /** Below the ports that the system gives to outgoing connections, which could take one while its peer is down. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(20_000, 30_000));
+    private static final AtomicInteger NEXT_PORT = new AtomicInteger(
+            14_000 + MOST_FORKS * ThreadLocalRandom.current().nextInt(500) + Integer.getInteger("crosswalk.fork", 0));
 
     public TestNetwork campus(String name) throws IOException {
         return peer(name, "api = \"127.0.0.1:" + freePort() + "\"\nlink = \"127.0.0.1:" + freePort() + "\"\n");
@@ -71,7 +74,7 @@ public record TestNetwork(Path folder) {
     public static int freePort() {
         while (true) {
             try (ServerSocket socket =
-                    new ServerSocket(NEXT_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
+                    new ServerSocket(NEXT_PORT.addAndGet(MOST_FORKS), 1, InetAddress.getLoopbackAddress())) {
                 return socket.getLocalPort();
             } catch (IOException _) {
                 // It is taken, so the next is tried.

@@ -32,6 +32,11 @@ public final class Fleet implements AutoCloseable {
     private static final int FIRST_PORT = 14_000;
 
     private static final int PORTS = 18_000;
+
+    /** Tests run in several JVMs at once. Each keeps to its own ports, since a port is free again while its peer is down. */
+    private static final int FORK = Integer.getInteger("crosswalk.fork", 0);
+
+    private static final int MOST_FORKS = 8;
     private static final AtomicInteger NEXT_PORT =
             new AtomicInteger(ThreadLocalRandom.current().nextInt(PORTS));
 
@@ -61,7 +66,7 @@ public final class Fleet implements AutoCloseable {
 
     public static int freePort() {
         for (int tries = 0; tries < PORTS; tries++) {
-            int port = FIRST_PORT + NEXT_PORT.incrementAndGet() % PORTS;
+            int port = FIRST_PORT + (NEXT_PORT.incrementAndGet() * MOST_FORKS + FORK) % PORTS;
             try (ServerSocket probe = new ServerSocket(port, 0, InetAddress.getLoopbackAddress())) {
                 return probe.getLocalPort();
             } catch (IOException _) {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.CancellationException;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.crosswalk.store.Store;
@@ -37,7 +36,6 @@ public final class MemoryStore implements Store {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        stopIfInterrupted();
         reads++;
         byte[] value = contents.get(key);
         bytes += key.length + (value == null ? 0 : value.length);
@@ -46,7 +44,6 @@ public final class MemoryStore implements Store {
 
     @Override
     public void scan(byte[] from, byte[] to, Visitor visitor) {
-        stopIfInterrupted();
         Map.Entry<byte[], byte[]> entry = contents.ceilingEntry(from);
         while (entry != null
                 && Arrays.compareUnsigned(entry.getKey(), to) < 0
@@ -122,13 +119,6 @@ public final class MemoryStore implements Store {
     /** Visits everything, for checks of size and secrecy. The visitor must leave the bytes as they are. */
     public void forEach(BiConsumer<byte[], byte[]> visitor) {
         contents.forEach(visitor);
-    }
-
-    /** A turn that never ends can be stopped only where it calls out. */
-    private static void stopIfInterrupted() {
-        if (Thread.currentThread().isInterrupted()) {
-            throw new CancellationException("interrupted");
-        }
     }
 
     /** Returns the write that undoes this one. */

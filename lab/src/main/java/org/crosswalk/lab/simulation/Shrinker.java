@@ -14,12 +14,12 @@ import org.crosswalk.network.Network;
 final class Shrinker {
     private static final long PATIENCE_SECONDS = 60;
     /** Far more than a sound case takes, and little enough for shrinking one that is too slow. */
-    private static final long SLOW_MS = 400;
+    private static final WorkLimit TIGHT = new WorkLimit(WorkLimit.USUAL.iterations() / 12);
 
     private Shrinker() {}
 
     static Verdict shrink(Verdict failed) {
-        long mostEngineMs = failed.isSlow() ? SLOW_MS : Trial.MOST_ENGINE_MS;
+        WorkLimit limit = failed.isSlow() ? TIGHT : WorkLimit.USUAL;
         Verdict smallest = failed;
         List<Case> candidates = failed.played().smaller();
         // Going on from the same position, and round again, spares trying first what has just been of no use.
@@ -27,7 +27,7 @@ final class Shrinker {
         long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);
         for (int inVain = 0; inVain < candidates.size() && System.nanoTime() < deadline; ) {
             next %= candidates.size();
-            Optional<Verdict> verdict = play(candidates.get(next), mostEngineMs)
+            Optional<Verdict> verdict = play(candidates.get(next), limit)
                     .filter(again -> again.kind().equals(failed.kind()));
             if (verdict.isPresent()) {
                 smallest = verdict.get();
@@ -42,7 +42,7 @@ final class Shrinker {
     }
 
     /** Empty if the case no longer makes sense. */
-    private static Optional<Verdict> play(Case candidate, long mostEngineMs) {
+    private static Optional<Verdict> play(Case candidate, WorkLimit limit) {
         Network network;
         try {
             network = candidate.blueprint().read();
@@ -50,7 +50,7 @@ final class Shrinker {
             return Optional.empty();
         }
         return candidate.script().stream().allMatch(action -> suits(action, network))
-                ? Optional.of(Trial.play(candidate, network, mostEngineMs))
+                ? Optional.of(Trial.play(candidate, network, limit))
                 : Optional.empty();
     }
 

@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeoutException;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
@@ -27,7 +25,6 @@ import org.crosswalk.protocol.Status;
 /** Plays one case under all checkers. */
 final class Trial {
     private static final long ANSWER_WITHIN_MS = 120_000;
-    static final long MOST_ENGINE_MS = 5_000;
 
     private final Case plan;
     private final Cluster cluster;
@@ -35,7 +32,7 @@ final class Trial {
     private final Scene scene;
     private final Clients clients;
     private final Saboteur saboteur;
-    private final List<Action> played = new CopyOnWriteArrayList<>();
+    private final List<Action> played = new ArrayList<>();
     private final Map<String, Long> tally = new TreeMap<>();
 
     private Trial(Case plan, Network network) {
@@ -53,16 +50,12 @@ final class Trial {
     }
 
     static Verdict play(Case plan) {
-        return play(plan, plan.blueprint().read(), MOST_ENGINE_MS);
+        return play(plan, plan.blueprint().read(), WorkLimit.USUAL);
     }
 
-    static Verdict play(Case plan, Network network, long mostEngineMs) {
+    static Verdict play(Case plan, Network network, WorkLimit limit) {
         Trial trial = new Trial(plan, network);
-        try {
-            return Watchdog.run(trial::play, mostEngineMs);
-        } catch (TimeoutException e) {
-            return new Verdict(plan.with(List.copyOf(trial.played)), List.of(), e, Map.of());
-        }
+        return limit.run(trial::play);
     }
 
     private Verdict play() {
@@ -74,6 +67,8 @@ final class Trial {
             if (played.isEmpty() || !(played.getLast() instanceof Action.Settle)) {
                 settle();
             }
+        } catch (WorkLimit.Exceeded e) {
+            return new Verdict(plan.with(played), List.of(), e, Map.of());
         } catch (AssertionError | RuntimeException | StackOverflowError e) {
             failure = e;
         }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.crosswalk.lab.reference.TooLargeException;
 import org.crosswalk.lab.simulation.check.Attempt;
@@ -32,9 +31,9 @@ record Verdict(
                 .map(_ -> "are too large for the reference");
     }
 
-    /** Whether the engines ran out of time, with nothing wrong until then. */
+    /** Whether the engines did more work than is allowed, with nothing wrong until then. */
     boolean isSlow() {
-        return failure instanceof TimeoutException;
+        return failure instanceof WorkLimit.Exceeded;
     }
 
     /** The checker that objected, or where the engine threw. Shrinking keeps to one kind. Empty if nothing failed. */

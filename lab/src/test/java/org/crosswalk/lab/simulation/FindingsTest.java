@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeoutException;
 import org.crosswalk.lab.simulation.script.Case;
 import org.crosswalk.lab.simulation.script.Menu;
 import org.junit.jupiter.api.Test;
@@ -15,7 +14,7 @@ class FindingsTest {
     @Test
     void slowSeedsAreCountedApartFromWrongOnesAndAreNoPass() {
         add(1, null);
-        add(2, new TimeoutException());
+        add(2, new WorkLimit.Exceeded());
         assertThat(findings.isClean()).isFalse();
         assertThat(findings.hasWrongSeeds()).isFalse();
 

@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Plays the shrunk cases that once failed. Many seeds give each its delays, so that some still meet the race. */
 class KeptCasesTest {
     private static final int SEEDS = 40;
-    private static final long MOST_ENGINE_MS = 60_000;
 
     static List<Path> files() throws IOException {
         try (Stream<Path> files = Files.list(Path.of("cases"))) {
@@ -35,7 +34,7 @@ class KeptCasesTest {
         Network network = kept.blueprint().read();
         assertThat(kept.script()).isNotEmpty();
         for (long seed = kept.seed(); seed < kept.seed() + SEEDS; seed++) {
-            Verdict verdict = Trial.play(kept.with(seed), network, MOST_ENGINE_MS);
+            Verdict verdict = Trial.play(kept.with(seed), network, WorkLimit.AMPLE);
             assertThat(verdict.failure())
                     .as("seed %d: %s", seed, verdict.describe())
                     .isNull();
@@ -48,9 +47,10 @@ class KeptCasesTest {
         for (long seed = 0; seed < SEEDS; seed++) {
             Case drawn = Case.drawn(seed, menu);
             String printed =
-                    Trial.play(drawn, drawn.blueprint().read(), MOST_ENGINE_MS).describe();
+                    Trial.play(drawn, drawn.blueprint().read(), WorkLimit.AMPLE).describe();
             Case read = CaseReader.read("Seed " + seed + "\n" + printed);
-            assertThat(Trial.play(read, read.blueprint().read(), MOST_ENGINE_MS).describe())
+            assertThat(Trial.play(read, read.blueprint().read(), WorkLimit.AMPLE)
+                            .describe())
                     .isEqualTo(printed);
         }
     }

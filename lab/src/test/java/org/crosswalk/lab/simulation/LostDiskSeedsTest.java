@@ -7,9 +7,6 @@ import org.crosswalk.lab.simulation.script.Menu;
 import org.junit.jupiter.api.Test;
 
 class LostDiskSeedsTest {
-    /** Some are long cases, which a cold JVM on a busy machine does not play in the usual time. */
-    private static final long MOST_ENGINE_MS = 60_000;
-
     /** In each, a disk is lost with a delete on its way, and the repair then gets stuck further on. */
     @Test
     void aDeleteThatWasLostWithADiskShowsWithItsTransaction() {
@@ -31,7 +28,7 @@ class LostDiskSeedsTest {
     private static void requirePasses(long... seeds) {
         for (long seed : seeds) {
             Case drawn = Case.drawn(seed, Menu.without().unstaged());
-            Verdict verdict = Trial.play(drawn, drawn.blueprint().read(), MOST_ENGINE_MS);
+            Verdict verdict = Trial.play(drawn, drawn.blueprint().read(), WorkLimit.AMPLE);
             assertThat(verdict.kind()).as(verdict::describe).isEmpty();
         }
     }

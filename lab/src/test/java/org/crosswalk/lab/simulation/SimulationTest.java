@@ -36,7 +36,6 @@ class SimulationTest {
         requirePasses(25, new Menu(MENU.allowed(), EnumSet.of(staged, Feature.LEG_OUTAGES)));
     }
 
-    /** One seed of each comes near to what the simulator allows. */
     @ParameterizedTest
     @EnumSource(names = {"NESTED_IDS", "CONTESTS"})
     void dearStagedFeaturesKeepEveryPromise(Feature staged) {
@@ -74,16 +73,31 @@ class SimulationTest {
         assertNull(verdict.failure(), verdict::describe);
     }
 
-    /** In a cold JVM these may take more than the simulator's time. */
     @ParameterizedTest
     @ValueSource(
             longs = {
-                2081973, // A hidden row that no child asks for rivals a loan.
                 3092579, // Many placeholders are all bound to each other at once.
                 7075779 // A text grows on a cycle that also invents.
             })
     void knotsMeanWhatTheReferenceSays(long seed) {
         rareCasesMeanWhatTheReferenceSays(seed);
+    }
+
+    /** Its iterations are of the cheapest kind, so five seconds have room for more of them. */
+    @Test
+    void aHiddenRowThatNoChildAsksForRivalsALoan() {
+        Case knot = Case.drawn(2081973, Menu.without().unstaged());
+        Verdict verdict = Trial.play(knot, knot.blueprint().read(), new WorkLimit(335_000_000));
+        assertNull(verdict.failure(), verdict::describe);
+    }
+
+    @Test
+    void aCaseThatWorksPastItsLimitIsSlow() {
+        Case drawn = Case.drawn(0, MENU);
+        assertEquals(
+                "TooSlow",
+                Trial.play(drawn, drawn.blueprint().read(), new WorkLimit(1_000))
+                        .kind());
     }
 
     @Test
@@ -129,7 +143,7 @@ class SimulationTest {
             assertEquals(first.describe(), Trial.play(seed, MENU).describe());
             assertEquals(
                     first.describe(),
-                    Trial.play(played, played.blueprint().read(), Trial.MOST_ENGINE_MS)
+                    Trial.play(played, played.blueprint().read(), WorkLimit.USUAL)
                             .describe());
         }
     }

@@ -1,0 +1,54 @@
+package org.crosswalk.lab.simulation;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+
+/**
+ * Ends a case whose engines do too much, also within a turn that would never end. Work is counted in iterations of the
+ * engines' loops, so a verdict does not depend on the machine, its load or the compiler's warmth.
+ */
+public record WorkLimit(long iterations) {
+    /** What a drawn case may take: about five seconds of one core. */
+    static final WorkLimit USUAL = new WorkLimit(200_000_000);
+
+    /** For long cases that are kept for their answers, and not for their cost. */
+    static final WorkLimit AMPLE = new WorkLimit(12 * USUAL.iterations);
+
+    /** It is an error, so that no engine takes it for a fault of its input. */
+    static final class Exceeded extends Error {
+        private static final long serialVersionUID = 1;
+    }
+
+    /** The threads of one case, which take turns. Those of the engines' large jobs join the group by themselves. */
+    private static final class Account extends ThreadGroup {
+        private long left;
+
+        Account(long iterations) {
+            super("case");
+            left = iterations;
+        }
+    }
+
+    static {
+        LoopCounting.install();
+    }
+
+    /** {@link LoopCounting} has every loop of an engine call this. */
+    public static void count() {
+        if (Thread.currentThread().getThreadGroup() instanceof Account account && --account.left < 0) {
+            throw new Exceeded();
+        }
+    }
+
+    /** Runs the work on a thread of its own, in which {@link Exceeded} is thrown at the limit. */
+    <T> T run(Callable<T> work) {
+        FutureTask<T> task = new FutureTask<>(work);
+        Thread.ofPlatform().group(new Account(iterations)).daemon().start(task);
+        try {
+            return task.get();
+        } catch (InterruptedException | ExecutionException e) {
+            throw new IllegalStateException("a case could not be played", e);
+        }
+    }
+}
