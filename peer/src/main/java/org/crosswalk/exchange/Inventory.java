@@ -197,9 +197,9 @@ public final class Inventory {
                 .orElse(null);
     }
 
-    /** Whether a neighbour has sent it, and has not given it since this inventory of its began. */
+    /** Whether a neighbour has sent it, and has not given it since this inventory of its began. No inventory gives what is {@link Inherited}. */
     public static boolean isLeftOver(Derivation next, int sender, int inventory) {
-        return !next.isLocal() && next.sender == sender && next.inventory < inventory;
+        return !next.isLocal() && !next.fact.is(Fact.INHERITED) && next.sender == sender && next.inventory < inventory;
     }
 
     /** The same for a step at this peer. An introduction is no step, and ends with what it was made for. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a store remembers of the definition that it was built with.
  *
- * @param fingerprint changes with anything that bears on rows, at any peer; so not with addresses, indexes or comments
+ * @param fingerprint changes with anything that bears on rows, at any peer, and with their {@linkplain Rulebook#MEANING meaning}; so not with addresses, indexes or comments
  * @param shapes this peer's tables, as far as its log depends on them
  */
 record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes) {
@@ -51,7 +51,7 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
     private static final int FORMAT = 1;
 
     static Definition of(Network network, String self) {
-        List<Object> all = new ArrayList<>();
+        List<Object> all = new ArrayList<>(List.of(Rulebook.MEANING));
         for (Peer peer : network.peers().values()) {
             all.add(List.of(peer.name(), peer.link() == null, meaning(peer.trust())));
             for (Table table : new TreeMap<>(peer.tables()).values()) {

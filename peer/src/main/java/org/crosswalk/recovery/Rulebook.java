@@ -32,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  * away can alter how a rule here names its placeholders.
  */
 record Rulebook(SortedMap<Topic, SortedSet<Long>> hashes) {
+    /**
+     * The data format in which docs/semantics.md last changed. All rules and verdicts count as changed with it, so a peer follows
+     * an upgrade as it does a change of definition.
+     */
+    static final int MEANING = 7;
+
     /** Stored by position. */
     enum Kind {
         /** Of a neighbour: the rules that give it rows, with whom it distrusts. */
@@ -66,14 +72,14 @@ record Rulebook(SortedMap<Topic, SortedSet<Long>> hashes) {
         Catalogue catalogue = parts.catalogue();
         Rulebook book = new Rulebook(new TreeMap<>());
         for (Rule rule : plan.rules()) {
-            book.add(Kind.MAPPING, rule.mapping(), rule);
+            book.add(Kind.MAPPING, rule.mapping(), List.of(MEANING, rule));
             Relation target = rule.target();
             if (target != null) {
                 Peer peer = catalogue.network().peer(target.peer());
                 List<String> distrusted = catalogue.network().peers().keySet().stream()
                         .filter(origin -> peer.trust().distrusts(target.table().name(), origin))
                         .toList();
-                book.add(Kind.GIVES, Ids.of(peer.name()), List.of(rule, distrusted));
+                book.add(Kind.GIVES, Ids.of(peer.name()), List.of(MEANING, rule, distrusted));
             }
         }
         Inlets inlets = new Inlets(catalogue, self);
@@ -96,7 +102,11 @@ record Rulebook(SortedMap<Topic, SortedSet<Long>> hashes) {
                     .forEach(column -> book.add(Kind.WRITTEN, relation.id(), column));
         }
         book.add(
-                Kind.TRUST, 0, Definition.meaning(catalogue.network().peer(self).trust()));
+                Kind.TRUST,
+                0,
+                List.of(
+                        MEANING,
+                        Definition.meaning(catalogue.network().peer(self).trust())));
         book.add(Kind.STEPS, 0, plan.distinctions().outline());
         plan.identifiers().forEach(identifier -> book.add(Kind.STEPS, 0, identifier));
         return book;

@@ -10,12 +10,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.Inherited;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.value.Value;
 
@@ -115,12 +119,36 @@ final class OldRow {
                     && catalogue.hasMapping(route.getLast())
                     && saysSomething(advert)) {
                 int sender = Ids.of(catalogue.mapping(route.getLast()).source());
-                add(
-                        new Inherited(fact(advert.entry()), advert.born(), end, route),
-                        bySender.computeIfAbsent(sender, _ -> new ArrayList<>()));
+                List<Inherited> all = bySender.computeIfAbsent(sender, _ -> new ArrayList<>());
+                Fact fact = fact(advert.entry());
+                Stream.concat(Stream.of(fact), newDefaults(catalogue, fact))
+                        .forEach(next -> add(new Inherited(next, advert.born(), end, route), all));
             }
         }
         return bySender;
+    }
+
+    /** What comes with an existence in the columns that its table has gained since the earlier release last ran. */
+    private Stream<Fact> newDefaults(Catalogue catalogue, Fact existence) {
+        if (!id.isOfTable() || existence.column() != Relation.EXISTS || existence.is(Fact.ERASURE)) {
+            return Stream.empty();
+        }
+        Relation relation = catalogue.relation(id.owner());
+        Table table = relation.table();
+        int flags = Fact.DEFAULT | (existence.flags() & (Fact.INHERITED | Fact.SHARED | Fact.RESTATED));
+        return IntStream.range(0, table.columns().size())
+                .filter(column -> table.columns().get(column).defaultValue().isReal()
+                        && !table.key().contains(column)
+                        && !catalogue.network().writes(relation.peer(), table, column)
+                        && adverts.stream().noneMatch(advert -> advert.entry().column() == column))
+                .mapToObj(column -> new Fact(
+                        column,
+                        table.columns().get(column).defaultValue(),
+                        existence.source(),
+                        existence.reference(),
+                        flags,
+                        existence.conversions(),
+                        existence.depth()));
     }
 
     /** One way in which a fact came is enough. */

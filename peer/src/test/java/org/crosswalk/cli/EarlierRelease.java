@@ -9,11 +9,28 @@ import java.util.zip.ZipInputStream;
 import org.crosswalk.process.TestNetwork;
 
 /** The files that an earlier release has written, from {@code formats/}. */
-final class EarlierRelease {
-    private EarlierRelease() {}
+enum EarlierRelease {
+    FORMAT_4("8910e27"),
+    FORMAT_6("d496f29");
+
+    private final String commit;
+
+    EarlierRelease(String commit) {
+        this.commit = commit;
+    }
+
+    /** What {@code make.sh} has entered. */
+    Site unpack(Path folder) throws IOException {
+        return unpack(commit + ".zip", folder);
+    }
+
+    /** What {@code make-edits.sh} has entered. */
+    Site unpackEdits(Path folder) throws IOException {
+        return unpack(commit + "-edits.zip", folder);
+    }
 
     /** Gives the peers free ports. */
-    static Site unpack(String name, Path folder) throws IOException {
+    private static Site unpack(String name, Path folder) throws IOException {
         try (ZipInputStream zip = new ZipInputStream(EarlierRelease.class.getResourceAsStream("/formats/" + name))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 Path path = folder.resolve(entry.getName());

@@ -17,22 +17,31 @@ import org.crosswalk.credentials.Bundles;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.protocol.Status;
+import org.crosswalk.rocks.DataFolder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * The data folders, backups and secrets that commit 8910e27 wrote open whole. {@code formats/make.sh} tells what was
- * entered. Never write that file again with a later version: a change of format needs a migration.
+ * The data folders, backups and secrets that each release wrote open whole. {@code formats/make.sh} tells what was
+ * entered. Never write those files again with a later version: a change of format needs a migration.
  */
 @Timeout(300)
+@ParameterizedClass
+@EnumSource(EarlierRelease.class)
 class EarlierReleaseTest {
     private static final String EXAMS = "SELECT * FROM exam ORDER BY student, course";
     private static final String NORTH_BEFORE = "[[1,'BIO1',8],[1,'LAW1',7],[2,'ART1',9],[2,'LAW1',6],[3,'ART1',4]]";
     private static final String NORTH_WITH_THE_LAPTOPS_EDITS =
             "[[1,'BIO1',8],[1,'LAW1',7],[2,'ART1',9],[2,'LAW1',10],[3,'ART1',4],[3,'LAW1',5]%s]";
+
+    @Parameter
+    EarlierRelease release;
 
     @TempDir
     Path folder;
@@ -41,7 +50,7 @@ class EarlierReleaseTest {
 
     @BeforeEach
     void unpack() throws IOException {
-        site = EarlierRelease.unpack("8910e27.zip", folder);
+        site = release.unpack(folder);
     }
 
     @AfterEach
@@ -53,8 +62,8 @@ class EarlierReleaseTest {
     void dataFoldersShowWhatTheyHadAndGoOn() throws Exception {
         site.up();
         site.settle();
-        // That release reads format 4 alone, and would miss what is in today's log.
-        assertThat(site.data().resolve("north/crosswalk-data")).content().doesNotContain("format=4");
+        // That release must refuse the folder, which it would misread.
+        assertThat(site.data().resolve("north/crosswalk-data")).content().contains("format=" + DataFolder.FORMAT);
         assertRows("north", EXAMS, NORTH_BEFORE);
         assertNorthsOwn();
         assertOverridesHoldsAndPlaceholders();
@@ -162,7 +171,12 @@ class EarlierReleaseTest {
         // It has the ports of the day on which it was written.
         Files.delete(site.net().resolve(".applied"));
         String token = bundled.getFirst().token();
-        assertThat(run(0, "renew", site.net())).contains("Renewed", "Told 3 of 3");
+        String said = run(0, "renew", site.net());
+        assertThat(said).contains("Told 3 of 3");
+        if (release == EarlierRelease.FORMAT_4) {
+            // Its certificates had no end, so they are due whatever the date.
+            assertThat(said).contains("Renewed");
+        }
         for (Credentials credentials : bundled) {
             assertThat(credentials.certificate().getNotAfter().toInstant())
                     .isBefore(Instant.now().plus(Duration.ofDays(181)));

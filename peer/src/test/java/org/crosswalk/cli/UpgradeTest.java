@@ -9,37 +9,31 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.crosswalk.completion.Limits;
-import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.driver.ThreadCoroutine;
-import org.crosswalk.engine.Engine;
-import org.crosswalk.engine.Identity;
 import org.crosswalk.network.Network;
-import org.crosswalk.process.NativeLibraries;
-import org.crosswalk.rocks.RocksStore;
-import org.crosswalk.store.Space;
-import org.crosswalk.store.Store;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * The second core shows what the first showed, on data that commit 8910e27 wrote. {@code formats/make-edits.sh} tells what was
+ * This release shows what each earlier one showed, on the data that that wrote. {@code formats/make-edits.sh} tells what was
  * entered, and has noted that release's own tables.
  */
 @Timeout(300)
+@ParameterizedClass
+@EnumSource(EarlierRelease.class)
 class UpgradeTest {
     private static final List<String> PEERS = List.of("west", "laptop", "south", "north");
+
+    @Parameter
+    EarlierRelease release;
 
     @TempDir
     Path folder;
@@ -49,7 +43,7 @@ class UpgradeTest {
 
     @BeforeEach
     void unpack() throws IOException {
-        site = EarlierRelease.unpack("8910e27-edits.zip", folder);
+        site = release.unpackEdits(folder);
         network = NetworkReader.read(site.net());
     }
 
@@ -99,54 +93,6 @@ class UpgradeTest {
         }
     }
 
-    @Test
-    void aKillAfterAnyWriteOnlyMakesTheNextStartDoItAgain() throws Exception {
-        for (String peer : PEERS) {
-            NavigableMap<byte[], byte[]> old = contents(peer);
-            Disk spared = new Disk(old);
-            List<Object> expected = state(peer, spared);
-            assertThat(spared.writes).isGreaterThan(10);
-            for (int room = 0; room < spared.writes; room++) {
-                Disk disk = new Disk(old);
-                disk.room = room;
-                try {
-                    state(peer, disk);
-                } catch (Disk.Killed _) {
-                    disk.room = Integer.MAX_VALUE;
-                }
-                assertThat(state(peer, disk))
-                        .as("%s after %d writes", peer, room)
-                        .isEqualTo(expected);
-                assertThat(disk.contents.keySet())
-                        .noneMatch(key -> key[0] == Space.UPGRADE.key().toBytes()[0]);
-            }
-        }
-    }
-
-    @Test
-    void whatCannotBeReadIsRefusedAndLeftAsItWas() throws Exception {
-        Map.Entry<byte[], byte[]> page = contents("south").lowerEntry(new byte[] {'l' + 1});
-        try (RocksStore store = RocksStore.open(site.data().resolve("south/store"))) {
-            store.write(List.of(new Store.Write(page.getKey(), Arrays.copyOf(page.getValue(), 20))));
-            store.sync();
-        }
-        assertRefused("south", "cannot be read as format 4", "Nothing was changed");
-
-        Path schema = site.net().resolve("peers/north/schema.sql");
-        Files.writeString(schema, Files.readString(schema).replace("name    TEXT", "name VARCHAR(9)"));
-        assertRefused("north", "cannot be removed, renamed, moved or given another type");
-    }
-
-    private void assertRefused(String peer, String... words) throws IOException {
-        NavigableMap<byte[], byte[]> before = contents(peer);
-        assertThat(run(1, "up", site.net(), "--data", site.data(), "--only", peer))
-                .contains(words);
-        assertThat(site.data().resolve(peer).resolve("crosswalk-data"))
-                .content()
-                .contains("format=4");
-        assertThat(contents(peer).values()).containsExactlyElementsOf(before.values());
-    }
-
     /** Does what the earlier release did next. */
     private void goOn() throws IOException {
         for (String line : Files.readAllLines(folder.resolve("later.sql"))) {
@@ -185,66 +131,5 @@ class UpgradeTest {
 
     private JsonNode noted(String file) throws IOException {
         return new ObjectMapper().readTree(folder.resolve(file).toFile());
-    }
-
-    /** Opens an engine, and returns its log, holds and rows, and what it has to send. */
-    private List<Object> state(String peer, Store store) throws IOException {
-        Credentials credentials = Credentials.of(site.net(), peer);
-        Identity identity = new Identity(peer, credentials.networkKey(), credentials.peerKey(), true, 1);
-        Engine engine = new Engine(network, identity, store, Limits.USUAL, ThreadCoroutine::new);
-        List<Object> state = new ArrayList<>(List.of(
-                engine.log(0, 1000), engine.held(null, 1000), engine.status().links()));
-        network.peer(peer).tables().values().forEach(table -> state.add(engine.rows(table, null, 1000)));
-        return state;
-    }
-
-    private NavigableMap<byte[], byte[]> contents(String peer) throws IOException {
-        NativeLibraries.load();
-        NavigableMap<byte[], byte[]> contents = new TreeMap<>(Arrays::compareUnsigned);
-        try (RocksStore store = RocksStore.open(site.data().resolve(peer).resolve("store"))) {
-            store.scan(new byte[] {'A'}, new byte[] {'z' + 1}, (key, value) -> contents.put(key, value) == null);
-        }
-        return contents;
-    }
-
-    /** A power cut keeps a prefix of the writes, so it is like a kill a little earlier. */
-    private static final class Disk implements Store {
-        static final class Killed extends RuntimeException {
-            private static final long serialVersionUID = 1;
-        }
-
-        final NavigableMap<byte[], byte[]> contents;
-        int writes;
-        int room = Integer.MAX_VALUE;
-
-        Disk(NavigableMap<byte[], byte[]> contents) {
-            this.contents = new TreeMap<>(contents);
-        }
-
-        @Override
-        public byte @Nullable [] get(byte[] key) {
-            return contents.get(key);
-        }
-
-        @Override
-        public void scan(byte[] from, byte[] to, Visitor visitor) {
-            Map.Entry<byte[], byte[]> next = contents.ceilingEntry(from);
-            while (next != null
-                    && Arrays.compareUnsigned(next.getKey(), to) < 0
-                    && visitor.visit(next.getKey(), next.getValue())) {
-                next = contents.higherEntry(next.getKey());
-            }
-        }
-
-        @Override
-        public void write(List<Write> batch) {
-            if (writes++ >= room) {
-                throw new Killed();
-            }
-            batch.forEach(write -> contents.compute(write.key(), (_, _) -> write.value()));
-        }
-
-        @Override
-        public void sync() {}
     }
 }

@@ -1,0 +1,195 @@
+package org.crosswalk.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.cli.Site.run;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.crosswalk.completion.Limits;
+import org.crosswalk.credentials.Credentials;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.driver.ThreadCoroutine;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.engine.Identity;
+import org.crosswalk.network.Network;
+import org.crosswalk.process.NativeLibraries;
+import org.crosswalk.rocks.RocksStore;
+import org.crosswalk.store.Space;
+import org.crosswalk.store.Store;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Format 4 is converted, and its derived rows are inherited until they are derived again. {@code make-edits.sh} has the data. */
+@Timeout(300)
+class FormatFourTest {
+    private static final List<String> PEERS = List.of("west", "laptop", "south", "north");
+
+    @TempDir
+    Path folder;
+
+    private Site site;
+    private Network network;
+
+    @BeforeEach
+    void unpack() throws IOException {
+        site = EarlierRelease.FORMAT_4.unpackEdits(folder);
+        network = NetworkReader.read(site.net());
+    }
+
+    @AfterEach
+    void down() {
+        site.down();
+    }
+
+    @Test
+    void inheritedRowsShowTheDefaultOfAColumnThatCameWithTheUpgrade() throws Exception {
+        replace("peers/laptop/schema.sql", "  PRIMARY KEY", "  term INTEGER NOT NULL DEFAULT 1,\n  PRIMARY KEY");
+        site.up("laptop");
+        JsonNode before = new ObjectMapper()
+                .readTree(folder.resolve("before/laptop.grade.json").toFile());
+        assertThat(site.rows("laptop", "SELECT term, count(*) FROM grade GROUP BY term"))
+                .isEqualTo("[[1,%d]]".formatted(before.path("rows").size()));
+        assertThat(site.client("laptop").status().held()).isZero();
+    }
+
+    @Test
+    void aChangeOfDefinitionKeepsTheRowsOfAPeerThatIsNotUpgraded() throws Exception {
+        String fromTheLaptop = "SELECT mark FROM exam JOIN course ON course = id WHERE student = 3 AND code = 'LAW2'";
+        site.up("north", "south", "west");
+        site.settle();
+        assertThat(site.rows("south", fromTheLaptop)).isEqualTo("[[70]]");
+
+        replace("mappings/campuses.map", "grade: g)\n  -> south", "grade: g), g >= 0\n  -> south");
+        run(0, "apply", site.net());
+        site.settle();
+        assertThat(site.rows("south", fromTheLaptop)).isEqualTo("[[70]]");
+    }
+
+    @Test
+    void aKillAfterAnyWriteOnlyMakesTheNextStartDoItAgain() throws Exception {
+        for (String peer : PEERS) {
+            NavigableMap<byte[], byte[]> old = contents(peer);
+            Disk spared = new Disk(old);
+            List<Object> expected = state(peer, spared);
+            assertThat(spared.writes).isGreaterThan(10);
+            for (int room = 0; room < spared.writes; room++) {
+                Disk disk = new Disk(old);
+                disk.room = room;
+                try {
+                    state(peer, disk);
+                } catch (Disk.Killed _) {
+                    disk.room = Integer.MAX_VALUE;
+                }
+                assertThat(state(peer, disk))
+                        .as("%s after %d writes", peer, room)
+                        .isEqualTo(expected);
+                assertThat(disk.contents.keySet())
+                        .noneMatch(key -> key[0] == Space.UPGRADE.key().toBytes()[0]);
+            }
+        }
+    }
+
+    @Test
+    void whatCannotBeReadIsRefusedAndLeftAsItWas() throws Exception {
+        Map.Entry<byte[], byte[]> page = contents("south").lowerEntry(new byte[] {'l' + 1});
+        try (RocksStore store = RocksStore.open(site.data().resolve("south/store"))) {
+            store.write(List.of(new Store.Write(page.getKey(), Arrays.copyOf(page.getValue(), 20))));
+            store.sync();
+        }
+        assertRefused("south", "cannot be read as format 4", "Nothing was changed");
+
+        Path schema = site.net().resolve("peers/north/schema.sql");
+        Files.writeString(schema, Files.readString(schema).replace("name    TEXT", "name VARCHAR(9)"));
+        assertRefused("north", "cannot be removed, renamed, moved or given another type");
+    }
+
+    private void assertRefused(String peer, String... words) throws IOException {
+        NavigableMap<byte[], byte[]> before = contents(peer);
+        assertThat(run(1, "up", site.net(), "--data", site.data(), "--only", peer))
+                .contains(words);
+        assertThat(site.data().resolve(peer).resolve("crosswalk-data"))
+                .content()
+                .contains("format=4");
+        assertThat(contents(peer).values()).containsExactlyElementsOf(before.values());
+    }
+
+    private void replace(String file, String old, String now) throws IOException {
+        Path path = site.net().resolve(file);
+        assertThat(path).content().contains(old);
+        Files.writeString(path, Files.readString(path).replace(old, now));
+    }
+
+    /** Opens an engine, and returns its log, holds and rows, and what it has to send. */
+    private List<Object> state(String peer, Store store) throws IOException {
+        Credentials credentials = Credentials.of(site.net(), peer);
+        Identity identity = new Identity(peer, credentials.networkKey(), credentials.peerKey(), true, 1);
+        Engine engine = new Engine(network, identity, store, Limits.USUAL, ThreadCoroutine::new);
+        List<Object> state = new ArrayList<>(List.of(
+                engine.log(0, 1000), engine.held(null, 1000), engine.status().links()));
+        network.peer(peer).tables().values().forEach(table -> state.add(engine.rows(table, null, 1000)));
+        return state;
+    }
+
+    private NavigableMap<byte[], byte[]> contents(String peer) throws IOException {
+        NativeLibraries.load();
+        NavigableMap<byte[], byte[]> contents = new TreeMap<>(Arrays::compareUnsigned);
+        try (RocksStore store = RocksStore.open(site.data().resolve(peer).resolve("store"))) {
+            store.scan(new byte[] {'A'}, new byte[] {'z' + 1}, (key, value) -> contents.put(key, value) == null);
+        }
+        return contents;
+    }
+
+    /** A power cut keeps a prefix of the writes, so it is like a kill a little earlier. */
+    private static final class Disk implements Store {
+        static final class Killed extends RuntimeException {
+            private static final long serialVersionUID = 1;
+        }
+
+        final NavigableMap<byte[], byte[]> contents;
+        int writes;
+        int room = Integer.MAX_VALUE;
+
+        Disk(NavigableMap<byte[], byte[]> contents) {
+            this.contents = new TreeMap<>(contents);
+        }
+
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return contents.get(key);
+        }
+
+        @Override
+        public void scan(byte[] from, byte[] to, Visitor visitor) {
+            Map.Entry<byte[], byte[]> next = contents.ceilingEntry(from);
+            while (next != null
+                    && Arrays.compareUnsigned(next.getKey(), to) < 0
+                    && visitor.visit(next.getKey(), next.getValue())) {
+                next = contents.higherEntry(next.getKey());
+            }
+        }
+
+        @Override
+        public void write(List<Write> batch) {
+            if (writes++ >= room) {
+                throw new Killed();
+            }
+            batch.forEach(write -> contents.compute(write.key(), (_, _) -> write.value()));
+        }
+
+        @Override
+        public void sync() {}
+    }
+}
