@@ -2,6 +2,7 @@ package org.crosswalk.credentials;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -143,6 +144,28 @@ public final class Keyring {
 
     public boolean isRevoked(X509Certificate certificate) {
         return revoked.contains(certificate);
+    }
+
+    /** How many certificates the authority is known to have revoked. */
+    public int revocations() {
+        return revoked.serials().size();
+    }
+
+    /** Names the key that the roster lists for a peer. It is 0 if that is revoked, or if the roster is older than the peer. */
+    public long keyOf(String peer) {
+        Roster known = roster;
+        try {
+            X509Certificate listed = known == null ? null : known.certificateOf(peer);
+            return listed == null || isRevoked(listed)
+                    ? 0
+                    : Hashing.sha256()
+                                            .hashBytes(listed.getPublicKey().getEncoded())
+                                            .asLong()
+                                    >>> 1
+                            | 1;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the authority has signed a roster that cannot be read", e);
+        }
     }
 
     /**

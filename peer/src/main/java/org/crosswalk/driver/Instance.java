@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.crosswalk.credentials.Keyring;
+import org.crosswalk.credentials.Roster;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.link.Links;
 import org.crosswalk.network.Peer;
@@ -27,6 +29,7 @@ public final class Instance {
     private final Tables tables;
     private final long streamSeries;
     private long lastForgotten;
+    private List<Long> keysNoted = List.of();
     private boolean stopped;
 
     Instance(Peer peer, Engine engine, RocksStore store, Path tablesFolder, Links links, Meters meters)
@@ -99,6 +102,16 @@ public final class Instance {
         if (upTo > lastForgotten) {
             lastForgotten = upTo;
             driver.tell(engine -> engine.forgetSteps(upTo), HOUSEKEEPING_PATIENCE_MS);
+        }
+    }
+
+    /** Tells the engine of a new roster or revocation. */
+    void noteKeys(Keyring keyring) {
+        long revocations = keyring.revocations();
+        List<Long> keys = List.of(revocations, Roster.numberOf(keyring.roster()));
+        if (!keys.equals(keysNoted)) {
+            keysNoted = keys;
+            driver.tell(engine -> engine.noteKeys(revocations, keyring::keyOf), 0);
         }
     }
 

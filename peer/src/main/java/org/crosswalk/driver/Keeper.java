@@ -15,6 +15,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.crosswalk.completion.Limits;
 import org.crosswalk.credentials.Credentials;
+import org.crosswalk.credentials.Keyring;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
 import org.crosswalk.link.Links;
@@ -33,6 +34,7 @@ public final class Keeper {
     private final Network network;
     private final String name;
     private final Credentials credentials;
+    private final Keyring keyring;
     private final DataFolder data;
     private final Links links;
     private final Meters meters = new Meters();
@@ -43,11 +45,12 @@ public final class Keeper {
     private boolean isDamaged;
 
     /** Returns once the first turn is on disk. Someone then has to call {@link #watch} again and again. */
-    public Keeper(Network network, String name, Credentials credentials, DataFolder data, Links links)
+    public Keeper(Network network, String name, Credentials credentials, Keyring keyring, DataFolder data, Links links)
             throws IOException, InterruptedException {
         this.network = network;
         this.name = name;
         this.credentials = credentials;
+        this.keyring = keyring;
         this.data = data;
         this.links = links;
         this.instance = open(RocksStore.open(data.store()));
@@ -110,6 +113,7 @@ public final class Keeper {
             failures.clear();
         } else if (failure == null) {
             instance.forgetOldSteps();
+            instance.noteKeys(keyring);
         } else if (!diskFull && !isDamaged) {
             reopen();
         }
@@ -173,6 +177,7 @@ public final class Keeper {
             throw e;
         }
         try {
+            opened.noteKeys(keyring);
             takeFirstTurn(opened);
         } catch (IOException e) {
             opened.stop(report(e));

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.crosswalk.admission.Listing;
 import org.crosswalk.completion.Gap;
 import org.crosswalk.completion.Limits;
@@ -126,6 +127,11 @@ public final class Engine {
         } catch (RuntimeException e) {
             return false;
         }
+    }
+
+    /** See {@link Recovery#noteKeys}. */
+    public void noteKeys(long revocations, ToLongFunction<String> keyOf) {
+        events.add(() -> core.recovery.noteKeys(revocations, keyOf));
     }
 
     /** Takes effect, durably, with the next turn. The driver keeps no connection open while offline. */

@@ -8,6 +8,7 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.recovery.Reset;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Chunks;
 import org.crosswalk.store.Decoder;
@@ -17,7 +18,7 @@ import org.crosswalk.value.Value;
 
 /** The latest steps of the visible tables, kept for readers that have fallen behind. */
 final class Steps {
-    private static final String SERIES = "step series";
+    private static final String SERIES = Reset.STEP_SERIES;
     private static final String LAST = "last step";
     private static final String FORGOTTEN = "forgotten steps";
 

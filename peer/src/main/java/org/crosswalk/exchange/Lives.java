@@ -28,6 +28,11 @@ public final class Lives {
         batch.setCounter(Verdicts.VERSION, beyond);
     }
 
+    /** The version of the latest end that this peer has issued. */
+    public static long lastVersion(Batch batch) {
+        return batch.counter(Verdicts.VERSION);
+    }
+
     /** Of each peer that either names, the later life. Neither is changed. */
     static List<Stamp> latest(List<Stamp> lives, List<Stamp> others) {
         if (lives.isEmpty() || others.isEmpty()) {

@@ -25,6 +25,7 @@ public final class RunningPeer implements AutoCloseable {
 
     private final String name;
     private final Credentials credentials;
+    private final Keyring keyring;
     private final CredentialWatch credentialWatch;
     private final DataFolder data;
     private final Sockets sockets;
@@ -47,6 +48,7 @@ public final class RunningPeer implements AutoCloseable {
         this.credentials = Credentials.of(networkFolder, name);
         credentialWatch =
                 new CredentialWatch(keyring, () -> new Issuer(networkFolder, this.network).renewIfDue(List.of(name)));
+        this.keyring = keyring;
         this.data = data;
         this.sockets = sockets;
         links = Links.start(network, name, keyring, sockets);
@@ -91,7 +93,7 @@ public final class RunningPeer implements AutoCloseable {
     /** Opens its store under a definition that gives it the same addresses. If that fails, it stays paused. */
     synchronized void resume(Network network) throws IOException, InterruptedException {
         links.define(network, name);
-        Keeper keeper = new Keeper(network, name, credentials, data, links);
+        Keeper keeper = new Keeper(network, name, credentials, keyring, data, links);
         api.serve(network, name, keeper);
         this.network = network;
         Thread watcher = Thread.ofPlatform().name("watcher").daemon().unstarted(() -> watch(keeper));

@@ -2,11 +2,16 @@ package org.crosswalk.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.crosswalk.log.Log;
 import org.crosswalk.recovery.Neighbour.Fact;
 import org.crosswalk.store.Batch;
@@ -23,6 +28,7 @@ final class Depositor {
     private static final String SAFE = Reset.KEPT + "safe";
 
     private static final String SAFE_COUNT = Reset.KEPT + "safe count";
+    private static final String REVOCATIONS = Reset.KEPT + "revocations";
 
     private final Batch batch;
     private final Log log;
@@ -44,24 +50,52 @@ final class Depositor {
         batch.setCounter(SAFE_COUNT, 0);
     }
 
-    long onOneDisk() {
-        long count = log.size() - batch.counter(SAFE_COUNT);
+    /** A neighbour whose key is revoked or replaced has taken its deposits with it. Returns whether one is. */
+    boolean noteKeys(long revocations, ToLongFunction<String> keyOf) {
+        boolean isAnyGone = false;
         for (Neighbour neighbour : neighbours) {
-            count = Math.max(count, neighbour.get(Fact.REFILL_LEFT));
+            long key = keyOf.applyAsLong(neighbour.name);
+            isAnyGone |= revocations > batch.counter(REVOCATIONS) && (key == 0 || key != neighbour.get(Fact.KEY));
+            neighbour.set(Fact.KEY, key);
+            if (key == 0 && revocations > batch.counter(REVOCATIONS)) {
+                neighbour.set(Fact.IS_REFILLING, 0);
+            }
         }
-        return count;
+        batch.setCounter(REVOCATIONS, revocations);
+        if (isAnyGone) {
+            distrustAll(batch);
+            neighbours.stream().map(Neighbour::open).filter(Objects::nonNull).forEach(Session::rewind);
+        }
+        return isAnyGone;
+    }
+
+    /** Those that no neighbour has confirmed, and those that one has lost and does not have again. */
+    long onOneDisk() {
+        long safe = batch.counter(SAFE_COUNT);
+        RangeSet<Long> inDoubt = TreeRangeSet.create();
+        for (Neighbour neighbour : neighbours) {
+            if (neighbour.is(Fact.IS_REFILLING)) {
+                long needed = Math.min(safe, neighbour.get(Fact.REFILL_NEEDED));
+                inDoubt.add(Range.closedOpen(Math.min(needed, neighbour.get(Fact.REFILL_DONE)), needed));
+            }
+        }
+        return log.size()
+                - safe
+                + inDoubt.asRanges().stream()
+                        .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
+                        .sum();
     }
 
     /** Sends a neighbour what no other is known to have, as far as the window allows. Returns whether that is all sent. */
     boolean offer(Neighbour neighbour, Session session) {
         long after = Math.max(
-                session.sent, neighbour.is(Fact.REFILL_LEFT) ? neighbour.get(Fact.REFILLED) : batch.counter(SAFE));
+                session.sent, neighbour.is(Fact.IS_REFILLING) ? neighbour.get(Fact.REFILLED) : batch.counter(SAFE));
         if (after < log.last() && session.unconfirmedBytes < WINDOW_BYTES) {
             session.sentAfter = after > session.sent ? after : session.sentAfter;
             log.scan(after, page -> {
                 add(page, session);
                 session.sent = page.clock();
-                session.unconfirmed.add(new Session.InFlight(page.clock(), page.bytes().length));
+                session.unconfirmed.add(new Session.InFlight(session.deposited, page.clock(), page.bytes().length));
                 session.unconfirmedBytes += page.bytes().length;
                 return session.unconfirmedBytes < WINDOW_BYTES;
             });
@@ -84,7 +118,7 @@ final class Depositor {
         for (Neighbour neighbour : neighbours) {
             Session session = neighbour.open();
             if (session != null) {
-                if (neighbour.is(Fact.REFILL_LEFT)) {
+                if (neighbour.is(Fact.IS_REFILLING)) {
                     offer(neighbour, session);
                 }
                 long worth = session.sent > batch.counter(SAFE) ? session.sent : neighbour.isLaptop ? 0 : 1;
@@ -99,25 +133,39 @@ final class Depositor {
     }
 
     void confirmed(Neighbour neighbour, Session session, long upTo) {
-        while (!session.unconfirmed.isEmpty() && session.unconfirmed.element().clock() <= upTo) {
+        while (!session.unconfirmed.isEmpty() && session.unconfirmed.element().number() <= upTo) {
             Session.InFlight deposit = session.unconfirmed.remove();
             session.unconfirmedBytes -= deposit.bytes();
             if (deposit.clock() > batch.counter(SAFE)) {
                 batch.setCounter(SAFE, deposit.clock());
                 batch.count(SAFE_COUNT, 1);
             }
-            if (neighbour.is(Fact.REFILL_LEFT)) {
-                boolean hasCaughtUp = deposit.clock() == batch.counter(SAFE);
+            if (neighbour.is(Fact.IS_REFILLING)) {
+                long done = neighbour.get(Fact.REFILL_DONE) + 1;
+                neighbour.set(Fact.REFILL_DONE, done);
                 neighbour.set(Fact.REFILLED, deposit.clock());
-                neighbour.set(Fact.REFILL_LEFT, hasCaughtUp ? 0 : Math.max(1, neighbour.get(Fact.REFILL_LEFT) - 1));
+                if (done >= neighbour.get(Fact.REFILL_NEEDED) && deposit.clock() == batch.counter(SAFE)) {
+                    neighbour.set(Fact.IS_REFILLING, 0);
+                }
             }
         }
     }
 
     /** Nobody notes which neighbour has which transaction, so one that has started over is sent them all. */
     void refill(Neighbour neighbour) {
+        neighbour.set(Fact.IS_REFILLING, log.size() > 0 ? 1 : 0);
+        neighbour.set(Fact.REFILL_NEEDED, batch.counter(SAFE_COUNT));
+        neighbour.set(Fact.REFILL_DONE, 0);
         neighbour.set(Fact.REFILLED, 0);
-        neighbour.set(Fact.REFILL_LEFT, log.size());
+        Session session = neighbour.open();
+        if (session != null) {
+            session.rewind();
+        }
+    }
+
+    /** The log is whole again. What was owed to whom went with the disk, so it goes to every neighbour that has ever started over. */
+    void gathered() {
+        neighbours.stream().filter(neighbour -> neighbour.is(Fact.LIFE)).forEach(this::refill);
     }
 
     /** Notes that a neighbour has given back a transaction which the log lacked. */
@@ -131,7 +179,7 @@ final class Depositor {
 
     void keep(Neighbour owner, Session session, Deposit deposit) {
         batch.put(Space.DEPOSIT.key().fixed32(owner.id).fixed64(deposit.clock()), deposit.sealed());
-        session.kept = Math.max(session.kept, deposit.clock());
+        session.kept++;
     }
 
     /** The next of the deposits that are kept for a neighbour, as many as make one message. */
@@ -150,6 +198,7 @@ final class Depositor {
     }
 
     private void add(Log.Page page, Session session) {
+        session.deposited++;
         session.deposits.add(sealed.computeIfAbsent(page.clock(), _ -> vault.seal(page)));
     }
 }

@@ -10,7 +10,7 @@ import org.crosswalk.store.Encoder;
  *
  * @param session the receiver's, so that it can drop what was sent before it started over
  * @param turn of the sender's {@link Version}
- * @param confirmed the latest deposit of this connection that is on the sender's disk
+ * @param confirmed how many deposits of this session are on the sender's disk
  * @param showings for the receiver's {@link Memory}
  */
 record Envelope(long session, long turn, long confirmed, List<Deposit> deposits, List<Stamp> showings) {

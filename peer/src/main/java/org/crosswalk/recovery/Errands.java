@@ -29,8 +29,16 @@ final class Errands {
     private final Depositor depositor;
     private final Rebuild rebuild;
     private final Revision revision;
+    private final Runnable startOver;
 
-    Errands(Recovery.Parts parts, Vault vault, Depositor depositor, Rebuild rebuild, Revision revision) {
+    Errands(
+            Recovery.Parts parts,
+            Vault vault,
+            Depositor depositor,
+            Rebuild rebuild,
+            Revision revision,
+            Runnable startOver) {
+        this.startOver = startOver;
         this.parts = parts;
         this.vault = vault;
         this.depositor = depositor;
@@ -105,13 +113,17 @@ final class Errands {
 
     /** A page that was converted with the rest of its log is better than one that is converted alone. */
     private Runnable adoption(byte[] sealed) {
-        byte[] page = vault.open(sealed);
-        if (Vault.isOfFormat4(sealed)) {
-            byte[] converted = Upgrade.convertAlone(page, parts.plan());
-            return () -> adopt(converted);
+        boolean isOfFormat4 = Vault.isOfFormat4(sealed);
+        byte[] page = isOfFormat4 ? Upgrade.convertAlone(vault.open(sealed), parts.plan()) : vault.open(sealed);
+        if (rebuild.stage() != Stage.GATHERING
+                && parts.log().find(Stamp.read(new Decoder(page)).clock()) == null) {
+            // The rows have been made without it. The next recovery asks its keeper too.
+            startOver.run();
         }
         return () -> {
-            parts.log().replace(page);
+            if (!isOfFormat4) {
+                parts.log().replace(page);
+            }
             adopt(page);
         };
     }

@@ -8,7 +8,7 @@ import org.crosswalk.store.Encoder;
  *
  * @param session how often the sender has started over since its process began; a new one opens the connection anew
  * @param definition the fingerprint of the network that the sender runs
- * @param run names the sender's start
+ * @param own the sender's version
  * @param seen the latest version of the receiver that the sender has seen
  * @param sealed the latest seal of the receiver that the sender has heard of, by any route
  * @param clock the sender's, which is after every stamp that it has heard of
@@ -18,7 +18,7 @@ import org.crosswalk.store.Encoder;
 record Hello(
         long session,
         long definition,
-        long run,
+        Version own,
         Version seen,
         long sealed,
         long clock,
@@ -34,7 +34,7 @@ record Hello(
     record Progress(long life, Stage stage, long firstNumber) {}
 
     static final int KIND = 1;
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
 
     static Hello read(Decoder in) {
         if (in.octet() != FORMAT) {
@@ -43,7 +43,7 @@ record Hello(
         return new Hello(
                 in.number(),
                 in.fixed64(),
-                in.fixed64(),
+                Version.read(in),
                 Version.read(in),
                 in.number(),
                 in.number(),
@@ -53,13 +53,12 @@ record Hello(
     }
 
     byte[] toBytes() {
-        Encoder out = new Encoder()
-                .octet(KIND)
-                .octet(FORMAT)
-                .number(session)
-                .fixed64(definition)
-                .fixed64(run);
-        seen.write(out).number(sealed).number(clock).number(inventorySeen).number(wish);
+        Encoder out = new Encoder().octet(KIND).octet(FORMAT).number(session).fixed64(definition);
+        seen.write(own.write(out))
+                .number(sealed)
+                .number(clock)
+                .number(inventorySeen)
+                .number(wish);
         return out.fixed64(progress.life())
                 .octet(progress.stage().code())
                 .number(progress.firstNumber())

@@ -14,17 +14,26 @@ import org.jspecify.annotations.Nullable;
 final class Neighbour {
     /** Numbers in the store. */
     enum Fact {
+        SEEN_LIFE(Reset.KEPT),
         SEEN_RUN(Reset.KEPT),
         SEEN_TURN(Reset.KEPT),
+        /** Names the key that the authority last listed for it. */
+        KEY(Reset.KEPT),
         /** It has not been there since this peer's definition changed. */
         IS_BEHIND(""),
-        /** Its latest recovery that this peer has begun to supply. */
+        /** Its latest recovery that this peer knows of. */
         LIFE(""),
         IS_OWED_SUPPLY(""),
+        /** It has recovered without this peer, and may lack transactions that it had deposited here. */
+        IS_OWED_DEPOSITS(""),
         /** The repair under which it has given all its rows since then. */
         GIVEN(""),
-        /** How many own transactions it may have lost, and the clock up to which it has them again. */
-        REFILL_LEFT(""),
+        /** It is being sent the whole log. */
+        IS_REFILLING(""),
+        /** It may have been the only keeper of any of this many first transactions. */
+        REFILL_NEEDED(""),
+        /** How many it has again, and the clock of the last. */
+        REFILL_DONE(""),
         REFILLED(""),
         // These are about changes of definition.
         IS_OWED_INVENTORY(""),
@@ -91,7 +100,7 @@ final class Neighbour {
     }
 
     Version seen() {
-        return new Version(get(Fact.SEEN_RUN), get(Fact.SEEN_TURN));
+        return new Version(get(Fact.SEEN_LIFE), get(Fact.SEEN_RUN), get(Fact.SEEN_TURN));
     }
 
     /** The current connection, if the two have greeted each other on it and run the same definition. */

@@ -29,13 +29,11 @@ final class Rebuild {
     private static final String FIRST_NUMBER = "first number";
     private static final int ROWS_AT_A_TIME = 1_000;
 
-    /** Counts that must not repeat go on from a multiple of the clock, which leaves a million for each millisecond. */
-    private static final long COUNTS_PER_CLOCK = 1024;
-
     private final Recovery.Parts parts;
     private final Batch batch;
     private final Completion completion;
     private final Memory memory;
+    private final Depositor depositor;
     private final Collection<Neighbour> neighbours;
     private final int self;
     private RowWalk walk;
@@ -49,7 +47,8 @@ final class Rebuild {
 
     private @Nullable FirstRead firstRead;
 
-    Rebuild(Recovery.Parts parts, Memory memory, Collection<Neighbour> neighbours) {
+    Rebuild(Recovery.Parts parts, Memory memory, Depositor depositor, Collection<Neighbour> neighbours) {
+        this.depositor = depositor;
         this.parts = parts;
         this.memory = memory;
         this.neighbours = neighbours;
@@ -77,15 +76,16 @@ final class Rebuild {
         return new Hello.Progress(batch.counter(LIFE), stage(), batch.counter(FIRST_NUMBER));
     }
 
-    /** Takes what a neighbour knows of the lost disk, before anything is counted on this one. */
-    void greeted(Neighbour neighbour, Hello hello) {
-        neighbour.link.setInventory(hello.inventorySeen() + 1);
-        long beyond = parts.log().clock() * COUNTS_PER_CLOCK;
-        if (batch.counter(FIRST_NUMBER) == 0) {
-            batch.setCounter(FIRST_NUMBER, beyond + 1);
-            batch.setCounter(Completion.LAST_NUMBER, beyond + 1);
-            Lives.begin(batch, beyond);
-        }
+    /** Whether it has started over, and has yet to be told where to {@linkplain #countFrom count from}. */
+    boolean lacksNumbers() {
+        return stage() == Stage.GATHERING && batch.counter(FIRST_NUMBER) == 0;
+    }
+
+    /** Sets the counts that must not go back, before anything is counted on this disk. */
+    void countFrom(long life) {
+        batch.setCounter(FIRST_NUMBER, life + 1);
+        batch.setCounter(Completion.LAST_NUMBER, life + 1);
+        Lives.begin(batch, life);
     }
 
     void supplied(Neighbour neighbour, long life, boolean isFellow) {
@@ -186,6 +186,7 @@ final class Rebuild {
             return rows[0] < ROWS_AT_A_TIME;
         });
         if (replayedUpTo >= log.last()) {
+            depositor.gathered();
             batch.setCounter(RESENT, log.drawRepair(wallMs).clock());
             batch.setCounter(SWEPT, log.drawRepair(wallMs).clock());
             // The lost disk may not have sent all of those that it had not sealed.

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Escort;
@@ -67,7 +68,7 @@ public final class Recovery {
     private final Escort escort = new Deposits();
     private boolean mustSync = true;
 
-    /** An own transaction that the log lacks has come home, or its seal has. */
+    /** An own transaction that the log lacks has come home, or its seal or its deposit has. */
     private boolean hasForgotten;
 
     private long activity;
@@ -89,10 +90,10 @@ public final class Recovery {
         Vault vault = new Vault(start.peerKey(), start.nonce());
         depositor = new Depositor(batch, log, vault, neighbours.values());
         memory = new Memory(parts, neighbours.values());
-        rebuild = new Rebuild(parts, memory, neighbours.values());
+        rebuild = new Rebuild(parts, memory, depositor, neighbours.values());
         revision = new Revision(parts, start.name(), neighbours.values(), definition, start.nonce());
         inheritance = new Inheritance(parts);
-        errands = new Errands(parts, vault, depositor, rebuild, revision);
+        errands = new Errands(parts, vault, depositor, rebuild, revision, () -> hasForgotten = true);
         supply = new Supply(parts, depositor, memory, () -> rebuild.stage() == Stage.GATHERING);
     }
 
@@ -166,6 +167,18 @@ public final class Recovery {
         return depositor.onOneDisk();
     }
 
+    /**
+     * Takes what the authority last said of the neighbours' keys.
+     *
+     * @param revocations how many certificates it has revoked
+     * @param keyOf names the key that it lists for a peer, and gives 0 if it lists none
+     */
+    public void noteKeys(long revocations, ToLongFunction<String> keyOf) {
+        if (depositor.noteKeys(revocations, keyOf)) {
+            changed();
+        }
+    }
+
     public long activity() {
         return activity;
     }
@@ -188,6 +201,10 @@ public final class Recovery {
     /** The time of day of the turn that begins. */
     public void setTime(long now) {
         wallMs = now;
+        if (rebuild.lacksNumbers()) {
+            rebuild.countFrom(lineage.beginLife(now));
+            changed();
+        }
     }
 
     /** Hands over what it changes in the tables by itself. */
@@ -258,13 +275,14 @@ public final class Recovery {
             session.told = null;
         }
         log.observe(hello.clock());
+        if (!lineage.hasHad(hello.seen()) || rebuild.hasForgotten(hello.sealed()) || Reset.isRestored(batch)) {
+            lineage.outlive(hello.seen(), wallMs);
+            return false;
+        }
         if (rebuild.stage() == Stage.GATHERING && !neighbour.is(Fact.HAS_GREETED)) {
             neighbour.set(Fact.HAS_GREETED, 1);
-            lineage.forgive(hello.seen());
-            rebuild.greeted(neighbour, hello);
+            neighbour.link.setInventory(hello.inventorySeen() + 1);
             changed();
-        } else if (!lineage.hasHad(hello.seen()) || rebuild.hasForgotten(hello.sealed()) || Reset.isRestored(batch)) {
-            return false;
         }
         session.heard = hello;
         follow(neighbour, session);
@@ -288,8 +306,15 @@ public final class Recovery {
         Hello.Progress progress = hello.progress();
         neighbour.link.setGathering(progress.stage() == Stage.GATHERING);
         neighbour.link.setFirstNumber(progress.firstNumber());
-        if (progress.stage() == Stage.GATHERING && progress.life() != neighbour.get(Fact.LIFE)) {
-            supply.begin(neighbour, progress.life());
+        if (progress.life() != neighbour.get(Fact.LIFE)) {
+            neighbour.set(Fact.LIFE, progress.life());
+            depositor.refill(neighbour);
+            memory.tellAgain();
+            if (progress.stage() == Stage.GATHERING) {
+                supply.begin(neighbour);
+            } else {
+                supply.beginLate(neighbour);
+            }
             changed();
         }
     }
@@ -297,7 +322,9 @@ public final class Recovery {
     private void take(Neighbour neighbour, Envelope envelope, Consumer<LongConsumer> rest) {
         Session session = neighbour.open();
         if (session != null) {
-            neighbour.set(Fact.SEEN_RUN, requireNonNull(session.heard).run());
+            Version own = requireNonNull(session.heard).own();
+            neighbour.set(Fact.SEEN_LIFE, own.life());
+            neighbour.set(Fact.SEEN_RUN, own.run());
             neighbour.set(Fact.SEEN_TURN, envelope.turn());
             depositor.confirmed(neighbour, session, envelope.confirmed());
             for (Deposit deposit : envelope.deposits()) {
@@ -319,7 +346,7 @@ public final class Recovery {
             send.accept(new Hello(
                             start.session(),
                             definition,
-                            start.nonce(),
+                            lineage.current(),
                             neighbour.seen(),
                             completion.sealed(neighbour.id),
                             log.clock(),

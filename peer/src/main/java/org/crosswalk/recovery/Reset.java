@@ -1,6 +1,8 @@
 package org.crosswalk.recovery;
 
 import java.util.Set;
+import org.crosswalk.completion.Completion;
+import org.crosswalk.exchange.Lives;
 import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
@@ -21,6 +23,9 @@ public final class Reset {
     /** The names of the counters that survive start with this. */
     public static final String KEPT = Log.KEPT;
 
+    /** Names the sequence of step numbers. The engine begins a new one if it finds none. */
+    public static final String STEP_SERIES = "step series";
+
     private static final String IS_UNDER_WAY = KEPT + "resetting";
 
     /** A reset clears it. */
@@ -38,6 +43,8 @@ public final class Reset {
     public static void markRestored(Store store) {
         Batch batch = new Batch(store);
         batch.setCounter(RESTORED, 1);
+        // The lost state has given the next numbers of this series to other steps.
+        batch.setCounter(STEP_SERIES, 0);
         batch.commit();
         store.sync();
     }
@@ -102,6 +109,7 @@ public final class Reset {
 
     private static void run(Store store, long nonce) {
         Batch batch = new Batch(store);
+        Lineage.outlive(batch, Math.max(batch.counter(Completion.LAST_NUMBER), Lives.lastVersion(batch)));
         for (Space space : Space.values()) {
             if (!KEPT_SPACES.contains(space)) {
                 Chunks.forEach(batch, space.key(), (key, _) -> {

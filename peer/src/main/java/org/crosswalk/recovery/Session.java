@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection, from when it opens or either end starts over. */
 final class Session {
-    record InFlight(long clock, int bytes) {}
+    /** {@code number} is its place among the deposits of this session. */
+    record InFlight(long number, long clock, int bytes) {}
 
     final long connection;
     /** Completion's frames of this turn, which leave once the turn's version is known. */
@@ -31,7 +32,10 @@ final class Session {
 
     long sent;
     long accompanied;
-    /** The latest deposit that has come. */
+    /** How many deposits have left. */
+    long deposited;
+
+    /** How many have come. */
     long kept;
 
     long keptTold;
@@ -46,5 +50,13 @@ final class Session {
 
     Session(long connection) {
         this.connection = connection;
+    }
+
+    /** Goes on as if no transaction had been sent yet. */
+    void rewind() {
+        unconfirmed.clear();
+        unconfirmedBytes = 0;
+        sentAfter = 0;
+        sent = 0;
     }
 }

@@ -40,18 +40,23 @@ final class Supply {
         carrier = Stamp.sealedRepair(parts.shared().policy().self());
     }
 
-    void begin(Neighbour neighbour, long life) {
-        neighbour.set(Neighbour.Fact.LIFE, life);
+    void begin(Neighbour neighbour) {
         neighbour.set(Neighbour.Fact.IS_OWED_SUPPLY, 1);
         neighbour.set(Neighbour.Fact.GIVEN, 0);
         neighbour.link.supersede();
         jobs.remove(neighbour);
-        depositor.refill(neighbour);
-        memory.tellAgain();
+    }
+
+    /** For one that has recovered while the two were no neighbours. It starts over if its log lacks any of the deposits. */
+    void beginLate(Neighbour neighbour) {
+        neighbour.set(Neighbour.Fact.IS_OWED_DEPOSITS, 1);
+        jobs.remove(neighbour);
     }
 
     boolean isDue(Neighbour neighbour) {
-        return neighbour.is(Neighbour.Fact.IS_OWED_SUPPLY) && neighbour.open() != null && neighbour.link.isReady();
+        return (neighbour.is(Neighbour.Fact.IS_OWED_SUPPLY) || neighbour.is(Neighbour.Fact.IS_OWED_DEPOSITS))
+                && neighbour.open() != null
+                && neighbour.link.isReady();
     }
 
     void next(Neighbour neighbour) {
@@ -60,7 +65,11 @@ final class Supply {
         Completion completion = parts.completion();
         if (walk == null) {
             List<Deposit> deposits = depositor.keptFor(neighbour, job.returnedUpTo);
-            if (deposits.isEmpty()) {
+            if (deposits.isEmpty() && !neighbour.is(Neighbour.Fact.IS_OWED_SUPPLY)) {
+                neighbour.set(Neighbour.Fact.IS_OWED_DEPOSITS, 0);
+                jobs.remove(neighbour);
+            } else if (deposits.isEmpty()) {
+                neighbour.set(Neighbour.Fact.IS_OWED_DEPOSITS, 0);
                 Lists.partition(memory.keptFor(neighbour.id), SHOWINGS_AT_A_TIME)
                         .forEach(some -> completion.post(neighbour.link, carrier, Errands.remind(some)));
                 job.walk = new RowWalk(parts.shared());

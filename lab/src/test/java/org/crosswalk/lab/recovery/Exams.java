@@ -1,0 +1,104 @@
+package org.crosswalk.lab.recovery;
+
+import com.google.common.base.Splitter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.MemoryStore;
+import org.crosswalk.lab.sim.Observer;
+import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.recovery.Reset;
+import org.crosswalk.value.Value;
+
+/** Simulated peers that copy exams along arrows such as {@code "north>south"}, and keep their rooms to themselves. */
+final class Exams {
+    final Cluster cluster;
+    private final List<String> peers;
+    private int lastId;
+
+    /** It can later run any definition whose arrows join no other peers than these do. */
+    Exams(String arrows) {
+        peers = Splitter.onPattern("[ >]").splitToStream(arrows).distinct().toList();
+        cluster = new Cluster(network(arrows), 1, Timing.USUAL, new Observer() {});
+        cluster.startAll();
+        cluster.runUntilQuiet();
+    }
+
+    Host host(String peer) {
+        return cluster.host(peer);
+    }
+
+    Table table(String peer, String name) {
+        return Objects.requireNonNull(host(peer).tables().peer().tables().get(name));
+    }
+
+    /** Commits one transaction for each new row. */
+    void enter(String peer, String table, int rows) {
+        for (int i = 0; i < rows; i++) {
+            cluster.commit(
+                    peer, null, List.of(new Edit.Insert(table(peer, table), Map.of(0, new Value.Int(++lastId)))));
+        }
+    }
+
+    int count(String peer, String table) {
+        return host(peer).read().rows(table).size();
+    }
+
+    long onOneDisk(String peer) {
+        return host(peer).engine().status().onOneDisk();
+    }
+
+    MemoryStore backUp(String peer) {
+        MemoryStore backup = host(peer).disk().copy();
+        Reset.markRestored(backup);
+        return backup;
+    }
+
+    /** Destroys these disks at once, and starts the peers. */
+    void wipe(String... struck) {
+        List.of(struck).forEach(peer -> host(peer).wipe());
+        start(struck);
+    }
+
+    void start(String... stopped) {
+        List.of(stopped).forEach(peer -> host(peer).start());
+        cluster.runUntilQuiet();
+    }
+
+    /** The peers that are down stay so. */
+    void redefine(String arrows) {
+        for (Host host : cluster.hosts()) {
+            boolean wasUp = host.isUp();
+            host.redefine(network(arrows));
+            if (wasUp) {
+                host.start();
+            }
+        }
+        cluster.runUntilQuiet();
+    }
+
+    private Network network(String arrows) {
+        Map<String, String> files = new HashMap<>();
+        for (String arrow : Splitter.on(' ').omitEmptyStrings().split(arrows)) {
+            List<String> ends = Splitter.on('>').splitToList(arrow);
+            files.put(
+                    "mappings/%s_%s.map".formatted(ends.getFirst(), ends.getLast()),
+                    "mapping %1$s_%2$s: %1$s.exam(id: i, grade: g) -> %2$s.exam(id: i, grade: g).\n"
+                            .formatted(ends.getFirst(), ends.getLast()));
+        }
+        for (String peer : peers) {
+            files.put(
+                    "peers/" + peer + "/schema.sql",
+                    "CREATE TABLE exam (id INTEGER PRIMARY KEY, grade INTEGER); CREATE TABLE room (id INTEGER PRIMARY KEY);");
+            files.put("peers/" + peer + "/peer.toml", "api = \"%s:7001\"\nlink = \"%s:8001\"\n".formatted(peer, peer));
+        }
+        return NetworkReader.read(files);
+    }
+}

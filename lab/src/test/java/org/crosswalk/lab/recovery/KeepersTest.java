@@ -1,0 +1,117 @@
+package org.crosswalk.lab.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.crosswalk.lab.sim.MemoryStore;
+import org.junit.jupiter.api.Test;
+
+/** A transaction counts as kept only while a neighbour has it on its present disk, and whoever has it gives it back. */
+class KeepersTest {
+    @Test
+    void aFormerNeighbourGivesTheLogBack() {
+        Exams net = new Exams("north>south west>north");
+        net.host("west").kill();
+        net.enter("north", "room", 3);
+        net.enter("north", "exam", 2);
+        net.cluster.runUntilQuiet();
+        net.host("north").wipe();
+        net.host("south").kill();
+        net.redefine("west>north");
+        net.start("north", "west");
+
+        net.redefine("north>south west>north");
+        net.start("south");
+
+        assertThat(net.count("north", "room")).isEqualTo(3);
+        assertThat(net.count("north", "exam")).isEqualTo(2);
+        assertThat(net.count("south", "exam")).isEqualTo(2);
+    }
+
+    @Test
+    void aNeighbourThatHasRecoveredUnseenIsSentTheLogAgain() {
+        Exams net = new Exams("field>north north>south");
+        net.enter("field", "exam", 3);
+        net.cluster.runUntilQuiet();
+        net.host("field").kill();
+        net.redefine("north>south");
+        net.wipe("north");
+        net.redefine("field>north north>south");
+        net.start("field");
+        assertThat(net.onOneDisk("field")).isZero();
+
+        net.wipe("field");
+
+        assertThat(net.count("field", "exam")).isEqualTo(3);
+        assertThat(net.count("south", "exam")).isEqualTo(3);
+    }
+
+    @Test
+    void aBackupDoesNotVouchForANeighbourThatHasLostItsDiskSince() {
+        Exams net = new Exams("north>south east>north");
+        net.host("east").kill();
+        net.enter("north", "room", 4);
+        net.cluster.runUntilQuiet();
+        MemoryStore backup = net.backUp("north");
+        net.host("south").wipe();
+        for (int times = 0; times < 2; times++) {
+            net.host("north").restore(backup);
+            net.start("north", "south");
+        }
+        net.start("east");
+        assertThat(net.onOneDisk("north")).isZero();
+
+        net.wipe("north");
+
+        assertThat(net.count("north", "room")).isEqualTo(4);
+    }
+
+    @Test
+    void peersThatRecoverTogetherGetEachOthersLogsAgain() {
+        Exams net = new Exams("north>east north>west");
+        net.enter("north", "exam", 2);
+        net.cluster.runUntilQuiet();
+        net.host("west").kill();
+        net.wipe("north", "east");
+        net.start("west");
+
+        net.wipe("north", "west");
+
+        assertThat(net.cluster.hosts()).allMatch(host -> net.count(host.name(), "exam") == 2);
+    }
+
+    @Test
+    void newEditsCountOnTopOfThoseThatANeighbourHasLost() {
+        Exams net = new Exams("north>south");
+        net.enter("north", "exam", 5);
+        net.cluster.runUntilQuiet();
+        net.host("south").wipe();
+        net.host("south").start();
+        assertThat(net.cluster.runUntil(() -> net.onOneDisk("north") == 5, 10_000))
+                .isTrue();
+        net.host("south").kill();
+
+        net.enter("north", "exam", 3);
+
+        assertThat(net.onOneDisk("north")).isEqualTo(8);
+    }
+
+    @Test
+    void whatARevokedNeighbourKeptIsLeftWithAnother() {
+        Exams net = new Exams("north>field south>north");
+        net.host("north").engine().noteKeys(0, _ -> 7);
+        net.host("south").kill();
+        net.enter("north", "exam", 3);
+        net.cluster.runUntilQuiet();
+        net.host("field").kill();
+
+        net.host("north").engine().noteKeys(1, peer -> peer.equals("field") ? 0 : 7);
+        net.enter("north", "room", 1);
+        assertThat(net.onOneDisk("north")).isEqualTo(4);
+        net.start("south");
+        net.host("north").wipe();
+        net.redefine("south>north");
+        net.start("north");
+
+        assertThat(net.count("north", "exam")).isEqualTo(3);
+    }
+}

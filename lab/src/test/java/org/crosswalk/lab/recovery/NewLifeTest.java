@@ -1,0 +1,82 @@
+package org.crosswalk.lab.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.crosswalk.lab.sim.MemoryStore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nothing of the history that a recovery or a restore replaces passes for the new one's. */
+class NewLifeTest {
+    private static final String CHAIN = "north>relay relay>south relay>field";
+
+    /** The rows come back only if the relay's second life is beyond the ends that it has issued in its first. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, -30", "400, 0", "400, 400"})
+    void countsGoOnWhoeverGreetsFirstAndWhateverTheClockSays(int yearsAheadAtFirst, int yearsAheadThen) {
+        Exams net = new Exams(CHAIN);
+        net.enter("north", "exam", 2);
+        net.cluster.runUntilQuiet();
+        net.host("relay").skewClock(Duration.ofDays(365L * yearsAheadAtFirst).toMillis());
+        net.wipe("relay");
+        net.redefine("relay>south relay>field");
+        net.host("south").kill();
+        net.host("relay").skewClock(Duration.ofDays(365L * yearsAheadThen).toMillis());
+        net.wipe("relay", "field");
+        net.start("south");
+
+        net.redefine(CHAIN);
+
+        assertThat(net.cluster.hosts()).allMatch(host -> net.count(host.name(), "exam") == 2);
+    }
+
+    @Test
+    void aSnapshotIsNoticedAfterAJointRecovery() {
+        Exams net = new Exams("north>south north>east");
+        net.enter("north", "exam", 200);
+        net.wipe("south");
+        MemoryStore snapshot = net.host("south").disk().copy();
+        net.wipe("north", "south");
+        net.enter("north", "exam", 1);
+        net.cluster.runUntilQuiet();
+
+        net.host("south").restore(snapshot);
+        net.start("south");
+
+        assertThat(net.count("south", "exam")).isEqualTo(201);
+    }
+
+    @Test
+    void aSnapshotFromARecoveryRecoversAgain() {
+        Exams net = new Exams("north>south");
+        net.enter("north", "exam", 2);
+        net.cluster.runUntilQuiet();
+        net.host("south").kill();
+        net.wipe("north");
+        MemoryStore snapshot = net.host("north").disk().copy();
+        net.start("south");
+
+        net.host("north").restore(snapshot);
+        net.start("north");
+
+        assertThat(net.host("north").engine().status().state()).isEqualTo("ready");
+        assertThat(net.count("north", "exam")).isEqualTo(2);
+    }
+
+    @Test
+    void eachRestoreBeginsASeriesOfStepsBeforeItMeetsANeighbour() {
+        Exams net = new Exams("north>south");
+        net.enter("north", "exam", 1);
+        net.host("south").kill();
+        MemoryStore backup = net.backUp("north");
+
+        for (int times = 0; times < 2; times++) {
+            long replaced = net.host("north").engine().streamSeries();
+            net.host("north").restore(backup);
+            net.start("north");
+            assertThat(net.host("north").engine().streamSeries()).isNotEqualTo(replaced);
+        }
+    }
+}
