@@ -49,7 +49,7 @@ final class ApplyCommand implements Callable<Integer> {
             out.println("The folder has the definition that is in force.");
         } else {
             new Preview(change, all, out).print();
-            Applied.requireSafe(change);
+            applied.requireSafe(change);
         }
         if (preview) {
             return 0;

@@ -4,10 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.crosswalk.credentials.Bundles;
 import org.crosswalk.credentials.Issuer;
-import org.crosswalk.definition.Sources;
-import org.crosswalk.process.Applied;
+import org.crosswalk.process.Bundle;
+import org.crosswalk.process.Launch;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,18 +29,19 @@ final class BundleCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Issuer issuer = new Issuer(peer.network.folder, peer.network.read());
-        Applied applied = new Applied(peer.network.folder);
-        boolean isFirst = issuer.issued().isEmpty() || applied.digest().isEmpty();
-        issuer.ensure(List.of(peer.name()));
-        if (isFirst) {
-            // No peer may ever run from this folder, and its later edits still need something to be compared with.
-            applied.update(Sources.of(peer.network.folder));
+        String name = peer.name();
+        Bundle.requireRoom(bundle);
+        // No peer may ever run from this folder, and its later edits still need something to be compared with.
+        Launch launch = Launch.of(peer.network.folder, _ -> List.of(name));
+        launch.require(name);
+        if (!launch.warning().isEmpty()) {
+            spec.commandLine().getErr().println("crosswalk: " + launch.warning());
         }
-        Bundles.write(peer.network.folder, peer.name(), bundle);
+        new Issuer(peer.network.folder, launch.network()).ensure(List.of(name));
+        Bundle.write(peer.network.folder, name, bundle);
         spec.commandLine()
                 .getOut()
-                .println("Copy " + bundle + " to the machine of " + peer.name()
+                .println("Copy " + bundle + " to the machine of " + name
                         + ", and give it to 'crosswalk peer' as NETWORK.");
         return 0;
     }

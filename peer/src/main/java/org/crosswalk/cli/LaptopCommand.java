@@ -2,7 +2,6 @@ package org.crosswalk.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.crosswalk.credentials.Bundles;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.definition.DefinitionException;
 import org.crosswalk.definition.Laptop;
@@ -21,6 +19,8 @@ import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.process.Applied;
+import org.crosswalk.process.Bundle;
+import org.crosswalk.recovery.Change;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -74,17 +74,17 @@ final class LaptopCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     folder + " has edits that are not in force; run 'crosswalk apply' first");
         }
-        if (bundle != null && Files.exists(bundle)) {
-            throw new IOException(bundle + " exists already; name a new folder");
+        if (bundle != null) {
+            Bundle.requireRoom(bundle);
         }
         Map<String, String> files = filesOf(laptop, before);
         Sources after = before.with(files);
         Network next = after.read();
-        new Issuer(folder, next).ensure(List.of(name));
-        for (Map.Entry<String, String> file : files.entrySet()) {
-            Files.createDirectories(folder.resolve(file.getKey()).getParent());
-            Files.writeString(folder.resolve(file.getKey()), file.getValue());
+        if (isInForce) {
+            applied.requireSafe(new Change(network.read(), next));
         }
+        new Issuer(folder, next).ensure(List.of(name));
+        Applied.writeFiles(folder, files);
         PrintWriter out = spec.commandLine().getOut();
         out.println(
                 "Wrote " + String.join(", ", files.keySet().stream().sorted().toList()) + " and secrets/" + name + ".");
@@ -92,7 +92,7 @@ final class LaptopCommand implements Callable<Integer> {
         boolean isTakenUp =
                 !isInForce || Uptake.await(applied, network.read().peers().keySet(), out);
         if (bundle != null) {
-            Bundles.write(folder, name, bundle);
+            Bundle.write(folder, name, bundle);
         }
         out.println("Start it with: crosswalk up %s --data DIR --only %s"
                 .formatted(bundle == null ? folder : bundle, name));

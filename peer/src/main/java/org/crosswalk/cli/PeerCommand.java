@@ -6,16 +6,20 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.crosswalk.process.Logs;
 import org.crosswalk.process.Service;
-import org.crosswalk.rocks.DataFolder;
+import org.crosswalk.process.Starter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code crosswalk peer}. */
 @Command(name = "peer", description = "Runs one peer in the foreground.")
 final class PeerCommand implements Callable<Integer> {
     @Mixin
-    private PeerArguments arguments;
+    private NetworkArgument network;
+
+    @Parameters(index = "1", paramLabel = "PEER", description = "The peer's name.")
+    private String name;
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "The peer's own data folder.")
     private Path data;
@@ -23,10 +27,8 @@ final class PeerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Logs.start();
-        Path inside = data.resolve(arguments.name());
-        // Given the folder that was given to `up`, starting on an empty disk beside the real data would help nobody.
-        Path own = !DataFolder.isOne(data) && DataFolder.isOne(inside) ? inside : data;
-        Service peer = new Service(arguments.network.folder, arguments.network.read(), arguments.name(), own);
+
+        Service peer = new Service(network.folder, name, Starter.dataOf(name, data));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> close(peer), "shutdown"));
         return peer.run() ? 0 : 1;
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.crosswalk.process.NativeLibraries;
+import org.crosswalk.process.Starter;
 import org.crosswalk.rocks.Backups;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -24,16 +25,17 @@ final class RestoreCommand implements Callable<Integer> {
             names = "--data",
             required = true,
             paramLabel = "DIR",
-            description = "The peer's own data folder, which must hold no data.")
+            description = "The peer's own data folder, which must hold no data, or the one that 'up' is given.")
     private Path data;
 
     @Override
     public Integer call() throws IOException {
         NativeLibraries.load();
-        Backups.restore(file, data);
+        Path own = Starter.dataOf(Backups.peerOf(file), data);
+        Backups.restore(file, own);
         spec.commandLine()
                 .getOut()
-                .println("Restored " + Backups.peerOf(file) + " into " + data
+                .println("Restored " + Backups.peerOf(file) + " into " + own
                         + ". Once started, it gets what is newer from its neighbours.");
         return 0;
     }

@@ -3,6 +3,7 @@ package org.crosswalk.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.crosswalk.process.Applied;
 import org.crosswalk.process.Logs;
 import org.crosswalk.process.Salvage;
 import picocli.CommandLine.Command;
@@ -30,7 +31,7 @@ final class SalvageCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Logs.start();
-        Salvage.run(peer.network.read(), peer.name(), data, folder)
+        Salvage.run(new Applied(peer.network.folder).inForce(peer.network::read), peer.name(), data, folder)
                 .forEach((table, rows) -> spec.commandLine()
                         .getOut()
                         .println("Salvaged " + rows + (rows == 1 ? " row of " : " rows of ") + table + "."));

@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.crosswalk.credentials.Issuer;
+import org.crosswalk.network.Network;
+import org.crosswalk.process.Bundle;
+import org.crosswalk.process.Launch;
 import org.crosswalk.process.Starter;
 import org.crosswalk.process.Starter.Result;
 import org.jspecify.annotations.Nullable;
@@ -38,20 +41,30 @@ final class UpCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Collection<String> peers = only == null
-                ? new Issuer(network.folder, network.read()).residents()
-                : only.stream().map(name -> network.peer(name.strip()).name()).toList();
+        Launch launch = Launch.of(network.folder, this::wanted);
+        List<String> peers =
+                wanted(launch.network()).stream().map(launch::require).toList();
         PrintWriter err = spec.commandLine().getErr();
+        if (!launch.warning().isEmpty()) {
+            err.println("crosswalk: " + launch.warning());
+        }
+        List<String> elsewhere = launch.network().peers().keySet().stream()
+                .filter(peer -> Bundle.isElsewhere(network.folder, peer))
+                .toList();
+        if (only == null && !elsewhere.isEmpty()) {
+            err.println("These have been given bundles, and start here only if --only names them: "
+                    + Columns.some(elsewhere, 10));
+        }
         int started = 0;
         int running = 0;
         int failed = 0;
         for (Map.Entry<String, Result> peer :
-                new Starter(network.folder, network.read(), data).start(peers).entrySet()) {
+                new Starter(network.folder, launch.network(), data).start(peers).entrySet()) {
             switch (peer.getValue()) {
                 case Result.Started _ -> started++;
-                case Result.AlreadyRunning(boolean elsewhere) -> {
+                case Result.AlreadyRunning(boolean isStranger) -> {
                     running++;
-                    if (elsewhere) {
+                    if (isStranger) {
                         err.println(peer.getKey() + " already answers, but was not started in " + data);
                     }
                 }
@@ -65,6 +78,15 @@ final class UpCommand implements Callable<Integer> {
                 .getOut()
                 .println("Peers: " + started + " started, " + running + " already running"
                         + (failed > 0 ? ", " + failed + " failed." : "."));
-        return failed == 0 ? 0 : 1;
+        return failed == 0 && !launch.isRefused() ? 0 : 1;
+    }
+
+    private Collection<String> wanted(Network definition) {
+        return only != null
+                ? only.stream().map(String::strip).toList()
+                : new Issuer(network.folder, definition)
+                        .residents().stream()
+                                .filter(peer -> !Bundle.isElsewhere(network.folder, peer))
+                                .toList();
     }
 }

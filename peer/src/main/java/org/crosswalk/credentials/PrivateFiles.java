@@ -12,9 +12,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileOwnerAttributeView;
 import java.security.GeneralSecurityException;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -34,8 +37,36 @@ public final class PrivateFiles {
 
     private PrivateFiles() {}
 
+    /** Makes a folder and those above it, so that they outlast a power cut. */
     public static Path createFolder(Path folder) throws IOException {
-        return Files.createDirectories(folder, asFileAttribute(fromString("rwx------")));
+        return create(folder, asFileAttribute(fromString("rwx------")));
+    }
+
+    /** The same for a folder that holds no secret. */
+    public static Path createSharedFolder(Path folder) throws IOException {
+        return create(folder);
+    }
+
+    private static Path create(Path folder, FileAttribute<?>... attributes) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            create(parent(folder), attributes);
+            Files.createDirectories(folder, attributes);
+            sync(parent(folder));
+        }
+        return folder;
+    }
+
+    /** Syncs these files of a folder, and the folders on the way to them. */
+    public static void syncAll(Path folder, Collection<String> files) throws IOException {
+        Set<Path> paths = new HashSet<>(Set.of(folder));
+        for (String file : files) {
+            for (Path path = Path.of(file); path != null; path = path.getParent()) {
+                paths.add(folder.resolve(path));
+            }
+        }
+        for (Path path : paths) {
+            sync(path);
+        }
     }
 
     /** Closes a folder to all but its owner. */

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -53,7 +54,7 @@ public final class Keeper {
         this.keyring = keyring;
         this.data = data;
         this.links = links;
-        this.instance = open(RocksStore.open(data.store()));
+        this.instance = open(data.openStore());
     }
 
     public Instance instance() {
@@ -79,7 +80,14 @@ public final class Keeper {
     }
 
     public CompletableFuture<Outcome> submit(@Nullable String id, List<Edit> edits) {
-        return diskFull ? CompletableFuture.failedFuture(noRoom()) : instance.submit(id, edits);
+        if (!diskFull) {
+            return instance.submit(id, edits);
+        }
+        // Repeating a first answer takes no room.
+        return instance.read(engine -> engine.answerTo(id, edits))
+                .exceptionally(_ -> Optional.empty())
+                .thenCompose(first -> first.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> CompletableFuture.failedFuture(noRoom())));
     }
 
     /** Checks the running store, and copies it into a new folder on the same disk. */
@@ -97,11 +105,8 @@ public final class Keeper {
     /** Waits up to a second for a failure, and then does what is due. */
     public void watch() throws IOException, InterruptedException {
         Throwable problem = failures.poll(1, SECONDS);
-        boolean wasFull = diskFull;
-        diskFull = data.isNearlyFull();
-        if (diskFull != wasFull) {
-            LOG.warning(diskFull ? "the disk is full, so edits are refused" : "the disk has room again");
-        }
+
+        measureRoom();
         if (problem instanceof StartedOverException) {
             LOG.warning(problem.getMessage());
             instance.stop(new UnavailableException("recovering", name + " is recovering its data"));
@@ -119,6 +124,19 @@ public final class Keeper {
         }
     }
 
+    private void measureRoom() {
+        boolean wasFull = diskFull;
+        try {
+            diskFull = data.isNearlyFull();
+        } catch (IOException _) {
+            // The folder is out of reach, which the next write or opening reports.
+            diskFull = false;
+        }
+        if (diskFull != wasFull) {
+            LOG.warning(diskFull ? "the disk is full, so edits are refused" : "the disk has room again");
+        }
+    }
+
     public void stop() throws IOException, InterruptedException {
         instance.stop(new UnavailableException("stopping", "the peer is stopping"));
         instance.tables().close();
@@ -131,7 +149,7 @@ public final class Keeper {
 
     private void reopen() throws InterruptedException {
         try {
-            RocksStore store = RocksStore.open(data.store());
+            RocksStore store = data.openStore();
             instance.tables().close();
             instance = open(store);
             failure = null;

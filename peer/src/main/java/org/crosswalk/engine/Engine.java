@@ -20,6 +20,7 @@ import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
+import org.crosswalk.log.Log;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
@@ -87,6 +88,11 @@ public final class Engine {
     /** Queues a local transaction. A later turn answers it under {@code request}. */
     public void submit(long request, @Nullable String id, List<Edit> edits) {
         (edits.size() < limits.largeRows() ? submissions : largeSubmissions).add(new Submission(request, id, edits));
+    }
+
+    /** The answer that a request with this id has had, if any. */
+    public Optional<Outcome> answerTo(@Nullable String id, List<Edit> edits) {
+        return Optional.ofNullable(Log.answerTo(id, edits, core.workspace.parts));
     }
 
     /** New ids for a generated column. The store notes them with the next turn. */

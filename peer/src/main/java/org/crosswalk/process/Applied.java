@@ -9,21 +9,28 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
 import org.crosswalk.recovery.Change;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A copy of the definition that a network folder last put into force. Running peers follow the copy and not the folder, so
- * they never see an edit that is half made.
+ * A copy of the definition that a network folder last put into force. Peers run the copy and not the folder, so
+ * neither a running one nor one that starts again ever sees an edit that is half made, or only previewed.
  */
 public record Applied(Path folder) {
     /** {@code problem} is why the peer has not taken up the definition with this digest; empty if it has. */
@@ -38,6 +45,10 @@ public record Applied(Path folder) {
     }
 
     private static final String HEADING = "crosswalk definition, format 1, ";
+    /** Before the name of a peer, whose last schema is kept since its log may come back. */
+    private static final String RETIRED = "retired ";
+
+    private static final Pattern SCHEMA = Pattern.compile("(?:" + RETIRED + ")?peers/([^/]+)/schema\\.sql");
 
     /** Empty if no definition has been applied. */
     public String digest() throws IOException {
@@ -54,11 +65,17 @@ public record Applied(Path folder) {
     }
 
     public Sources sources() throws IOException {
-        Properties files = new Properties();
-        try (BufferedReader in = Files.newBufferedReader(file())) {
-            files.load(in);
+        return new Sources(new TreeMap<>(Maps.filterKeys(entries(), key -> !key.startsWith(RETIRED))));
+    }
+
+    private Map<String, String> entries() throws IOException {
+        Properties entries = new Properties();
+        if (Files.exists(file())) {
+            try (BufferedReader in = Files.newBufferedReader(file())) {
+                entries.load(in);
+            }
         }
-        return new Sources(new TreeMap<>(Maps.fromProperties(files)));
+        return Maps.fromProperties(entries);
     }
 
     /** The definition that was last applied, or the folder's own if none has been. */
@@ -66,50 +83,84 @@ public record Applied(Path folder) {
         return digest().isEmpty() ? inFolder.get() : sources().read();
     }
 
-    /** Puts a definition into force, unless it is already. */
+    /** Puts the folder's files into force, unless they are already. They are synced first, lest a power cut leave them as an edit. */
     public void update(Sources sources) throws IOException {
         if (digest().equals(sources.digest())) {
             return;
         }
-        Properties files = new Properties();
-        files.putAll(sources.files());
-        PrivateFiles.write(file(), draft -> {
-            try (Writer out = Files.newBufferedWriter(draft)) {
-                files.store(out, HEADING + sources.digest());
+        PrivateFiles.syncAll(folder, sources.files().keySet());
+        Map<String, String> entries = new HashMap<>(sources.files());
+        entries().forEach((key, text) -> {
+            Matcher schema = SCHEMA.matcher(key);
+            if (schema.matches() && !sources.files().containsKey(schemaOf(schema.group(1)))) {
+                entries.put(RETIRED + schemaOf(schema.group(1)), text);
             }
-            // It is no secret, and root may apply what a service's user has to read.
+        });
+        write(entries, sources.digest());
+    }
+
+    /** Gives a new folder what is in force here, as its own files too. */
+    void copyTo(Path other) throws IOException {
+        Sources sources = digest().isEmpty() ? Sources.of(folder) : sources();
+        writeFiles(other, sources.files());
+        new Applied(other).write(digest().isEmpty() ? sources.files() : entries(), sources.digest());
+    }
+
+    /** Writes files of a definition, each whole or not at all. */
+    public static void writeFiles(Path folder, Map<String, String> files) throws IOException {
+        for (Map.Entry<String, String> file : files.entrySet()) {
+            Path path = folder.resolve(file.getKey());
+            PrivateFiles.createSharedFolder(Objects.requireNonNull(path.getParent()));
+            writeShared(path, draft -> Files.writeString(draft, file.getValue()));
+        }
+    }
+
+    private void write(Map<String, String> entries, String digest) throws IOException {
+        Properties all = new Properties();
+        all.putAll(entries);
+        writeShared(file(), draft -> {
+            try (Writer out = Files.newBufferedWriter(draft)) {
+                all.store(out, HEADING + digest);
+            }
+        });
+    }
+
+    /** A definition is no secret, and root may write what a service's user has to read. */
+    private static void writeShared(Path file, PrivateFiles.Content content) throws IOException {
+        PrivateFiles.write(file, draft -> {
+            content.fill(draft);
             Files.setPosixFilePermissions(draft, fromString("rw-r--r--"));
         });
     }
 
-    /**
-     * The same for a peer that starts, which a read-only folder must not prevent. Nobody has seen a preview, so no rows may be at stake.
-     *
-     * @param hasData whether it starts on logs that an unsafe change would misread
-     */
-    void updateAtStart(Sources sources, Network network, boolean hasData) throws IOException {
-        String current = digest();
-        if (!Files.isWritable(folder) || current.equals(sources.digest())) {
-            return;
-        }
-        if (!current.isEmpty()) {
-            Change change = new Change(sources().read(), network);
-            if (hasData || isFollowed(change.before())) {
-                requireSafe(change);
-                requireNoneRetired(change);
+    /** The refusals of {@code apply}, for the change from what is in force. */
+    public void requireSafe(Change change) throws IOException {
+        List<String> dangers = new ArrayList<>(change.dangers());
+        Map<String, String> entries = entries();
+        for (String peer : change.peers().added()) {
+            String schema = entries.get(RETIRED + schemaOf(peer));
+            if (schema != null) {
+                Network retired = NetworkReader.read(
+                        Map.of(schemaOf(peer), schema, "peers/" + peer + "/peer.toml", "api = \"127.0.0.1:1\""));
+                new Change(retired, change.after())
+                        .dangers()
+                        .forEach(danger ->
+                                dangers.add(danger + " (the log of a retired peer comes back with its name)"));
             }
         }
-        update(sources);
+        if (!dangers.isEmpty()) {
+            throw new IllegalArgumentException("this change of definition is unsafe, so nothing was changed:\n  "
+                    + String.join("\n  ", dangers) + "\nUndo that, or add a new table instead.");
+        }
     }
 
-    private boolean isFollowed(Network network) throws IOException {
-        for (String peer : network.peers().keySet()) {
-            Receipt receipt = receipt(peer);
-            if (receipt != null && receipt.isOfLiveProcess()) {
-                return true;
-            }
-        }
-        return false;
+    private static String schemaOf(String peer) {
+        return "peers/" + peer + "/schema.sql";
+    }
+
+    boolean isRunning(String peer) throws IOException {
+        Receipt receipt = receipt(peer);
+        return receipt != null && receipt.isOfLiveProcess();
     }
 
     public static void requireNoneRetired(Change change) {
@@ -117,14 +168,6 @@ public record Applied(Path folder) {
             throw new IllegalArgumentException(
                     "nothing was changed; to retire %s and drop the rows entered there, run 'crosswalk apply --drop-rows'"
                             .formatted(String.join(", ", change.peers().removed())));
-        }
-    }
-
-    public static void requireSafe(Change change) {
-        List<String> dangers = change.dangers();
-        if (!dangers.isEmpty()) {
-            throw new IllegalArgumentException("this change of definition is unsafe, so nothing was changed:\n  "
-                    + String.join("\n  ", dangers) + "\nUndo that, or add a new table instead.");
         }
     }
 

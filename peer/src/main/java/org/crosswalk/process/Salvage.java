@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.crosswalk.client.ApiException;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
@@ -16,6 +17,7 @@ import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.rocks.DataFolder;
+import org.crosswalk.sql.QueryException;
 
 /** Reads the rows out of a data folder whose keys are lost, by running a copy of it alone under throw-away keys. */
 public final class Salvage {
@@ -46,7 +48,7 @@ public final class Salvage {
     private static SortedMap<String, Long> export(PeerClient client, Peer peer, Path to) throws IOException {
         SortedMap<String, Long> rows = new TreeMap<>();
         for (String table : peer.tables().keySet()) {
-            PeerClient.Export export = client.export(table);
+            PeerClient.Export export = awaitExport(client, table);
             PrivateFiles.write(to.resolve(table.replace("%", "%25").replace("/", "%2F") + ".csv"), draft -> {
                 try (InputStream in = export.csv();
                         OutputStream out = Files.newOutputStream(draft)) {
@@ -58,6 +60,20 @@ public final class Salvage {
             rows.put(table, export.rows());
         }
         return rows;
+    }
+
+    /** The copy for SQL is made anew, which takes as long as the tables are large. */
+    private static PeerClient.Export awaitExport(PeerClient client, String table) throws IOException {
+        while (true) {
+            try {
+                return client.export(table);
+            } catch (ApiException e) {
+                if (!QueryException.catchingUp().getMessage().equals(e.getMessage())
+                        || client.get("/v1/status").has("problem")) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /** Nobody can be dialled at port 0. */

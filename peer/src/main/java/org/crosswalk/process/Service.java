@@ -1,13 +1,12 @@
 package org.crosswalk.process;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.logging.Logger;
-import org.crosswalk.definition.Sources;
+import org.crosswalk.credentials.Credentials;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.rocks.DataFolder;
@@ -26,17 +25,21 @@ public final class Service implements AutoCloseable {
     private String seen;
     private boolean isClosed;
 
-    /** Starting a peer applies the definition in its folder, since it could not talk to neighbours that have another. */
-    public Service(Path folder, Network network, String name, Path data) throws IOException, InterruptedException {
-        this.network = network;
-        this.name = name;
+    /** See {@link Launch} for the definition that it starts with. */
+    public Service(Path folder, String name, Path data) throws IOException, InterruptedException {
+        DataFolder.requireCredentials(data, Credentials.of(folder, name));
+        Launch launch = Launch.of(folder, _ -> List.of(name));
+        this.name = launch.require(name);
         this.data = data;
+        network = launch.network();
         applied = new Applied(folder);
-        Sources sources = Sources.of(folder);
-        applied.updateAtStart(sources, network, DataFolder.isOne(data));
-        seen = Files.isWritable(folder) ? sources.digest() : applied.digest();
+        if (!launch.warning().isEmpty()) {
+            LOG.warning(launch.warning());
+        }
+        seen = launch.sources().digest();
         peer = RunningPeer.start(folder, network, name, data);
-        applied.report(name, sources.digest(), "");
+        Bundle.noteRunningHere(folder, name);
+        applied.report(name, seen, "");
     }
 
     /** Returns true when the peer is closed or retired, and false if it can no longer be watched. */

@@ -21,12 +21,13 @@ import org.crosswalk.client.PeerClient;
 import org.crosswalk.client.Sweep;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
-import org.crosswalk.definition.Sources;
+import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.network.Network;
 import org.crosswalk.rocks.DataFolder;
 
 /** Starts peers in the background, a few at a time, and waits until they answer. */
 public final class Starter {
+    private static final String LOCK = ".up-lock";
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final Duration START_LIMIT = Duration.ofMinutes(2);
     private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
@@ -64,9 +65,20 @@ public final class Starter {
         if (Files.isRegularFile(dataFolder)) {
             throw new IOException(dataFolder + " is a file, not a folder");
         }
+        if (DataFolder.holdsData(dataFolder)) {
+            throw new IOException(
+                    "%s is one peer's own data folder, and 'up' would start that peer beside it; move its contents into %s, or use 'crosswalk peer'"
+                            .formatted(dataFolder, dataFolder.resolve(DataFolder.peerOf(dataFolder))));
+        }
         this.networkFolder = networkFolder;
         this.network = network;
-        this.folder = Files.createDirectories(dataFolder).toRealPath();
+        this.folder = PrivateFiles.createSharedFolder(dataFolder).toRealPath();
+    }
+
+    /** A peer's own data folder, given either that or the folder that {@code up} was given. */
+    public static Path dataOf(String peer, Path folder) {
+        boolean isOfUp = Files.exists(folder.resolve(LOCK)) || DataFolder.isOne(folder.resolve(peer));
+        return isOfUp && !DataFolder.isOne(folder) ? folder.resolve(peer) : folder;
     }
 
     public SortedMap<String, Result> start(Collection<String> peers) throws IOException, InterruptedException {
@@ -76,8 +88,7 @@ public final class Starter {
                 DataFolder.requireCredentials(folder.resolve(name), Credentials.of(networkFolder, name));
             }
         }
-        boolean hasData = network.peers().keySet().stream().map(folder::resolve).anyMatch(DataFolder::isOne);
-        new Applied(networkFolder).updateAtStart(Sources.of(networkFolder), network, hasData);
+
         issuer.ensure(peers);
         List<String> shared = ClassCache.addTo(Installation.peerOptions(), peers.size());
         List<String> plain = new ArrayList<>(FIRST_COMPILER_EARLY);
@@ -89,7 +100,7 @@ public final class Starter {
                 .sorted(Comparator.comparingInt(peer -> -neighbours.getOrDefault(peer, 0)))
                 .limit(peers.size() > MOST_PEERS_A_CORE_TO_OPTIMISE * CORES ? 0 : CORES)
                 .toList();
-        try (FileChannel lock = FileChannel.open(folder.resolve(".up-lock"), CREATE, WRITE)) {
+        try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE)) {
             lock.lock();
             return Sweep.each(peers, name -> {
                 slots.acquire();

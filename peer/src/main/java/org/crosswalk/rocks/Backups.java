@@ -2,6 +2,8 @@ package org.crosswalk.rocks;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -45,16 +47,18 @@ public final class Backups {
 
     /** Returns the name of the peer whose data a backup holds. It fails for a file that was cut short. */
     public static String peerOf(Path backup) throws IOException {
-        return labelOf(backup).peer();
+        return Label.read(new ByteArrayInputStream(labelOf(backup)), backup).peer();
     }
 
-    private static Label labelOf(Path backup) throws IOException {
+    private static byte[] labelOf(Path backup) throws IOException {
         try (ZipFile zip = new ZipFile(backup.toFile())) {
             ZipEntry label = zip.getEntry(Label.FILE);
             if (label == null || zip.getEntry(STORE + "CURRENT") == null) {
                 throw new ZipException("it holds no store");
             }
-            return Label.read(zip.getInputStream(label), backup);
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            extract(zip, label, bytes);
+            return bytes.toByteArray();
         } catch (ZipException e) {
             throw notABackup(backup, e);
         }
@@ -62,8 +66,8 @@ public final class Backups {
 
     /** Fills a data folder that has no store. The store appears only once all of it has passed its checksums. */
     public static void restore(Path backup, Path folder) throws IOException {
-        Label label = labelOf(backup);
-        try (DataFolder data = DataFolder.open(folder, label.peer())) {
+        byte[] label = labelOf(backup);
+        try (DataFolder data = DataFolder.open(folder, peerOf(backup))) {
             if (Files.exists(data.store())) {
                 throw new IOException(folder + " holds data, which may be newer than the backup; move it away first");
             }
@@ -74,7 +78,8 @@ public final class Backups {
                     store.verify();
                     Reset.markRestored(store);
                 }
-                label.writeTo(folder);
+                // It keeps its format, which tells the first start what to convert.
+                PrivateFiles.write(folder.resolve(Label.FILE), file -> Files.write(file, label));
                 Files.move(draft, data.store(), ATOMIC_MOVE);
                 PrivateFiles.sync(folder);
             } catch (ZipException | StoreException e) {
@@ -90,16 +95,23 @@ public final class Backups {
             for (ZipEntry entry : Collections.list(zip.entries())) {
                 if (STORE_FILE.matcher(entry.getName()).matches()) {
                     Path file = folder.resolve(entry.getName().substring(STORE.length()));
-                    CRC32 checksum = new CRC32();
-                    try (InputStream in = new CheckedInputStream(zip.getInputStream(entry), checksum)) {
-                        Files.copy(in, file);
-                    }
-                    if (checksum.getValue() != entry.getCrc()) {
-                        throw new ZipException(entry.getName() + " is damaged");
+                    try (OutputStream out = Files.newOutputStream(file)) {
+                        extract(zip, entry, out);
                     }
                     PrivateFiles.sync(file);
                 }
             }
+        }
+    }
+
+    /** {@link ZipFile} checks no checksum itself. */
+    private static void extract(ZipFile zip, ZipEntry entry, OutputStream to) throws IOException {
+        CRC32 checksum = new CRC32();
+        try (InputStream in = new CheckedInputStream(zip.getInputStream(entry), checksum)) {
+            in.transferTo(to);
+        }
+        if (checksum.getValue() != entry.getCrc()) {
+            throw new ZipException(entry.getName() + " is damaged");
         }
     }
 

@@ -35,6 +35,7 @@ public final class DataFolder implements AutoCloseable {
     private final FileChannel lock;
     private final FileStore disk;
     private final long reserveBytes;
+    private boolean hasHadStore;
 
     private DataFolder(Path path, FileChannel lock) throws IOException {
         this.path = path;
@@ -49,6 +50,10 @@ public final class DataFolder implements AutoCloseable {
 
     public static boolean holdsData(Path path) {
         return isOne(path) && Files.exists(path.resolve(STORE));
+    }
+
+    public static String peerOf(Path path) throws IOException {
+        return Label.of(path).peer();
     }
 
     /** Makes the folder if there is none. */
@@ -154,6 +159,17 @@ public final class DataFolder implements AutoCloseable {
     /** Whether the release that wrote its store would still open it. */
     public boolean hasEarlierFormat() throws IOException {
         return Label.of(path).format() < FORMAT && Files.exists(store());
+    }
+
+    /** Only the first call may make a new store. One that has vanished since may come back, as with a disk that has dropped off. */
+    public synchronized RocksStore openStore() throws IOException {
+        if (hasHadStore && !(isOne(path) && RocksStore.isIn(store()))) {
+            throw new IOException("the data in " + path
+                    + " is gone. Put it back, or start the peer again to have it recover from its neighbours");
+        }
+        RocksStore store = RocksStore.open(store());
+        hasHadStore = true;
+        return store;
     }
 
     public Path path() {

@@ -67,10 +67,14 @@ public final class RocksStore implements Store, AutoCloseable {
         }
     }
 
+    static boolean isIn(Path folder) {
+        return Files.exists(folder.resolve("CURRENT"));
+    }
+
     /** It only reads: opening for writing would delete the files that a damaged store no longer lists. */
     private static List<byte[]> readUnflushed(Tuning tuning, Path folder) throws RocksDBException, IOException {
         long sequence = SyncMark.read(folder.resolve(MARK_OF_FORMAT_4));
-        if (!Files.exists(folder.resolve("CURRENT"))) {
+        if (!isIn(folder)) {
             if (sequence == 0 && !BatchLog.isIn(folder)) {
                 return List.of();
             }

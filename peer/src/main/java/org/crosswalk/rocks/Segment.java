@@ -5,10 +5,13 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.crosswalk.credentials.PrivateFiles;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One file of the {@link BatchLog}: records, and then zeros. A record is a CRC-32C of the rest of it, the length of its
@@ -31,13 +34,16 @@ final class Segment implements AutoCloseable {
     /** A sync of blocks that were written before need not wait for the file system's own journal. */
     private static final int ROOM_AHEAD_BYTES = 256 << 10;
 
+    private final Path path;
     private final RandomAccessFile file;
+    private final @Nullable Object identity;
     private long usedBytes;
     private long preparedBytes;
 
     /** Once it returns, the file's name outlasts a power cut. */
     Segment(Path folder, String name) throws IOException {
-        Path path = Files.createFile(folder.resolve(name));
+        path = Files.createFile(folder.resolve(name));
+        identity = identityOf(path);
         PrivateFiles.sync(folder);
         file = new RandomAccessFile(path.toFile(), "rw");
     }
@@ -89,8 +95,16 @@ final class Segment implements AutoCloseable {
         return usedBytes;
     }
 
+    /** A file that has been deleted or replaced still takes writes, which no start would find. */
     void sync() throws IOException {
         file.getChannel().force(false);
+        if (!Objects.equals(identity, identityOf(path))) {
+            throw new IOException(path + " has been replaced");
+        }
+    }
+
+    private static @Nullable Object identityOf(Path path) throws IOException {
+        return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
     }
 
     @Override

@@ -33,7 +33,7 @@ public final class QueryException extends RuntimeException {
         return new QueryException(Reason.INVALID, message);
     }
 
-    static QueryException catchingUp() {
+    public static QueryException catchingUp() {
         return new QueryException(Reason.UNAVAILABLE, "the tables are being brought up to date; try again");
     }
 

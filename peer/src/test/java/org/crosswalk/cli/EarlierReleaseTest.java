@@ -13,9 +13,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import org.crosswalk.credentials.Bundles;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.process.Bundle;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.rocks.DataFolder;
 import org.junit.jupiter.api.AfterEach;
@@ -160,7 +160,7 @@ class EarlierReleaseTest {
     void bundlesWorkAsTheyAreAndARenewalBringsThemUpToDate() throws Exception {
         List<Credentials> bundled = new ArrayList<>();
         for (String peer : List.of("north", "south", "west")) {
-            Bundles.write(site.net(), peer, folder.resolve(peer));
+            Bundle.write(site.net(), peer, folder.resolve(peer));
             new Site(folder.resolve(peer), site.data()).up();
             bundled.add(Credentials.of(folder.resolve(peer), peer));
         }

@@ -20,6 +20,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.crosswalk.credentials.Keyring.Access;
+import org.crosswalk.process.Bundle;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,7 +130,7 @@ class IssuerTest {
     @Test
     void aBundleHasOnePeersSecretsAndCannotMakeMore() throws IOException {
         TestNetwork bundle = new TestNetwork(folder.resolve("bundle"));
-        Bundles.write(network.folder(), "north", bundle.folder());
+        Bundle.write(network.folder(), "north", bundle.folder());
 
         assertThat(bundle.read()).isEqualTo(network.read());
         assertThat(bundle.folder().resolve("secrets").toFile().list()).containsExactly("north");
@@ -140,8 +141,8 @@ class IssuerTest {
 
     @Test
     void onlyAPeersFirstBundleStartsAsNew() throws IOException {
-        Bundles.write(network.folder(), "north", folder.resolve("first"));
-        Bundles.write(network.folder(), "north", folder.resolve("second"));
+        Bundle.write(network.folder(), "north", folder.resolve("first"));
+        Bundle.write(network.folder(), "north", folder.resolve("second"));
         assertThat(Credentials.of(folder.resolve("first"), "north").hasRunBefore())
                 .isFalse();
         assertThat(Credentials.of(folder.resolve("second"), "north").hasRunBefore())
@@ -186,7 +187,7 @@ class IssuerTest {
 
     @Test
     void aRosterCountsOnlyIfItIsNewerAndTheAuthoritySignedIt() throws Exception {
-        Bundles.write(network.folder(), "south", folder.resolve("bundle"));
+        Bundle.write(network.folder(), "south", folder.resolve("bundle"));
         Keyring remote = new Keyring(Credentials.of(folder.resolve("bundle"), "south"));
         byte[] earlier = issuer(network).dispatch().roster().bytes();
         issuer(network).revoke("north");

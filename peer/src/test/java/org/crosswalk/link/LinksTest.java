@@ -19,11 +19,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.logging.Logger;
-import org.crosswalk.credentials.Bundles;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.engine.Ready;
 import org.crosswalk.network.Network;
+import org.crosswalk.process.Bundle;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -291,7 +291,7 @@ class LinksTest {
     }
 
     private End bundled(Path machines, String name) throws IOException {
-        Bundles.write(folder, name, machines.resolve(name));
+        Bundle.write(folder, name, machines.resolve(name));
         ends.add(new End(machines.resolve(name), network, name));
         return ends.getLast();
     }

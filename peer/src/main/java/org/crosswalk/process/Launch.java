@@ -1,0 +1,95 @@
+package org.crosswalk.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.function.Function;
+import org.crosswalk.credentials.Credentials;
+import org.crosswalk.definition.DefinitionException;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.definition.Sources;
+import org.crosswalk.network.Network;
+import org.crosswalk.recovery.Change;
+
+/**
+ * The definition with which some peers start. That is the one in force, so no restart makes a change. The folder's edits come into
+ * force only if no peer has run yet, or if they add a peer that is to start and no other has to start again.
+ *
+ * @param warning what to say of edits that are not in force; empty if there are none
+ * @param isRefused whether {@code apply} would not take those either
+ */
+public record Launch(Sources sources, Network network, String warning, boolean isRefused) {
+    /** {@code wanted} gives the peers that are to run under a definition. */
+    public static Launch of(Path folder, Function<Network, Collection<String>> wanted) throws IOException {
+        Applied applied = new Applied(folder);
+        if (applied.digest().isEmpty()) {
+            return ofFolder(applied);
+        }
+        Sources inForce = applied.sources();
+        Network before = inForce.read();
+        if (before.peers().keySet().stream()
+                        .noneMatch(peer -> Credentials.of(folder, peer).hasRunBefore())
+                && Files.isWritable(folder)) {
+
+            return ofFolder(applied);
+        }
+        boolean isAdding = false;
+        try {
+            Change change = new Change(before, NetworkReader.read(folder));
+            if (change.after().equals(before)) {
+                return new Launch(inForce, before, "", false);
+            }
+            isAdding = isAdding(applied, change, wanted.apply(change.after()));
+            applied.requireSafe(change);
+            Applied.requireNoneRetired(change);
+        } catch (DefinitionException | IllegalArgumentException refusal) {
+            if (isAdding) {
+                throw refusal;
+            }
+            return new Launch(
+                    inForce,
+                    before,
+                    "the peers run the definition that is in force, and not the edits in %s: %s"
+                            .formatted(folder, refusal.getMessage()),
+                    true);
+        }
+        return isAdding
+                ? ofFolder(applied)
+                : new Launch(
+                        inForce,
+                        before,
+                        folder + " has edits that are not in force; 'crosswalk apply' takes them up",
+                        false);
+    }
+
+    private static boolean isAdding(Applied applied, Change change, Collection<String> wanted) throws IOException {
+        Network before = change.before();
+        for (String peer : wanted) {
+            if (before.peers().containsKey(peer)
+                    && !applied.isRunning(peer)
+                    && Credentials.of(applied.folder(), peer).hasRunBefore()) {
+                return false;
+            }
+        }
+        return wanted.stream().anyMatch(change.peers().added()::contains) && Files.isWritable(applied.folder());
+    }
+
+    /** A read-only folder must not prevent a start. */
+    private static Launch ofFolder(Applied applied) throws IOException {
+        Network network = NetworkReader.read(applied.folder());
+        Sources sources = Sources.of(applied.folder());
+        if (Files.isWritable(applied.folder())) {
+            applied.update(sources);
+        }
+        return new Launch(sources, network, "", false);
+    }
+
+    /** Fails with a message for the user unless the peer belongs to this definition. */
+    public String require(String peer) {
+        if (!warning.isEmpty() && !network.peers().containsKey(peer)) {
+            throw new IllegalArgumentException("there is no peer '%s' in force: %s".formatted(peer, warning));
+        }
+        return network.peer(peer).name();
+    }
+}

@@ -1,0 +1,132 @@
+package org.crosswalk.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.cli.Site.run;
+import static org.crosswalk.process.TestNetwork.freePort;
+import static org.crosswalk.process.TestNetwork.insertStudents;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.process.TestNetwork;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which definition, which peers and which data a start takes, on real processes. North feeds south. */
+@Timeout(300)
+class StartsTest {
+    private static final String DRAFT = "north.student(id: s, name: n), s > 2 -> south.student(id: s, name: n)";
+
+    @TempDir
+    Path folder;
+
+    private TestNetwork network;
+    private Site site;
+
+    @BeforeEach
+    void start() throws IOException {
+        site = new Site(folder.resolve("network"), folder.resolve("data"));
+        network = new TestNetwork(site.net()).campus("north").campus("south").students("north", "south");
+        site.up();
+        site.client("north").commit(insertStudents(1, 3));
+        site.settle();
+    }
+
+    @AfterEach
+    void down() {
+        site.down();
+    }
+
+    @Test
+    void aRestartLeavesADraftOutOfForceEvenIfThatAddsAPeerOrDoesNotParse() throws Exception {
+        network.campus("west").mapping("north_students_south", DRAFT);
+        site.kill("south");
+        assertThat(run(0, "up", site.net(), "--data", site.data())).contains("not in force", "1 started");
+
+        network.mapping("north_students_south", "half a rule");
+        site.kill("north");
+        assertThat(run(1, "up", site.net(), "--data", site.data())).contains("north_students_south.map", "1 started");
+
+        network.mapping("north_students_south", DRAFT);
+        site.settle();
+        assertThat(site.students("south")).isEqualTo(3);
+
+        run(0, "apply", site.net());
+        site.settle();
+        assertThat(site.students("south")).isEqualTo(1);
+    }
+
+    @Test
+    void aNewPeerIsAddedByStartingItButRetiresNobody() throws Exception {
+        network.campus("west").students("south", "west");
+        site.up();
+        site.settle();
+        assertThat(site.students("west")).isEqualTo(3);
+
+        site.down();
+        PrivateFiles.deleteAll(site.net().resolve("peers/north"));
+        Files.delete(site.net().resolve("mappings/north_students_south.map"));
+        network.campus("east");
+        assertThat(run(1, "peer", site.net(), "east", "--data", folder.resolve("empty")))
+                .contains("--drop-rows");
+    }
+
+    @Test
+    void aRetiredPeerComesBackOnlyWithASchemaThatFitsItsLog() throws Exception {
+        PrivateFiles.deleteAll(site.net().resolve("peers/north"));
+        PrivateFiles.deleteAll(site.net().resolve("mappings"));
+        run(0, "apply", site.net(), "--drop-rows");
+        network.campus("west");
+        run(0, "apply", site.net());
+
+        network.campus("north");
+        Files.writeString(
+                site.net().resolve("peers/north/schema.sql"), TestNetwork.SCHEMA.replace("weight REAL", "weight TEXT"));
+        assertThat(run(1, "apply", site.net())).contains("unsafe", "north.exam", "retired");
+        network.campus("north");
+        run(0, "apply", site.net());
+    }
+
+    @Test
+    void aBundleHasWhatIsInForceAndItsPeerIsNotStartedBesideIt() throws Exception {
+        run(
+                0,
+                "laptop",
+                site.net(),
+                "north",
+                "ada",
+                "--api",
+                "127.0.0.1:" + freePort(),
+                "--bundle",
+                folder.resolve("ada"));
+        assertThat(run(0, "up", site.net(), "--data", site.data())).contains("0 started", "bundles", "ada");
+
+        network.mapping("north_students_south", DRAFT);
+        run(0, "bundle", site.net(), "ada", folder.resolve("spare"));
+        assertThat(folder.resolve("spare/mappings/north_students_south.map"))
+                .content()
+                .doesNotContain("s > 2");
+    }
+
+    @Test
+    void aRestoreIntoTheFolderOfUpIsWhatUpStarts() throws Exception {
+        Path backup = folder.resolve("north.zip");
+        site.kill("south");
+        site.client("north").commit(insertStudents(4, 1));
+        run(0, "backup", site.net(), "north", backup);
+        site.kill("north");
+        PrivateFiles.deleteAll(site.data().resolve("north"));
+
+        run(0, "restore", backup, "--data", folder.resolve("new"));
+        assertThat(run(1, "up", site.net(), "--data", folder.resolve("new"))).contains("one peer's own data folder");
+        run(0, "restore", backup, "--data", site.data());
+        site.up();
+        site.settle();
+
+        assertThat(site.students("south")).isEqualTo(4);
+    }
+}
