@@ -23,6 +23,7 @@ import org.crosswalk.link.Links;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.recovery.FormerNeighbours;
 import org.crosswalk.rocks.DataFolder;
 import org.crosswalk.rocks.RocksStore;
 import org.crosswalk.rocks.StoreException;
@@ -36,6 +37,7 @@ public final class Keeper {
     private final String name;
     private final Credentials credentials;
     private final Keyring keyring;
+    private final FormerNeighbours formers;
     private final DataFolder data;
     private final Links links;
     private final Meters meters = new Meters();
@@ -46,12 +48,20 @@ public final class Keeper {
     private boolean isDamaged;
 
     /** Returns once the first turn is on disk. Someone then has to call {@link #watch} again and again. */
-    public Keeper(Network network, String name, Credentials credentials, Keyring keyring, DataFolder data, Links links)
+    public Keeper(
+            Network network,
+            String name,
+            Credentials credentials,
+            Keyring keyring,
+            FormerNeighbours formers,
+            DataFolder data,
+            Links links)
             throws IOException, InterruptedException {
         this.network = network;
         this.name = name;
         this.credentials = credentials;
         this.keyring = keyring;
+        this.formers = formers;
         this.data = data;
         this.links = links;
         this.instance = open(data.openStore());
@@ -182,6 +192,7 @@ public final class Keeper {
                     credentials.peerKey(),
                     credentials.idRange(),
                     credentials.hasRunBefore(),
+                    formers,
                     new SecureRandom().nextLong());
             opened = new Instance(
                     network.peer(name),

@@ -343,7 +343,8 @@ public final class Engine {
 
     private Core open(boolean isOldCopy) {
         long nonce = new SplittableRandom(identity.nonce() + session).nextLong();
-        Recovery.Start start = new Recovery.Start(self, identity.peerKey(), identity.hasRunBefore(), nonce, session);
+        Recovery.Start start = new Recovery.Start(
+                self, identity.peerKey(), identity.hasRunBefore(), identity.formers(), nonce, session);
         Reset.prepare(store, catalogue, start, isOldCopy);
         return new Core(catalogue, identity, start, store, limits);
     }

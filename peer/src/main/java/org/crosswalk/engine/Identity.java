@@ -1,6 +1,7 @@
 package org.crosswalk.engine;
 
 import java.util.OptionalInt;
+import org.crosswalk.recovery.FormerNeighbours;
 
 /**
  * What a peer knows apart from its data folder.
@@ -9,12 +10,19 @@ import java.util.OptionalInt;
  * @param peerKey 32 bytes of this peer alone; it encrypts the log that neighbours keep
  * @param idRange the first digits of its generated ids, if the authority has given it a range
  * @param hasRunBefore whether these credentials have started a peer before, on any disk
+ * @param formers by the definitions that have been applied
  * @param nonce random, and new at each start
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Identity(
-        String name, byte[] networkKey, byte[] peerKey, OptionalInt idRange, boolean hasRunBefore, long nonce) {
+        String name,
+        byte[] networkKey,
+        byte[] peerKey,
+        OptionalInt idRange,
+        boolean hasRunBefore,
+        FormerNeighbours formers,
+        long nonce) {
     public Identity(String name, byte[] networkKey, byte[] peerKey, boolean hasRunBefore, long nonce) {
-        this(name, networkKey, peerKey, OptionalInt.empty(), hasRunBefore, nonce);
+        this(name, networkKey, peerKey, OptionalInt.empty(), hasRunBefore, FormerNeighbours.NONE, nonce);
     }
 }

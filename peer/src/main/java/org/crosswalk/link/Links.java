@@ -3,6 +3,7 @@ package org.crosswalk.link;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Sets;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
@@ -62,7 +63,7 @@ public final class Links {
     public static Links start(Network network, String name, Keyring keyring, Sockets sockets) throws IOException {
         Links links = new Links(sockets, keyring);
         Peer self = network.peer(name);
-        links.define(network, name);
+        links.define(network, name, Set.of());
         keyring.onChange(() -> sockets.run(links::review));
         if (self.link() != null) {
             sockets.listen(self.link(), channel -> links.attach(channel, null));
@@ -76,11 +77,11 @@ public final class Links {
         return sockets.loop();
     }
 
-    /** Replaces the neighbours. The links must be shut. */
-    public void define(Network network, String name) {
+    /** Replaces the neighbours, and the former ones that keep deposits. The links must be shut. */
+    public void define(Network network, String name, Set<String> formers) {
         sockets.run(() -> {
             neighbours.clear();
-            for (String neighbour : network.neighbours(name)) {
+            for (String neighbour : Sets.union(network.neighbours(name), formers)) {
                 neighbours.put(neighbour, new Neighbour(network.peer(name), network.peer(neighbour)));
             }
         });

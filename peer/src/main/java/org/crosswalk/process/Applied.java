@@ -15,11 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.definition.NetworkReader;
@@ -48,6 +50,9 @@ public record Applied(Path folder) {
     /** Before the name of a peer, whose last schema is kept since its log may come back. */
     private static final String RETIRED = "retired ";
 
+    /** Before the names of two peers that have been neighbours, and so may keep each other's logs. */
+    private static final String FORMER = "former ";
+
     private static final Pattern SCHEMA = Pattern.compile("(?:" + RETIRED + ")?peers/([^/]+)/schema\\.sql");
 
     /** Empty if no definition has been applied. */
@@ -65,7 +70,8 @@ public record Applied(Path folder) {
     }
 
     public Sources sources() throws IOException {
-        return new Sources(new TreeMap<>(Maps.filterKeys(entries(), key -> !key.startsWith(RETIRED))));
+        return new Sources(
+                new TreeMap<>(Maps.filterKeys(entries(), key -> !key.startsWith(RETIRED) && !key.startsWith(FORMER))));
     }
 
     private Map<String, String> entries() throws IOException {
@@ -90,13 +96,51 @@ public record Applied(Path folder) {
         }
         PrivateFiles.syncAll(folder, sources.files().keySet());
         Map<String, String> entries = new HashMap<>(sources.files());
-        entries().forEach((key, text) -> {
-            Matcher schema = SCHEMA.matcher(key);
-            if (schema.matches() && !sources.files().containsKey(schemaOf(schema.group(1)))) {
-                entries.put(RETIRED + schemaOf(schema.group(1)), text);
-            }
-        });
+        if (hasAnyRun()) {
+            entries().forEach((key, text) -> {
+                Matcher schema = SCHEMA.matcher(key);
+                if (key.startsWith(FORMER)) {
+                    entries.put(key, text);
+                } else if (schema.matches() && !sources.files().containsKey(schemaOf(schema.group(1)))) {
+                    entries.put(RETIRED + schemaOf(schema.group(1)), text);
+                }
+            });
+            Set<String> links = linksOf(sources.read());
+            linksOf(sources().read()).stream()
+                    .filter(link -> !links.contains(link))
+                    .forEach(link -> entries.put(link, ""));
+        }
         write(entries, sources.digest());
+    }
+
+    /** Whether a peer has been started from this folder, or given a bundle. */
+    boolean hasAnyRun() throws IOException {
+        return entries().keySet().stream()
+                .map(SCHEMA::matcher)
+                .filter(Matcher::matches)
+                .anyMatch(schema -> Credentials.of(folder, schema.group(1)).hasRunBefore());
+    }
+
+    /** The peers of a definition that were a peer's neighbours under an earlier one, and are not now. */
+    Set<String> formerNeighbours(Network network, String peer) throws IOException {
+        Set<String> known = entries().keySet();
+        Set<String> present = network.neighbours(peer);
+        return network.peers().keySet().stream()
+                .filter(other -> !present.contains(other) && known.contains(link(peer, other)))
+                .collect(Collectors.toSet());
+    }
+
+    private static Set<String> linksOf(Network network) {
+        return network.mappings().stream()
+                .filter(mapping -> !mapping.source().equals(mapping.target()))
+                .filter(mapping -> network.peer(mapping.source()).link() != null
+                        || network.peer(mapping.target()).link() != null)
+                .map(mapping -> link(mapping.source(), mapping.target()))
+                .collect(Collectors.toSet());
+    }
+
+    private static String link(String one, String other) {
+        return FORMER + (one.compareTo(other) < 0 ? one + " " + other : other + " " + one);
     }
 
     /** Gives a new folder what is in force here, as its own files too. */

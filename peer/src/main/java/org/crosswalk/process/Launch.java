@@ -23,17 +23,12 @@ public record Launch(Sources sources, Network network, String warning, boolean i
     /** {@code wanted} gives the peers that are to run under a definition. */
     public static Launch of(Path folder, Function<Network, Collection<String>> wanted) throws IOException {
         Applied applied = new Applied(folder);
-        if (applied.digest().isEmpty()) {
+        if (applied.digest().isEmpty() || (!applied.hasAnyRun() && Files.isWritable(folder))) {
             return ofFolder(applied);
         }
         Sources inForce = applied.sources();
         Network before = inForce.read();
-        if (before.peers().keySet().stream()
-                        .noneMatch(peer -> Credentials.of(folder, peer).hasRunBefore())
-                && Files.isWritable(folder)) {
 
-            return ofFolder(applied);
-        }
         boolean isAdding = false;
         try {
             Change change = new Change(before, NetworkReader.read(folder));

@@ -24,6 +24,7 @@ public final class RunningPeer implements AutoCloseable {
     private static final Logger LOG = Logger.getLogger("peer");
 
     private final String name;
+    private final Applied applied;
     private final Credentials credentials;
     private final Keyring keyring;
     private final CredentialWatch credentialWatch;
@@ -48,6 +49,7 @@ public final class RunningPeer implements AutoCloseable {
         this.credentials = Credentials.of(networkFolder, name);
         credentialWatch =
                 new CredentialWatch(keyring, () -> new Issuer(networkFolder, this.network).renewIfDue(List.of(name)));
+        applied = new Applied(networkFolder);
         this.keyring = keyring;
         this.data = data;
         this.sockets = sockets;
@@ -92,11 +94,12 @@ public final class RunningPeer implements AutoCloseable {
 
     /** Opens its store under a definition that gives it the same addresses. If that fails, it stays paused. */
     synchronized void resume(Network network) throws IOException, InterruptedException {
-        links.define(network, name);
-        Keeper keeper = new Keeper(network, name, credentials, keyring, data, links);
+        Released released = new Released(credentials, applied.formerNeighbours(network, name));
+        links.define(network, name, released.formers().all());
+        Keeper keeper = new Keeper(network, name, credentials, keyring, released.formers(), data, links);
         api.serve(network, name, keeper);
         this.network = network;
-        Thread watcher = Thread.ofPlatform().name("watcher").daemon().unstarted(() -> watch(keeper));
+        Thread watcher = Thread.ofPlatform().name("watcher").daemon().unstarted(() -> watch(keeper, released));
         shift = new Shift(keeper, watcher);
         watcher.start();
     }
@@ -117,7 +120,7 @@ public final class RunningPeer implements AutoCloseable {
         }
     }
 
-    private void watch(Keeper keeper) {
+    private void watch(Keeper keeper, Released released) {
         String lastProblem = "";
         String lastState = "ready";
         while (shift != null) {
@@ -128,6 +131,7 @@ public final class RunningPeer implements AutoCloseable {
                     LOG.info("the state is now " + state);
                     lastState = state;
                 }
+                released.note(keeper.instance().lastStatus());
                 lastProblem = "";
             } catch (IOException e) {
                 if (!e.toString().equals(lastProblem)) {

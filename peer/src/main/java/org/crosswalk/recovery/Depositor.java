@@ -183,12 +183,12 @@ final class Depositor {
     }
 
     /** The next of the deposits that are kept for a neighbour, as many as make one message. */
-    List<Deposit> keptFor(Neighbour owner, long afterClock) {
+    List<Deposit> keptFor(int owner, long afterClock) {
         List<Deposit> found = new ArrayList<>();
         long[] bytes = {0};
         batch.scan(
-                Space.DEPOSIT.key().fixed32(owner.id),
-                Space.DEPOSIT.key().fixed32(owner.id).fixed64(afterClock + 1),
+                Space.DEPOSIT.key().fixed32(owner),
+                Space.DEPOSIT.key().fixed32(owner).fixed64(afterClock + 1),
                 (key, value) -> {
                     found.add(new Deposit(new Decoder(key, key.length - Long.BYTES).fixed64(), value));
                     bytes[0] += value.length;

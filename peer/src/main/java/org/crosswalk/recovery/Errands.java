@@ -10,10 +10,8 @@ import org.crosswalk.exchange.Inventory;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.RowWalk;
 import org.crosswalk.exchange.Stamp;
-import org.crosswalk.exchange.Transaction;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
-import org.crosswalk.upgrade.Upgrade;
 
 /** The things that recovery sends as messages, so that they are durable and keep their place among the others. */
 final class Errands {
@@ -25,7 +23,7 @@ final class Errands {
     private static final int REVISED = 5;
 
     private final Recovery.Parts parts;
-    private final Vault vault;
+    private final Pages pages;
     private final Depositor depositor;
     private final Rebuild rebuild;
     private final Revision revision;
@@ -33,14 +31,14 @@ final class Errands {
 
     Errands(
             Recovery.Parts parts,
-            Vault vault,
+            Pages pages,
             Depositor depositor,
             Rebuild rebuild,
             Revision revision,
             Runnable startOver) {
         this.startOver = startOver;
         this.parts = parts;
-        this.vault = vault;
+        this.pages = pages;
         this.depositor = depositor;
         this.rebuild = rebuild;
         this.revision = revision;
@@ -111,28 +109,17 @@ final class Errands {
         };
     }
 
-    /** A page that was converted with the rest of its log is better than one that is converted alone. */
     private Runnable adoption(byte[] sealed) {
-        boolean isOfFormat4 = Vault.isOfFormat4(sealed);
-        byte[] page = isOfFormat4 ? Upgrade.convertAlone(vault.open(sealed), parts.plan()) : vault.open(sealed);
-        if (rebuild.stage() != Stage.GATHERING
-                && parts.log().find(Stamp.read(new Decoder(page)).clock()) == null) {
+        Pages.Opened page = pages.open(sealed);
+        if (rebuild.stage() != Stage.GATHERING && parts.log().find(page.clock()) == null) {
             // The rows have been made without it. The next recovery asks its keeper too.
             startOver.run();
         }
         return () -> {
-            if (!isOfFormat4) {
-                parts.log().replace(page);
+            if (pages.adopt(page)) {
+                depositor.returned(page.clock());
             }
-            adopt(page);
         };
-    }
-
-    private void adopt(byte[] page) {
-        Transaction transaction = parts.log().adopt(page);
-        if (transaction != null) {
-            depositor.returned(transaction.stamp().clock());
-        }
     }
 
     private BooleanSupplier sweeping(Neighbour sender, int inventory, Stamp carrier, int depth) {

@@ -69,7 +69,7 @@ final class Neighbour {
     final int id;
     final boolean isLaptop;
     final Link link;
-    final Fragments fragments = new Fragments();
+
     private final Batch batch;
     private final Map<Fact, String> counters = new EnumMap<>(Fact.class);
 

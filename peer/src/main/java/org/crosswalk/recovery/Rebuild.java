@@ -34,6 +34,7 @@ final class Rebuild {
     private final Completion completion;
     private final Memory memory;
     private final Depositor depositor;
+    private final Reclaim reclaim;
     private final Collection<Neighbour> neighbours;
     private final int self;
     private RowWalk walk;
@@ -47,7 +48,13 @@ final class Rebuild {
 
     private @Nullable FirstRead firstRead;
 
-    Rebuild(Recovery.Parts parts, Memory memory, Depositor depositor, Collection<Neighbour> neighbours) {
+    Rebuild(
+            Recovery.Parts parts,
+            Memory memory,
+            Depositor depositor,
+            Reclaim reclaim,
+            Collection<Neighbour> neighbours) {
+        this.reclaim = reclaim;
         this.depositor = depositor;
         this.parts = parts;
         this.memory = memory;
@@ -62,6 +69,11 @@ final class Rebuild {
     static void begin(Batch batch, long nonce) {
         batch.setCounter(LIFE, nonce | 1);
         batch.setCounter(STAGE, Stage.GATHERING.code());
+    }
+
+    /** Whether this peer has ever started over. */
+    static boolean hasBegun(Batch batch) {
+        return batch.counter(LIFE) != 0;
     }
 
     static Stage stage(Batch batch) {
@@ -111,9 +123,9 @@ final class Rebuild {
 
     /** The neighbours that it needs, or else the peers further off. */
     List<String> waitingFor() {
-        List<String> near = neighbours.stream()
-                .filter(this::isAwaited)
-                .map(neighbour -> neighbour.name)
+        List<String> near = Stream.concat(
+                        neighbours.stream().filter(this::isAwaited).map(neighbour -> neighbour.name),
+                        reclaim.awaited().stream())
                 .toList();
         return !near.isEmpty()
                 ? near
@@ -129,6 +141,7 @@ final class Rebuild {
     boolean isDue() {
         return stage() != Stage.READY
                 && neighbours.stream().noneMatch(this::isAwaited)
+                && reclaim.awaited().isEmpty()
                 && awaitedFurtherOff().findAny().isEmpty();
     }
 

@@ -3,6 +3,7 @@ package org.crosswalk.recovery;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,8 @@ public final class Recovery {
      * @param session how often it has started over since its process began
      */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Start(String name, byte[] peerKey, boolean hasRunBefore, long nonce, long session) {}
+    public record Start(
+            String name, byte[] peerKey, boolean hasRunBefore, FormerNeighbours formers, long nonce, long session) {}
 
     /** Takes a frame for one connection. */
     public interface Wire {
@@ -59,6 +61,8 @@ public final class Recovery {
     private final Map<String, Neighbour> neighbours = new LinkedHashMap<>();
     private final Lineage lineage;
     private final Depositor depositor;
+    private final Reclaim reclaim;
+    private final Map<String, Fragments> fragments = new HashMap<>();
     private final Memory memory;
     private final Errands errands;
     private final Supply supply;
@@ -89,23 +93,38 @@ public final class Recovery {
         lineage = new Lineage(batch, start.nonce());
         Vault vault = new Vault(start.peerKey(), start.nonce());
         depositor = new Depositor(batch, log, vault, neighbours.values());
+        Pages pages = new Pages(parts, vault);
+        reclaim = new Reclaim(parts, start.formers(), depositor, pages);
         memory = new Memory(parts, neighbours.values());
-        rebuild = new Rebuild(parts, memory, depositor, neighbours.values());
+        rebuild = new Rebuild(parts, memory, depositor, reclaim, neighbours.values());
         revision = new Revision(parts, start.name(), neighbours.values(), definition, start.nonce());
         inheritance = new Inheritance(parts);
-        errands = new Errands(parts, vault, depositor, rebuild, revision, () -> hasForgotten = true);
+        errands = new Errands(parts, pages, depositor, rebuild, revision, () -> hasForgotten = true);
         supply = new Supply(parts, depositor, memory, () -> rebuild.stage() == Stage.GATHERING);
     }
 
     public void connected(String neighbour, long connection) {
-        disconnected(neighbour);
-        neighbour(neighbour).session = new Session(connection);
+        reclaim.connected(neighbour, connection);
+        if (neighbours.containsKey(neighbour)) {
+            beginSession(neighbour(neighbour), connection);
+        }
     }
 
     public void disconnected(String name) {
-        Neighbour neighbour = neighbour(name);
+        reclaim.disconnected(name);
+        if (neighbours.containsKey(name)) {
+            endSession(neighbour(name));
+        }
+    }
+
+    private void beginSession(Neighbour neighbour, long connection) {
+        endSession(neighbour);
+        neighbour.session = new Session(connection);
+    }
+
+    private void endSession(Neighbour neighbour) {
         if (neighbour.open() != null) {
-            completion.disconnected(name);
+            completion.disconnected(neighbour.name);
         }
         if (neighbour.session != null && neighbour.session.isKeeper) {
             memory.tellAgain();
@@ -115,8 +134,16 @@ public final class Recovery {
 
     /** Decodes and checks a frame, and throws if it is malformed. */
     public Reception read(String name, byte[] bytes) {
-        byte[] frame = neighbour(name).fragments.join(bytes);
-        if (frame == null) {
+        byte[] frame = fragments.computeIfAbsent(name, _ -> new Fragments()).join(bytes);
+        if (frame != null && Reclaim.isItsFrame(frame)) {
+            Predicate<Reclaim> reception = reclaim.read(name, frame);
+            return current -> {
+                current.changed();
+                return reception.test(current.reclaim);
+            };
+        }
+        // A former neighbour greets this peer until it has the same definition.
+        if (frame == null || !neighbours.containsKey(name)) {
             return _ -> true;
         }
         Decoder in = new Decoder(frame, 1);
@@ -261,13 +288,14 @@ public final class Recovery {
                 wrap(session, frame -> Fragments.cut(frame, send));
             }
         }
+        reclaim.flush(wire);
         return syncs;
     }
 
     private boolean hear(Neighbour neighbour, Hello hello) {
         Session session = requireNonNull(neighbour.session);
         if (session.heard != null && session.heard.session() != hello.session()) {
-            connected(neighbour.name, session.connection);
+            beginSession(neighbour, session.connection);
             return hear(neighbour, hello);
         }
         if (session.heard == null && hello.session() != 0) {

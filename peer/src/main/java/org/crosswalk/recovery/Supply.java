@@ -64,7 +64,7 @@ final class Supply {
         RowWalk walk = job.walk;
         Completion completion = parts.completion();
         if (walk == null) {
-            List<Deposit> deposits = depositor.keptFor(neighbour, job.returnedUpTo);
+            List<Deposit> deposits = depositor.keptFor(neighbour.id, job.returnedUpTo);
             if (deposits.isEmpty() && !neighbour.is(Neighbour.Fact.IS_OWED_SUPPLY)) {
                 neighbour.set(Neighbour.Fact.IS_OWED_DEPOSITS, 0);
                 jobs.remove(neighbour);
