@@ -14,7 +14,8 @@ import org.crosswalk.recovery.Change;
 
 /**
  * The definition with which some peers start. That is the one in force, so no restart makes a change. The folder's edits come into
- * force only if no peer has run yet, or if they add a peer that is to start and no other has to start again.
+ * force only if no peer has run yet, or if they add a peer that is to start and no other has to start again. Addresses
+ * also do while no peer runs.
  *
  * @param warning what to say of edits that are not in force; empty if there are none
  * @param isRefused whether {@code apply} would not take those either
@@ -34,6 +35,10 @@ public record Launch(Sources sources, Network network, String warning, boolean i
             Change change = new Change(before, NetworkReader.read(folder));
             if (change.after().equals(before)) {
                 return new Launch(inForce, before, "", false);
+            }
+            // Clients go by the folder's addresses, and the old ones may be no use on this machine.
+            if (!change.bearsOnRows() && Files.isWritable(folder) && !isAnyRunning(applied, before)) {
+                return ofFolder(applied);
             }
             isAdding = isAdding(applied, change, wanted.apply(change.after()));
             applied.requireSafe(change);
@@ -56,6 +61,15 @@ public record Launch(Sources sources, Network network, String warning, boolean i
                         before,
                         folder + " has edits that are not in force; 'crosswalk apply' takes them up",
                         false);
+    }
+
+    private static boolean isAnyRunning(Applied applied, Network network) throws IOException {
+        for (String peer : network.peers().keySet()) {
+            if (applied.isRunning(peer)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean isAdding(Applied applied, Change change, Collection<String> wanted) throws IOException {

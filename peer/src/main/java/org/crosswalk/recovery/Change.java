@@ -63,6 +63,12 @@ public record Change(Network before, Network after) {
         return Sets.intersection(before.peers().keySet(), after.peers().keySet());
     }
 
+    /** False if only addresses, indexes or comments differ. */
+    public boolean bearsOnRows() {
+        return Definition.of(before, before.peers().firstKey()).fingerprint()
+                != Definition.of(after, after.peers().firstKey()).fingerprint();
+    }
+
     /** Why logs that were written under the old definition would be misread. */
     public List<String> dangers() {
         return staying().stream()

@@ -158,6 +158,8 @@ class EarlierReleaseTest {
 
     @Test
     void bundlesWorkAsTheyAreAndARenewalBringsThemUpToDate() throws Exception {
+        // It has the ports of the day on which it was written.
+        Files.delete(site.net().resolve(".applied"));
         List<Credentials> bundled = new ArrayList<>();
         for (String peer : List.of("north", "south", "west")) {
             Bundle.write(site.net(), peer, folder.resolve(peer));
@@ -168,8 +170,6 @@ class EarlierReleaseTest {
         site.settle();
         assertRows("west", "SELECT letter FROM result WHERE student = 1", "[['A']]");
 
-        // It has the ports of the day on which it was written.
-        Files.delete(site.net().resolve(".applied"));
         String token = bundled.getFirst().token();
         String said = run(0, "renew", site.net());
         assertThat(said).contains("Told 3 of 3");
