@@ -114,7 +114,8 @@ class BackgroundPeersTest {
         assertThat(secrets).doesNotExist();
 
         run(0, "bundle", net, "north", net.resolveSibling("bundle"));
-        assertThat(run(1, "up", net, "--data", data)).contains("north has others", "south has others", "2 failed");
+        assertThat(run(1, "up", net, "--data", data, "--only", "north,south"))
+                .contains("north has others", "south has others", "2 failed");
 
         PrivateFiles.deleteAll(secrets);
         Files.move(mislaid, secrets);

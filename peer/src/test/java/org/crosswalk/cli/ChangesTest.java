@@ -191,7 +191,7 @@ class ChangesTest {
         assertThat(run(1, "apply", net)).contains("Removes peers: north", "--drop-rows");
         assertThat(run(1, "up", net, "--data", site.data())).contains("--drop-rows");
         assertThat(run(1, "peer", net, "south", "--data", net.resolveSibling("empty")))
-                .contains("--drop-rows");
+                .contains("cannot listen");
         assertThat(site.students("south")).isEqualTo(4);
         run(0, "apply", net, "--drop-rows");
         site.settle();
