@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.crosswalk.client.ApiException;
@@ -68,7 +69,7 @@ public final class Salvage {
             try {
                 return client.export(table);
             } catch (ApiException e) {
-                if (!QueryException.catchingUp().getMessage().equals(e.getMessage())
+                if (!Objects.equals(QueryException.catchingUp().getMessage(), e.getMessage())
                         || client.get("/v1/status").has("problem")) {
                     throw e;
                 }
