@@ -39,6 +39,15 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
                             .orElse(-1);
         }
 
+        /** Whether a foreign key of its table refers to the other atom's row. */
+        boolean refersTo(Atom parent) {
+            return relation.table().foreignKeys().stream()
+                    .anyMatch(key -> key.parent().equals(parent.relation.table().name())
+                            && key.columns().stream()
+                                    .map(this::slotOf)
+                                    .allMatch(used -> used >= 0 && parent.columnOf(used) >= 0));
+        }
+
         /** The first column that has this slot, the key's before others, or -1. */
         public int columnOf(int slot) {
             int position = key.indexOf(slot);

@@ -16,6 +16,7 @@ final class Drafts {
     final List<Inventor.Key> inventedKeys = new ArrayList<>();
     final Flows flows;
     final InputFlows inputFlows;
+    final Parts parts;
 
     Drafts(Catalogue catalogue) {
         for (Mapping mapping : catalogue.network().mappings()) {
@@ -29,5 +30,6 @@ final class Drafts {
         }
         flows = new Flows(byBody);
         inputFlows = new InputFlows(byBody);
+        parts = new Parts(byBody);
     }
 }

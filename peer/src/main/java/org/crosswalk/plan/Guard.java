@@ -74,13 +74,7 @@ public record Guard(Body body, Body.Atom atom, int slot, int subject, Body.@Null
 
     /** Whether another atom of the body refers to this one by a foreign key. */
     public static boolean isParent(Body body, Body.Atom parent) {
-        return body.atoms().stream()
-                .anyMatch(child -> child.relation().table().foreignKeys().stream()
-                        .anyMatch(key ->
-                                key.parent().equals(parent.relation().table().name())
-                                        && key.columns().stream()
-                                                .map(child::slotOf)
-                                                .allMatch(used -> used >= 0 && parent.columnOf(used) >= 0)));
+        return body.atoms().stream().anyMatch(child -> child.refersTo(parent));
     }
 
     private @Nullable Value constant(int used) {

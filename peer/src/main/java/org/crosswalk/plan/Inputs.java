@@ -108,6 +108,7 @@ final class Inputs {
                         .filter(body.closure(atom(i).key())::get)
                         .count())
                 .thenComparing(this::isDetermined)
+                .thenComparing(i -> !isPart(atom(i), head))
                 .thenComparingLong(
                         i -> atom(i).slots().filter(carried::contains).count())
                 .thenComparing(i -> atom(i).relation()
@@ -116,6 +117,16 @@ final class Inputs {
                         .equals(head.relation().table().name()))
                 .thenComparingInt(i -> -i);
         return IntStream.range(0, body.atoms().size()).boxed().max(fitness).orElseThrow();
+    }
+
+    /** Whether the head takes values both from this row and from the one that it belongs to, as from an address and its student. */
+    private boolean isPart(Body.Atom part, Head head) {
+        return !part.relation().table().name().equals(head.relation().table().name())
+                && body.atoms().stream()
+                        .filter(whole -> !whole.equals(part) && part.refersTo(whole))
+                        .filter(whole -> keySlots.stream().allMatch(body.closure(whole.key())::get))
+                        .flatMap(whole -> whole.cells().stream())
+                        .anyMatch(use -> carried.contains(use.slot()) && !keySlots.contains(use.slot()));
     }
 
     private List<Read> sources(Term term) {

@@ -33,10 +33,14 @@ final class Rules {
 
     /** For those who only ask what it reads. */
     static Rule outline(Drafts drafts, Body body, Head head) {
-        return compile(drafts, 0, 0, body, head, Toll.NONE, Set.of());
+        return compile(drafts, 0, 0, body, head, Toll.NONE, Set.of(), false);
     }
 
     static Rule compile(Drafts drafts, int id, int mapping, Body body, Head head, Toll toll, Set<Integer> echoes) {
+        return compile(drafts, id, mapping, body, head, toll, echoes, !drafts.parts.isPart(body, head));
+    }
+
+    private static Rule compile(Drafts drafts, int id, int mapping, Body body, Head head, Toll toll, Set<Integer> echoes, boolean isWhole) {
         Rules rules = new Rules(body, head);
         boolean computes = toll.fromRealValues() > 0;
         boolean leavesOut = head.terms().keySet().stream().anyMatch(head::isStopgap);
@@ -66,7 +70,7 @@ final class Rules {
         });
         List<Integer> group = rules.isOneToOne ? null : Term.slotsOf(head.key());
         boolean erases =
-                rules.inputs.isDetermined(driver.atom()) && head.ifPlaceholder().isEmpty();
+                isWhole && rules.inputs.isDetermined(driver.atom()) && head.ifPlaceholder().isEmpty();
         return new Rule(
                 id,
                 mapping,
