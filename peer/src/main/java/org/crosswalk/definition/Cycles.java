@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,8 @@ import java.util.Set;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Translation;
 import org.crosswalk.value.Expression;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +43,17 @@ public final class Cycles {
     /** The shortest such cycle through each mapping that makes a value, the riskiest first and each only once. */
     public static List<Cycle> of(Network network) {
         Cycles graph = new Cycles();
-        List<List<Flow>> flows = network.mappings().stream().map(graph::add).toList();
+        Map<String, List<Flow>> flows = new LinkedHashMap<>();
+        network.mappings().forEach(mapping -> flows.put(mapping.name(), graph.add(mapping)));
+        for (Translation step : Translation.all(new Catalogue(network))) {
+            Flow flow = new Flow(graph.column(step.from()), graph.column(step.to()), step.mapping(), Cycle.Kind.COMPUTES_KEY);
+            flow.from().outgoing.add(flow);
+            flows.computeIfAbsent(step.mapping(), _ -> new ArrayList<>()).add(flow);
+        }
         Comparator<Cycle> riskiest = Comparator.comparing(Cycle::kind)
                 .thenComparingInt(cycle -> cycle.mappings().size());
         Set<Set<String>> named = new HashSet<>();
-        return flows.stream()
+        return flows.values().stream()
                 .flatMap(ofMapping -> cyclesThrough(ofMapping).stream().min(riskiest).stream())
                 .sorted(riskiest)
                 .filter(cycle -> named.add(Set.copyOf(cycle.mappings())))
@@ -91,10 +100,11 @@ public final class Cycles {
     }
 
     private Column column(String peer, Table table, Mapping.Term term) {
-        return columns.computeIfAbsent(
-                peer + "." + table.name() + "."
-                        + table.columns().get(term.column()).name(),
-                Column::new);
+        return column(peer + "." + table.name() + "." + table.columns().get(term.column()).name());
+    }
+
+    private Column column(String name) {
+        return columns.computeIfAbsent(name, Column::new);
     }
 
     private static List<Cycle> cyclesThrough(List<Flow> flows) {

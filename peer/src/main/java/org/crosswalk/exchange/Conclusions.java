@@ -6,7 +6,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.crosswalk.plan.Carriers;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
@@ -218,9 +217,7 @@ final class Conclusions {
         boolean returnsErasure = carrier.is(Fact.ERASURE)
                 && source.origin() == program.target
                 && program.target != context.policy().self();
-        Carriers carriers = cell.rule.carriers();
-        boolean guessesPart = carriers.splits() && carriers.returning().contains(source.origin());
-        if (returnsErasure || guessesPart || context.policy().distrusts(table, source) || !isWanted(spelt)) {
+        if (returnsErasure || cell.rule.carriers().stopped().contains(source.origin()) || context.policy().distrusts(table, source) || !isWanted(spelt)) {
             return null;
         }
         int depth = 0;

@@ -7,10 +7,10 @@ import java.util.Set;
  * The inputs of a head's cell that its value may belong to. Of those that count in a firing, the latest edit carries it.
  *
  * @param returning where it matters, the origins whose values can reach the inputs only by way of the head's table
- * @param splits whether the value may be a part of one that was combined from this column and others. It then has no fact for
- *     the returning origins, whose parts it could only guess.
+ * @param stopped the origins for which the cell has no fact, since that would be an echo in the wrong place: a guess at the parts
+ *     of a total that they gave, or their own value under another key
  */
-public record Carriers(List<Input> inputs, Set<Integer> returning, boolean splits) {
+public record Carriers(List<Input> inputs, Set<Integer> returning, Set<Integer> stopped) {
     public record Input(Rule.Read read, Role role) {}
 
     /** When an input counts. */
@@ -23,7 +23,7 @@ public record Carriers(List<Input> inputs, Set<Integer> returning, boolean split
     }
 
     static Carriers only(Rule.Read read) {
-        return new Carriers(List.of(new Input(read, Role.ALWAYS)), Set.of(), false);
+        return new Carriers(List.of(new Input(read, Role.ALWAYS)), Set.of(), Set.of());
     }
 
     /** The place of a read among the inputs, or -1. */

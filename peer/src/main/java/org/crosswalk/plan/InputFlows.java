@@ -44,7 +44,8 @@ final class InputFlows {
         }
     }
 
-    Carriers carriers(Inputs inputs, Column head, Term term) {
+    /** {@code changesKeys} says whether the rule is on a cycle that may bring a row back under another key. */
+    Carriers carriers(Inputs inputs, Column head, Term term, boolean changesKeys) {
         List<Read> operands = inputs.operands(term);
         if (operands.isEmpty()) {
             return Carriers.only(inputs.row(term));
@@ -54,18 +55,19 @@ final class InputFlows {
         List<Read> onCycle = (operands.stream().anyMatch(returns) ? operands : choosers)
                 .stream().filter(returns).toList();
         if (onCycle.isEmpty()) {
-            return new Carriers(join(operands, choosers, Role.CHOOSER), Set.of(), false);
+            return new Carriers(join(operands, choosers, Role.CHOOSER), Set.of(), Set.of());
         }
         List<Column> columns = onCycle.stream().map(inputs::columnOf).toList();
         List<Read> added = operands.stream()
                 .filter(read -> read.atom() == inputs.driver && !returns.test(read))
                 .filter(read -> isIndependent(inputs.columnOf(read), columns, head))
                 .toList();
-        boolean splits = combined.contains(head);
+        Predicate<Column> isInTarget = column -> column.relation().equals(head.relation());
+        Set<Integer> stopped = combined.contains(head)
+                ? onlyThrough(isInTarget, columns)
+                : changesKeys ? onlyThrough(head::equals, columns) : Set.of();
         return new Carriers(
-                join(onCycle, added, Role.ADDED),
-                splits || !added.isEmpty() ? returning(columns, head.relation()) : Set.of(),
-                splits);
+                join(onCycle, added, Role.ADDED), added.isEmpty() ? Set.of() : onlyThrough(isInTarget, columns), stopped);
     }
 
     private void add(Inputs inputs, Head head, List<Map.Entry<Column, List<Column>>> combinations) {
@@ -92,10 +94,10 @@ final class InputFlows {
         return Collections.disjoint(ancestors(List.of(input), head::equals), ancestors(onCycle, head::equals));
     }
 
-    private Set<Integer> returning(List<Column> inputs, Relation target) {
-        return ImmutableSortedSet.copyOf(Sets.difference(
-                peers(ancestors(inputs, _ -> false)),
-                peers(ancestors(inputs, column -> column.relation().equals(target)))));
+    /** The origins whose values can reach the inputs only through certain columns. */
+    private Set<Integer> onlyThrough(Predicate<Column> isPassed, List<Column> inputs) {
+        return ImmutableSortedSet.copyOf(
+                Sets.difference(peers(ancestors(inputs, _ -> false)), peers(ancestors(inputs, isPassed))));
     }
 
     private Set<Column> ancestors(List<Column> columns, Predicate<Column> isAvoided) {

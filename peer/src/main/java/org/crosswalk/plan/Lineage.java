@@ -2,41 +2,106 @@ package org.crosswalk.plan;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.crosswalk.value.Type;
 
 /**
- * Which tables' rows stand for which. A row whose key was computed on its way round a cycle cannot be recognised by that key
- * when it comes back, so it is recognised by where it must have been.
+ * Which tables' rows stand for which. A row whose key was computed or translated on its way round a cycle cannot be recognised by
+ * that key when it comes back, so it is recognised by where it must have been.
  */
 final class Lineage {
-    private final Map<Body, List<Head>> mappings;
     private final Flows flows;
 
-    /** For each table, those whose rows a mapping turns into its own. Most networks never need it. */
+    /** For each table, those whose rows a mapping turns into its own. */
     private final SetMultimap<Relation, Relation> parents = HashMultimap.create();
 
+    private final Map<Relation, Integer> cycles;
+    private final Set<Integer> translatingCycles = new HashSet<>();
+
     Lineage(Map<Body, List<Head>> mappings, Flows flows) {
-        this.mappings = mappings;
         this.flows = flows;
+        List<Map.Entry<Relation, Relation>> translations = new ArrayList<>();
+        mappings.forEach((body, heads) -> heads.forEach(head -> {
+            Body.Atom driver = Rules.driver(body, head);
+            parents.put(head.relation(), driver.relation());
+            if (!translations(body, driver, head).isEmpty()) {
+                translations.add(Map.entry(driver.relation(), head.relation()));
+            }
+        }));
+        cycles = Cycles.of(parents.keySet(), parents::get, Multimaps.invertFrom(parents, HashMultimap.<Relation, Relation>create())::get);
+        translations.stream()
+                .map(step -> cycleOf(step.getKey(), step.getValue()))
+                .filter(cycle -> cycle >= 0)
+                .forEach(translatingCycles::add);
+    }
+
+    /** Whether a head is on a cycle, and gives its rows other keys in a way that no expression shows. */
+    boolean translatesOnCycle(Body body, Head head) {
+        Body.Atom driver = Rules.driver(body, head);
+        return cycleOf(driver.relation(), head.relation()) >= 0 && !translations(body, driver, head).isEmpty();
     }
 
     /** See {@link Rule#echoes}. A mapping within one peer is recursion that somebody has asked for, and makes no echo. */
     Set<Integer> echoes(Body body, Head head) {
         Relation target = head.relation();
-        Relation source = Rules.driver(body, head);
-        if (source.peer().equals(target.peer()) || !head.ifPlaceholder().isEmpty() || !closesComputedKey(body, head)) {
+        Relation source = Rules.driver(body, head).relation();
+        if (source.peer().equals(target.peer())
+                || !head.ifPlaceholder().isEmpty()
+                || !(closesComputedKey(body, head) || translatingCycles.contains(cycleOf(source, target)))) {
             return Set.of();
         }
-        if (parents.isEmpty()) {
-            mappings.forEach((from, heads) -> heads.forEach(to -> parents.put(to.relation(), Rules.driver(from, to))));
-        }
         return ImmutableSortedSet.copyOf(Sets.difference(origins(source, Set.of()), origins(source, Set.of(target))));
+    }
+
+    private int cycleOf(Relation from, Relation to) {
+        int cycle = cycles.getOrDefault(from, -1);
+        return cycle == cycles.getOrDefault(to, -1) ? cycle : -1;
+    }
+
+    /** The columns of the driver and of the head's key between which the head translates. */
+    List<Map.Entry<Flows.Column, Flows.Column>> translations(Body body, Body.Atom driver, Head head) {
+        List<Map.Entry<Flows.Column, Flows.Column>> found = new ArrayList<>();
+        if (driver.relation().peer().equals(head.relation().peer()) || !head.ifPlaceholder().isEmpty()) {
+            return found;
+        }
+        for (int column : head.relation().table().key()) {
+            Term term = head.termsOf(List.of(column)).getFirst();
+            boolean isAnswer = term.slots().stream().anyMatch(slot -> driver.columnOf(slot) < 0);
+            List<Integer> from = isAnswer ? askers(body, driver, head) : rounds(body, term) ? term.slots() : List.of();
+            from.forEach(slot -> found.add(Map.entry(
+                    new Flows.Column(driver.relation(), driver.columnOf(slot)), new Flows.Column(head.relation(), column))));
+        }
+        return found;
+    }
+
+    /**
+     * The slots of the driver's key that are looked up, and that the head's key does not keep. An id that mappings invent is none
+     * of them, since it is named by what it is looked up for.
+     */
+    private List<Integer> askers(Body body, Body.Atom driver, Head head) {
+        List<Integer> kept = Term.slotsOf(head.key());
+        return driver.key().stream()
+                .filter(slot -> !kept.contains(slot) && body.constants().get(slot) == null && body.isJoined(slot))
+                .filter(slot -> !flows.mayBeBindable(driver.relation(), driver.columnOf(slot)))
+                .toList();
+    }
+
+    private static boolean rounds(Body body, Term term) {
+        Type from = term.converts() ? null : body.type(term.slots().getFirst());
+        return from != null
+                && term instanceof Term.Computed(var _, Type to, var _)
+                && to.kind() == Type.Kind.DECIMAL
+                && to.size() > 0
+                && (from.kind() == Type.Kind.REAL
+                        || (from.kind() == Type.Kind.DECIMAL && (from.size() == 0 || from.scale() > to.scale())));
     }
 
     /** The peers whose rows can reach a table without passing through those to avoid. */

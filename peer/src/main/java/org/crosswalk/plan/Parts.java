@@ -63,7 +63,7 @@ final class Parts {
     }
 
     private static Writer drivenBy(Body body, Head head) {
-        return new Writer(body, body.atoms().get(new Inputs(body, head).driver), head);
+        return new Writer(body, Rules.driver(body, head), head);
     }
 
     /** Tables that give the same columns are alternatives, as students and alumni are. Those that give others complete each other. */

@@ -49,7 +49,7 @@ public record Plan(
                             Ids.of(mapping),
                             body,
                             head,
-                            Toll.of(body, head, flows, own.size()),
+                            Toll.of(body, head, flows, own.size(), lineage.translatesOnCycle(body, head)),
                             lineage.echoes(body, head)));
                 }
             }

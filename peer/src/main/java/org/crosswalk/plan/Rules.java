@@ -62,7 +62,7 @@ final class Rules {
                         existence.sharing()));
             } else if (head.relation().keyPosition(column) < 0) {
                 Carriers carriers =
-                        drafts.inputFlows.carriers(rules.inputs, new Flows.Column(head.relation(), column), term);
+                        drafts.inputFlows.carriers(rules.inputs, new Flows.Column(head.relation(), column), term, !echoes.isEmpty());
                 boolean converts = computes || Subject.copiedBy(body, term) < 0;
                 carriers.inputs()
                         .forEach(input -> cells.add(rules.cell(column, term, carriers, input.read(), converts)));
@@ -86,9 +86,9 @@ final class Rules {
                 echoes);
     }
 
-    /** The table of the body row that the head row stands for, and whose source its existence inherits. */
-    static Relation driver(Body body, Head head) {
-        return body.atoms().get(new Inputs(body, head).driver).relation();
+    /** The body row that the head row stands for, and whose source its existence inherits. */
+    static Body.Atom driver(Body body, Head head) {
+        return body.atoms().get(new Inputs(body, head).driver);
     }
 
     /** Each row of the first atom offers the value of its key column {@code id} to the placeholder {@code name}. */

@@ -21,9 +21,12 @@ public record Toll(int fromRealValues, int fromPlaceholder, List<Integer> reinve
     private static final int MOST_FOR_BRANCHING = 16;
     private static final int FEWEST_STEPS = 12;
 
-    /** {@code mappings} is how many the rule's peer runs. */
-    static Toll of(Body body, Head head, Flows flows, int mappings) {
-        int fromRealValues = 0;
+    /**
+     * @param mappings how many the rule's peer runs
+     * @param translates whether it takes rows round a cycle under other keys, so that their depth has to tell of that
+     */
+    static Toll of(Body body, Head head, Flows flows, int mappings, boolean translates) {
+        int fromRealValues = translates ? 1 : 0;
         int fromPlaceholder = Rule.MAX_DEPTH;
         List<Integer> reinvented = new ArrayList<>();
         Relation target = head.relation();

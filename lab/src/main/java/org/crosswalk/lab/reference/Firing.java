@@ -138,7 +138,7 @@ final class Firing {
                 && !rule.body().atoms().getFirst().relation().peer().equals(target.peer());
         return isEcho
                 || returnsErasure
-                || (cell.carriers().splits() && cell.carriers().returning().contains(origin))
+                || cell.carriers().stopped().contains(origin)
                 || depth > Rule.MAX_DEPTH
                 || fact.conversions() > Fact.MAX_CONVERSIONS
                 || catalogue
