@@ -30,7 +30,7 @@ final class Conclusions {
 
     // What follows from the structural premises, which the cells of a head mostly share.
     private int structuralCount;
-    private boolean holds;
+    private Program.Outcome outcome = Program.Outcome.REJECTS;
     private @Nullable Key key;
     private @Nullable RowId childRow;
     private long fingerprint;
@@ -64,7 +64,7 @@ final class Conclusions {
         }
         if ((head.ignoresKey && isOfferedAtHome(chosen, count) && combination.isSpeltOneWay())
                 || !carries(cell, carrier.fact(), chosen, reads, count)
-                || !holds(chosen, reads, count, slots, isPlaced)) {
+                || !gives(test(chosen, reads, count, slots, isPlaced), cell, carrier.fact())) {
             return;
         }
         Value[] spelt = isPlaced ? spell(cell, carrier, chosen, reads, count) : slots;
@@ -102,7 +102,7 @@ final class Conclusions {
             }
             combination.sendEnds(delivery, parent);
         }
-        if (isPlaced) {
+        if (isPlaced && outcome == Program.Outcome.HOLDS) {
             pairNames(cell, fact.source(), carrier, spelt, slots, run);
         }
     }
@@ -136,9 +136,16 @@ final class Conclusions {
         return false;
     }
 
-    /** Whether the conditions hold. It forgets what it had worked out for other structural premises. */
+    /** If it cannot be decided whether to send a row, the receiver learns only that there is one. */
+    private boolean gives(Program.Outcome found, Program.Cell cell, Fact carrier) {
+        return found == Program.Outcome.FAILS
+                ? cell.rule.column() == Relation.EXISTS && !carrier.is(Fact.ERASURE) && head.rule.ifPlaceholder().isEmpty()
+                : found == Program.Outcome.HOLDS;
+    }
+
+    /** It forgets what it had worked out for other structural premises. */
     @SuppressWarnings("ReferenceEquality")
-    private boolean holds(Premise[] chosen, Program.Read[] reads, int count, Value[] slots, boolean isPlaced) {
+    private Program.Outcome test(Premise[] chosen, Program.Read[] reads, int count, Value[] slots, boolean isPlaced) {
         int found = 0;
         boolean isSame = !isPlaced;
         for (int i = 0; i < count; i++) {
@@ -148,14 +155,14 @@ final class Conclusions {
             }
         }
         if (!isSame || found != structuralCount) {
-            holds = program.holds(slots);
+            outcome = program.test(slots);
             key = null;
             childRow = null;
             shared = null;
             fingerprint = 0;
         }
         structuralCount = isPlaced ? -1 : found;
-        return holds;
+        return outcome;
     }
 
     /** The slots as the premises spell them. */
@@ -206,7 +213,7 @@ final class Conclusions {
                 return false;
             }
         }
-        return program.holds(spelt);
+        return program.test(spelt) == outcome;
     }
 
     private @Nullable Fact fact(
@@ -283,9 +290,11 @@ final class Conclusions {
 
     private Key key(Rule rule, Value[] spelt) {
         Value[] values = new Value[rule.key().size()];
-        Value failure = null;
+        boolean isUndecided = outcome == Program.Outcome.FAILS;
+        Value failure = isUndecided ? rule.failure(context.catalogue()) : null;
         for (int i = 0; i < values.length; i++) {
-            Value value = evaluate(rule.key().get(i), spelt);
+            Term term = rule.key().get(i);
+            Value value = isUndecided && !term.slots().isEmpty() ? null : evaluate(term, spelt);
             if (value == null || value instanceof Value.Null) {
                 failure = value == null ? rule.failure(context.catalogue()) : failure == null ? Value.NULL : failure;
                 List<Value> arguments = Term.slotsOf(rule.key()).stream()
@@ -397,6 +406,7 @@ final class Conclusions {
         next.lives = combination.lives();
         Program.Read read = cell.reads[cell.carrier];
         if (program.mayEcho[read.atom()]
+                && outcome == Program.Outcome.HOLDS
                 && carrier.derivation.spelt == null
                 && keepsFamily(carrier.fact(), fact, false)
                 && isTold(read.atom(), carrier.row.id)) {

@@ -144,7 +144,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
 
     @Override
     public boolean holds() {
-        return program.holds(slots);
+        return program.test(slots) != Program.Outcome.REJECTS;
     }
 
     @Override

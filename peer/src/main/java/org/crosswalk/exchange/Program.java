@@ -53,6 +53,14 @@ final class Program {
             boolean namesHolder,
             int input) {}
 
+    /** What the conditions say of a match. */
+    enum Outcome {
+        HOLDS,
+        REJECTS,
+        /** One cannot be computed, and no other rejects it. */
+        FAILS
+    }
+
     /** One cell of a head. Children are read before parents, so that the derivations which they bring can be preferred. */
     static final class Cell {
         final Rule.Cell rule;
@@ -229,17 +237,18 @@ final class Program {
         return slots[slot].equals(typed);
     }
 
-    boolean holds(Value[] slots) {
-        try {
-            for (Expression condition : conditions) {
+    Outcome test(Value[] slots) {
+        Outcome outcome = Outcome.HOLDS;
+        for (Expression condition : conditions) {
+            try {
                 if (!condition.evaluate(slots).equals(Entry.TRUE)) {
-                    return false;
+                    return Outcome.REJECTS;
                 }
+            } catch (ValueException e) {
+                outcome = Outcome.FAILS;
             }
-            return true;
-        } catch (ValueException e) {
-            return false;
         }
+        return outcome;
     }
 
     /** The value as that type has it, or as it is if it fits no such column; null if fitting would change it. */

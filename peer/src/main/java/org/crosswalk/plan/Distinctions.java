@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -99,7 +100,7 @@ public final class Distinctions {
                         atom.relation(),
                         use.column(),
                         value -> isAlone
-                                ? evaluate(term.expression(), slot, value).isReal()
+                                ? evaluate(term.expression(), slot, value).map(Value::isReal)
                                 : value);
             }
         }
@@ -132,13 +133,14 @@ public final class Distinctions {
                 || expression.operands().stream().anyMatch(Distinctions::mentionsNull);
     }
 
-    private static Value evaluate(Expression expression, int slot, Value value) {
+    /** Empty if it cannot be computed. */
+    private static Optional<Value> evaluate(Expression expression, int slot, Value value) {
         Value[] slots = new Value[slot + 1];
         slots[slot] = value;
         try {
-            return expression.evaluate(slots);
+            return Optional.of(expression.evaluate(slots));
         } catch (ValueException e) {
-            return Value.NULL;
+            return Optional.empty();
         }
     }
 

@@ -54,14 +54,18 @@ final class Firing {
     }
 
     private List<Made> head(Relation target) {
+        boolean isUndecided = match.isUndecided();
+        if (isUndecided && (cell.column() != Relation.EXISTS || carrier.is(Fact.ERASURE) || !rule.ifPlaceholder().isEmpty())) {
+            return List.of();
+        }
         boolean readsFailure = match.readings().anyMatch(read -> read.fact().is(Fact.FAILED));
-        Optional<Value> value = readsFailure ? Optional.empty() : evaluate(cell.term(), spelt);
+        Optional<Value> value = readsFailure || isUndecided ? Optional.empty() : evaluate(cell.term(), spelt);
         boolean isNull = value.equals(Optional.of(Value.NULL));
         if ((isNull && carrier.is(Fact.STOPGAP)) || (carrier.is(Fact.ERASURE) && (isNull || value.isEmpty()))) {
             return List.of();
         }
         List<Optional<Value>> key =
-                rule.key().stream().map(term -> evaluate(term, spelt)).toList();
+                rule.key().stream().map(term -> isUndecided && !term.slots().isEmpty() ? Optional.<Value>empty() : evaluate(term, spelt)).toList();
         Fact fact = fact(target, key, value);
         int depth = match.readings().mapToInt(Reading::depth).max().orElseThrow()
                 + rule.toll().forMatch(spelt);
@@ -71,7 +75,7 @@ final class Firing {
 
         List<Made> made = new ArrayList<>();
         List<Value> introduced = new ArrayList<>();
-        for (int i = 0; i <= key.size(); i++) {
+        for (int i = 0; i <= key.size() && !isUndecided; i++) {
             Term term = i < key.size() ? rule.key().get(i) : cell.term();
             Optional<Value> result = i < key.size() ? key.get(i) : value;
             if (!term.converts()) {
@@ -89,7 +93,7 @@ final class Firing {
         Value value = computed.orElseGet(() -> rule.failure(catalogue));
         boolean hasFailed = computed.isEmpty();
         if (cell.column() == Relation.EXISTS && !carrier.is(Fact.ERASURE)) {
-            if (key.contains(Optional.<Value>empty())) {
+            if (key.contains(Optional.<Value>empty()) || match.isUndecided()) {
                 value = rule.failure(catalogue);
                 hasFailed = true;
             } else if (key.contains(Optional.of(Value.NULL))) {

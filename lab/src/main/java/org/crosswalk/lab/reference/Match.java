@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
@@ -13,7 +14,6 @@ import org.crosswalk.plan.Body;
 import org.crosswalk.plan.Carriers;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
-import org.crosswalk.value.Expression;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.ValueException;
@@ -59,6 +59,11 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
     /** Whether it carries a patch from a row that the head row does not stand for. */
     boolean joinsPatch() {
         return carrier().is(Fact.PATCH) && !carrier().is(Fact.ERASURE) && rule.isJoinedIn(cell);
+    }
+
+    /** Whether a condition cannot be computed. */
+    boolean isUndecided() {
+        return conditions().anyMatch(Optional::isEmpty);
     }
 
     Stream<Reading> readings() {
@@ -107,7 +112,7 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
 
     private void complete(List<Row> rows, Budget budget, List<Match> found) {
         if (met.size() == cell.reads().size()) {
-            if (isCarriedByLatestInput() && rule.body().conditions().stream().allMatch(this::isTrue)) {
+            if (isCarriedByLatestInput() && conditions().allMatch(truth -> truth.orElse(true))) {
                 found.add(this);
             }
             return;
@@ -205,12 +210,15 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
                 && (earlier == null || earlier.equals(fitted));
     }
 
-    private boolean isTrue(Expression condition) {
-        try {
-            return condition.evaluate(placed()).equals(Entry.TRUE);
-        } catch (ValueException _) {
-            return false;
-        }
+    /** Whether each is true, or nothing if it cannot be computed. */
+    private Stream<Optional<Boolean>> conditions() {
+        return rule.body().conditions().stream().map(condition -> {
+            try {
+                return Optional.of(condition.evaluate(placed()).equals(Entry.TRUE));
+            } catch (ValueException _) {
+                return Optional.empty();
+            }
+        });
     }
 
     private Match with(@Nullable Reading next, List<@Nullable Value> bound) {
