@@ -191,7 +191,7 @@ final class Choice {
         // No derivation of a fact is older than its source, or counts without it.
         Fact fact = chosen[read].fact();
         if (reads[read].isCarried() && !fact.is(Fact.RESTATED)) {
-            born = born.max(Time.of(fact.source()));
+            born = born.max(Time.ofEntry(fact));
             needs = marks.union(needs, new Stamp[] {fact.source()});
         }
         for (int i = 0; i < read; i++) {

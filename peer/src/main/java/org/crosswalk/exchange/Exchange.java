@@ -315,10 +315,11 @@ public final class Exchange {
                                                 : write.entries().indexOf(entry)),
                                 entry.column())
                         : edit;
+                Fact fact = entry.fact(transaction, position);
                 Derivation logged = new Derivation(
-                        entry.fact(transaction, position),
+                        fact,
                         token,
-                        Time.of(stamp),
+                        Time.ofEntry(fact),
                         Tokens.NONE,
                         isLate ? new long[] {edit} : Tokens.NONE,
                         needs);

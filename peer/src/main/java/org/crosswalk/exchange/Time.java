@@ -31,6 +31,11 @@ public final class Time implements Comparable<Time> {
         return new Time(transaction, 0);
     }
 
+    /** An erasure runs before the rest of its transaction, so it goes wherever its row had gone. */
+    static Time ofEntry(Fact fact) {
+        return new Time(fact.source(), fact.is(Fact.ERASURE) ? -1 : 0);
+    }
+
     Time next() {
         return new Time(stamp, phase() + 1);
     }

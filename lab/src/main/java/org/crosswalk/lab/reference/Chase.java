@@ -92,7 +92,21 @@ final class Chase {
     }
 
     private void run(Transaction transaction) {
-        state(setting.catalogue().peer(transaction.stamp().origin())).log(transaction);
+        State origin = state(setting.catalogue().peer(transaction.stamp().origin()));
+        if (origin.log(transaction, true)) {
+            states.values().forEach(state -> state.beginPhase(-1));
+            deriveFromLogs(_ -> {}).forEach((peer, derived) -> {
+                State state = state(peer);
+                state.endPhase(derived.facts());
+                state.cuts().accept(state.before());
+            });
+        }
+        origin.log(transaction, false);
+        runPhases();
+        states.values().forEach(state -> state.endTransaction(transaction.stamp()));
+    }
+
+    private void runPhases() {
         Map<String, Derivation> derived = Map.of();
         boolean cutsMore = true;
         for (int phase = 0, quiet = 0; quiet < QUIET_PHASES; phase++) {
@@ -113,7 +127,6 @@ final class Chase {
                 }
             }
         }
-        states.values().forEach(state -> state.endTransaction(transaction.stamp()));
     }
 
     /** The least fixpoint. Verdicts and cuts depend only on the phase before, so the order of the steps does not matter. */

@@ -84,19 +84,22 @@ final class State {
         return true;
     }
 
-    void log(Transaction transaction) {
+    /** Takes a transaction's erasures, or all the rest of it. Returns whether there was any such fact. */
+    boolean log(Transaction transaction, boolean erasures) {
+        int known = logged.size();
         for (int position = 0; position < transaction.writes().size(); position++) {
             Transaction.Write write = transaction.writes().get(position);
             for (Entry entry : write.entries()) {
-                if (entry.isMarker()) {
+                if (entry.isMarker() && !erasures) {
                     cuts.log(transaction.stamp(), write.row(), entry);
                 }
-                if (entry.travels()) {
+                if (entry.travels() && entry.isMarker() == erasures) {
                     logged.add(new Statement(write.row(), entry.fact(transaction, position)));
                     cuts.log(logged.getLast());
                 }
             }
         }
+        return logged.size() > known;
     }
 
     void beginPhase(int phase) {
