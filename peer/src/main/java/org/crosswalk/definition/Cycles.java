@@ -46,7 +46,8 @@ public final class Cycles {
         Map<String, List<Flow>> flows = new LinkedHashMap<>();
         network.mappings().forEach(mapping -> flows.put(mapping.name(), graph.add(mapping)));
         for (Translation step : Translation.all(new Catalogue(network))) {
-            Flow flow = new Flow(graph.column(step.from()), graph.column(step.to()), step.mapping(), Cycle.Kind.COMPUTES_KEY);
+            Flow flow = new Flow(
+                    graph.column(step.from()), graph.column(step.to()), step.mapping(), Cycle.Kind.COMPUTES_KEY);
             flow.from().outgoing.add(flow);
             flows.computeIfAbsent(step.mapping(), _ -> new ArrayList<>()).add(flow);
         }
@@ -100,7 +101,8 @@ public final class Cycles {
     }
 
     private Column column(String peer, Table table, Mapping.Term term) {
-        return column(peer + "." + table.name() + "." + table.columns().get(term.column()).name());
+        return column(peer + "." + table.name() + "."
+                + table.columns().get(term.column()).name());
     }
 
     private Column column(String name) {

@@ -139,7 +139,9 @@ final class Conclusions {
     /** If it cannot be decided whether to send a row, the receiver learns only that there is one. */
     private boolean gives(Program.Outcome found, Program.Cell cell, Fact carrier) {
         return found == Program.Outcome.FAILS
-                ? cell.rule.column() == Relation.EXISTS && !carrier.is(Fact.ERASURE) && head.rule.ifPlaceholder().isEmpty()
+                ? cell.rule.column() == Relation.EXISTS
+                        && !carrier.is(Fact.ERASURE)
+                        && head.rule.ifPlaceholder().isEmpty()
                 : found == Program.Outcome.HOLDS;
     }
 
@@ -224,7 +226,10 @@ final class Conclusions {
         boolean returnsErasure = carrier.is(Fact.ERASURE)
                 && source.origin() == program.target
                 && program.target != context.policy().self();
-        if (returnsErasure || cell.rule.carriers().stopped().contains(source.origin()) || context.policy().distrusts(table, source) || !isWanted(spelt)) {
+        if (returnsErasure
+                || cell.rule.carriers().stopped().contains(source.origin())
+                || context.policy().distrusts(table, source)
+                || !isWanted(spelt)) {
             return null;
         }
         int depth = 0;

@@ -317,12 +317,7 @@ public final class Exchange {
                         : edit;
                 Fact fact = entry.fact(transaction, position);
                 Derivation logged = new Derivation(
-                        fact,
-                        token,
-                        Time.ofEntry(fact),
-                        Tokens.NONE,
-                        isLate ? new long[] {edit} : Tokens.NONE,
-                        needs);
+                        fact, token, Time.ofEntry(fact), Tokens.NONE, isLate ? new long[] {edit} : Tokens.NONE, needs);
                 logged.state = Derivation.LOGGED | Derivation.LOCAL;
                 accept(row, logged, work);
             }

@@ -165,6 +165,10 @@ final class Firing implements Matcher.Sink, Choice.Step {
     }
 
     private void fire(Program.Head head) {
+        if (head.rule.isForPatches()) {
+            choose(Mode.PATCH);
+            return;
+        }
         int kinds = 0;
         boolean isPlain = false;
         List<Premise> carriers = premises(cell.reads[cell.carrier]);

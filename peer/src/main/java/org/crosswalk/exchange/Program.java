@@ -204,7 +204,8 @@ final class Program {
             }
             if (rule.target() == null
                     || groups.isEmpty()
-                    || groups.getLast().getFirst().mapping() != rule.mapping()) {
+                    || groups.getLast().getFirst().mapping() != rule.mapping()
+                    || !groups.getLast().getFirst().body().equals(rule.body())) {
                 groups.add(new ArrayList<>());
             }
             groups.getLast().add(rule);

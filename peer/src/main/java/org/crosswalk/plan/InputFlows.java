@@ -67,7 +67,9 @@ final class InputFlows {
                 ? onlyThrough(isInTarget, columns)
                 : changesKeys ? onlyThrough(head::equals, columns) : Set.of();
         return new Carriers(
-                join(onCycle, added, Role.ADDED), added.isEmpty() ? Set.of() : onlyThrough(isInTarget, columns), stopped);
+                join(onCycle, added, Role.ADDED),
+                added.isEmpty() ? Set.of() : onlyThrough(isInTarget, columns),
+                stopped);
     }
 
     private void add(Inputs inputs, Head head, List<Map.Entry<Column, List<Column>>> combinations) {

@@ -36,7 +36,10 @@ final class Lineage {
                 translations.add(Map.entry(driver.relation(), head.relation()));
             }
         }));
-        cycles = Cycles.of(parents.keySet(), parents::get, Multimaps.invertFrom(parents, HashMultimap.<Relation, Relation>create())::get);
+        cycles = Cycles.of(
+                parents.keySet(),
+                parents::get,
+                Multimaps.invertFrom(parents, HashMultimap.<Relation, Relation>create())::get);
         translations.stream()
                 .map(step -> cycleOf(step.getKey(), step.getValue()))
                 .filter(cycle -> cycle >= 0)
@@ -46,7 +49,8 @@ final class Lineage {
     /** Whether a head is on a cycle, and gives its rows other keys in a way that no expression shows. */
     boolean translatesOnCycle(Body body, Head head) {
         Body.Atom driver = Rules.driver(body, head);
-        return cycleOf(driver.relation(), head.relation()) >= 0 && !translations(body, driver, head).isEmpty();
+        return cycleOf(driver.relation(), head.relation()) >= 0
+                && !translations(body, driver, head).isEmpty();
     }
 
     /** See {@link Rule#echoes}. A mapping within one peer is recursion that somebody has asked for, and makes no echo. */
@@ -69,7 +73,8 @@ final class Lineage {
     /** The columns of the driver and of the head's key between which the head translates. */
     List<Map.Entry<Flows.Column, Flows.Column>> translations(Body body, Body.Atom driver, Head head) {
         List<Map.Entry<Flows.Column, Flows.Column>> found = new ArrayList<>();
-        if (driver.relation().peer().equals(head.relation().peer()) || !head.ifPlaceholder().isEmpty()) {
+        if (driver.relation().peer().equals(head.relation().peer())
+                || !head.ifPlaceholder().isEmpty()) {
             return found;
         }
         for (int column : head.relation().table().key()) {
@@ -77,7 +82,8 @@ final class Lineage {
             boolean isAnswer = term.slots().stream().anyMatch(slot -> driver.columnOf(slot) < 0);
             List<Integer> from = isAnswer ? askers(body, driver, head) : rounds(body, term) ? term.slots() : List.of();
             from.forEach(slot -> found.add(Map.entry(
-                    new Flows.Column(driver.relation(), driver.columnOf(slot)), new Flows.Column(head.relation(), column))));
+                    new Flows.Column(driver.relation(), driver.columnOf(slot)),
+                    new Flows.Column(head.relation(), column))));
         }
         return found;
     }

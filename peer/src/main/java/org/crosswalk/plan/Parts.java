@@ -55,8 +55,12 @@ final class Parts {
         String peer = writer.atom().relation().peer();
         return body.atoms().stream().anyMatch(atom -> isOtherKind(writer, new Writer(body, atom, head)))
                 || writers.get(head.relation()).stream()
-                        .filter(other ->
-                                other.getKey().atoms().getFirst().relation().peer().equals(peer))
+                        .filter(other -> other.getKey()
+                                .atoms()
+                                .getFirst()
+                                .relation()
+                                .peer()
+                                .equals(peer))
                         .filter(other -> mayMeet(head, other.getValue()))
                         .map(other -> drivenBy(other.getKey(), other.getValue()))
                         .anyMatch(other -> isBeside(writer, other));
@@ -80,9 +84,12 @@ final class Parts {
     /** Whether they are rows of one table that constants tell apart, as an oral and a written mark. */
     private static boolean isOtherKind(Writer writer, Writer other) {
         return writer.atom().relation().equals(other.atom().relation())
-                && writer.body().keyConstants(writer.atom()).entrySet().stream().anyMatch(constant -> !Objects.equals(
-                        constant.getValue(),
-                        other.body().keyConstants(other.atom()).getOrDefault(constant.getKey(), constant.getValue())));
+                && writer.body().keyConstants(writer.atom()).entrySet().stream()
+                        .anyMatch(constant -> !Objects.equals(
+                                constant.getValue(),
+                                other.body()
+                                        .keyConstants(other.atom())
+                                        .getOrDefault(constant.getKey(), constant.getValue())));
     }
 
     /** False if constants in their keys keep the two heads' rows apart. */

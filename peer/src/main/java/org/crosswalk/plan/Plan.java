@@ -54,6 +54,8 @@ public record Plan(
                 }
             }
         }
+        rules.addAll(
+                rules.stream().flatMap(rule -> PatchRules.of(rule).stream()).toList());
         List<Identifier> identifiers = identifiers(catalogue.relationsOf(peer), flows, echoes);
         identifiers.forEach(identifier -> rules.add(Offer.of(identifier)));
         drafts.byBody.values().stream()

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param ifPlaceholder if not empty, the rule fires only when one of these gives a placeholder
  * @param group if many matches can give one row, the slots that those share; else null
  * @param erases whether one head row stands for one body row, which is no mere part of it, so that a delete can travel
+ * @param isForPatches whether it repeats another rule with fewer atoms, and carries only patches that are no erasures
  * @param echoes if it closes a cycle that computes or translates keys, the origins whose rows can reach it only by way of its target
  */
 public record Rule(
@@ -28,6 +29,7 @@ public record Rule(
         List<Term> ifPlaceholder,
         @Nullable List<Integer> group,
         boolean erases,
+        boolean isForPatches,
         Toll toll,
         Set<Integer> echoes) {
 
@@ -37,7 +39,20 @@ public record Rule(
     /** The same rule with no conditions, and with the same reads. */
     public Rule unconditional() {
         Body all = new Body(body.atoms(), List.of(), body.constants());
-        return new Rule(id, mapping, all, target, key, cells, structural, ifPlaceholder, group, erases, toll, echoes);
+        return new Rule(
+                id,
+                mapping,
+                all,
+                target,
+                key,
+                cells,
+                structural,
+                ifPlaceholder,
+                group,
+                erases,
+                isForPatches,
+                toll,
+                echoes);
     }
 
     /**

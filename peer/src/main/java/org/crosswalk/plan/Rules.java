@@ -40,7 +40,8 @@ final class Rules {
         return compile(drafts, id, mapping, body, head, toll, echoes, !drafts.parts.isPart(body, head));
     }
 
-    private static Rule compile(Drafts drafts, int id, int mapping, Body body, Head head, Toll toll, Set<Integer> echoes, boolean isWhole) {
+    private static Rule compile(
+            Drafts drafts, int id, int mapping, Body body, Head head, Toll toll, Set<Integer> echoes, boolean isWhole) {
         Rules rules = new Rules(body, head);
         boolean computes = toll.fromRealValues() > 0;
         boolean leavesOut = head.terms().keySet().stream().anyMatch(head::isStopgap);
@@ -61,16 +62,17 @@ final class Rules {
                         true,
                         existence.sharing()));
             } else if (head.relation().keyPosition(column) < 0) {
-                Carriers carriers =
-                        drafts.inputFlows.carriers(rules.inputs, new Flows.Column(head.relation(), column), term, !echoes.isEmpty());
+                Carriers carriers = drafts.inputFlows.carriers(
+                        rules.inputs, new Flows.Column(head.relation(), column), term, !echoes.isEmpty());
                 boolean converts = computes || Subject.copiedBy(body, term) < 0;
                 carriers.inputs()
                         .forEach(input -> cells.add(rules.cell(column, term, carriers, input.read(), converts)));
             }
         });
         List<Integer> group = rules.isOneToOne ? null : Term.slotsOf(head.key());
-        boolean erases =
-                isWhole && rules.inputs.isDetermined(driver.atom()) && head.ifPlaceholder().isEmpty();
+        boolean erases = isWhole
+                && rules.inputs.isDetermined(driver.atom())
+                && head.ifPlaceholder().isEmpty();
         return new Rule(
                 id,
                 mapping,
@@ -82,6 +84,7 @@ final class Rules {
                 head.ifPlaceholder(),
                 group,
                 erases,
+                false,
                 toll,
                 echoes);
     }
@@ -118,11 +121,12 @@ final class Rules {
                 List.of(),
                 null,
                 false,
+                false,
                 Toll.NONE,
                 Set.of());
     }
 
-    private static BitSet structural(Body body, List<Term> key) {
+    static BitSet structural(Body body, List<Term> key) {
         BitSet structural = new BitSet();
         Term.slotsOf(key).forEach(structural::set);
         body.conditions().forEach(condition -> condition.slots().forEach(structural::set));
@@ -151,7 +155,7 @@ final class Rules {
                 sharing);
     }
 
-    private static List<Read> reads(Body body, BitSet structural, Read carrier, Term term) {
+    static List<Read> reads(Body body, BitSet structural, Read carrier, Term term) {
         Set<Read> reads = new LinkedHashSet<>(List.of(carrier));
         for (int i = 0; i < body.atoms().size(); i++) {
             reads.add(new Read(i, EXISTS, -1));

@@ -12,7 +12,8 @@ public record Translation(String mapping, String from, String to) {
         for (Drafts.Draft draft : drafts.all) {
             for (Head head : draft.heads()) {
                 lineage.translations(draft.body(), Rules.driver(draft.body(), head), head)
-                        .forEach(step -> all.add(new Translation(draft.mapping().name(), name(step.getKey()), name(step.getValue()))));
+                        .forEach(step -> all.add(
+                                new Translation(draft.mapping().name(), name(step.getKey()), name(step.getValue()))));
             }
         }
         return all;

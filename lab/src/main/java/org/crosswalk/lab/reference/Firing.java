@@ -55,7 +55,10 @@ final class Firing {
 
     private List<Made> head(Relation target) {
         boolean isUndecided = match.isUndecided();
-        if (isUndecided && (cell.column() != Relation.EXISTS || carrier.is(Fact.ERASURE) || !rule.ifPlaceholder().isEmpty())) {
+        if (isUndecided
+                && (cell.column() != Relation.EXISTS
+                        || carrier.is(Fact.ERASURE)
+                        || !rule.ifPlaceholder().isEmpty())) {
             return List.of();
         }
         boolean readsFailure = match.readings().anyMatch(read -> read.fact().is(Fact.FAILED));
@@ -64,8 +67,9 @@ final class Firing {
         if ((isNull && carrier.is(Fact.STOPGAP)) || (carrier.is(Fact.ERASURE) && (isNull || value.isEmpty()))) {
             return List.of();
         }
-        List<Optional<Value>> key =
-                rule.key().stream().map(term -> isUndecided && !term.slots().isEmpty() ? Optional.<Value>empty() : evaluate(term, spelt)).toList();
+        List<Optional<Value>> key = rule.key().stream()
+                .map(term -> isUndecided && !term.slots().isEmpty() ? Optional.<Value>empty() : evaluate(term, spelt))
+                .toList();
         Fact fact = fact(target, key, value);
         int depth = match.readings().mapToInt(Reading::depth).max().orElseThrow()
                 + rule.toll().forMatch(spelt);

@@ -173,7 +173,9 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
         Fact fact = reading.fact();
         boolean isCarrier = met.isEmpty();
         boolean isOfExistence = read.column() == Relation.EXISTS;
-        if (fact.is(Fact.ERASURE)) {
+        if (isCarrier && rule.isForPatches() && (!fact.is(Fact.PATCH) || fact.is(Fact.ERASURE))) {
+            return false;
+        } else if (fact.is(Fact.ERASURE)) {
             return isCarrier
                     ? !isOfExistence || (cell.column() == Relation.EXISTS && rule.erases())
                     : isOfExistence && carrier().is(Fact.ERASURE);

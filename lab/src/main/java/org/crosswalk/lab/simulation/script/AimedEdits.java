@@ -163,7 +163,9 @@ public final class AimedEdits {
     /** The columns that decide whether one of a peer's rules fires, or for which key; a key column only if it is joined. */
     private static List<Column> joinedColumns(Network network, String peer) {
         List<Column> found = new ArrayList<>();
-        for (Rule rule : Plan.of(new Catalogue(network), peer).rules()) {
+        for (Rule rule : Plan.of(new Catalogue(network), peer).rules().stream()
+                .filter(each -> !each.isForPatches())
+                .toList()) {
             for (Body.Atom atom : rule.body().atoms()) {
                 atom.slots()
                         .filter(slot -> atom.key().contains(slot)
