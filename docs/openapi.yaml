@@ -452,10 +452,11 @@ components:
           used: {const: true}
     Network:
       type: object
-      required: [peer, may_write, tables, peers, apis, mappings]
+      required: [peer, may_write, deletes_accepted_by, tables, peers, apis, mappings]
       properties:
         peer: {type: string}
         may_write: {type: boolean, description: Whether the token of this request may commit edits.}
+        deletes_accepted_by: {$ref: "#/components/schemas/Names"}
         tables:
           type: array
           items:
@@ -469,12 +470,13 @@ components:
                 type: array
                 items:
                   type: object
-                  required: [columns, parent, parent_columns, on_delete]
+                  required: [columns, parent, parent_columns, on_delete, on_update]
                   properties:
                     columns: {$ref: "#/components/schemas/Names"}
                     parent: {type: string}
                     parent_columns: {$ref: "#/components/schemas/Names"}
                     on_delete: {enum: [no_action, restrict, cascade, set_null, set_default]}
+                    on_update: {enum: [no_action, restrict, cascade, set_null, set_default]}
               columns:
                 type: array
                 items:

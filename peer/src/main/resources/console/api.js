@@ -30,11 +30,16 @@ export const call = (method, path, body) => send(path, tokenOf(),
 
 export const get = (path, parameters = {}) => call('GET', `${path}?${new URLSearchParams(parameters)}`);
 
+const isLoopback = ({hostname}) => /^((.+\.)?localhost|127\.[\d.]+|\[::1])$/.test(hostname);
+
 /** Asks any peer. The browser calls it directly, so no peer learns another's token or rows. */
 export async function getAt(network, peer, path, parameters = {}) {
   if (peer === network.peer) return get(path, parameters);
   if (!tokenOf(peer)) throw new ApiError(401, '');
-  const api = network.apis[peer];
+  // A peer may have moved, and its token must not go to whoever has its old address.
+  const api = (await get('/v1/network')).apis[peer];
+  if (!api) throw new ApiError(404, `${peer} has left the network.`);
+  if (isLoopback(new URL(api)) && !isLoopback(location)) throw new ApiError(403, `${peer} can be asked only on its own machine.`);
   try {
     return await send(`${api}${path}?${new URLSearchParams(parameters)}`, tokenOf(peer),
       {signal: AbortSignal.timeout(15_000)}, `${peer} does not answer at ${api}.`);
@@ -49,6 +54,11 @@ export async function select(table, condition, rest = '') {
   const sql = `SELECT ${names.map(quoted)} FROM ${quoted(table.name)} WHERE ${condition} ${rest}`;
   const {results: [{rows}]} = await call('POST', '/v1/query', {sql: [sql]});
   return rows.map(cells => Object.fromEntries(names.map((name, i) => [name, cells[i]])));
+}
+
+export async function countRows(table, condition) {
+  const {results: [{rows}]} = await call('POST', '/v1/query', {sql: [`SELECT count(*) FROM ${quoted(table.name)} WHERE ${condition}`]});
+  return rows[0][0];
 }
 
 export const why = (table, key) => get('/v1/why', {table, key: JSON.stringify(key)});

@@ -27,14 +27,12 @@ export function conflictsView(network, refresh, chosen = '') {
       rowLink(row), column, shown, [value, html('small', {}, source.transaction)], tag(source.state),
       reason(network, row, source, refresh),
     ];
-    return row.row
-      ? row.cells.flatMap(({column, sources}) =>
-        sources.filter(isBeaten).map(source => line(column, show(row.row[column]), show(source.value), source)))
-      : [
-        ...row.existence.filter(isBeaten).map(source => line(html('em', {}, 'the row itself'), '', '', source)),
-        ...row.cells.flatMap(({column, sources}) =>
-          sources.filter(source => source.state === 'orphaned').map(source => line(column, '', show(source.value), source))),
-      ];
+    const isListed = source => source.state === 'orphaned' || (row.row && isBeaten(source));
+    return [
+      ...row.row ? [] : row.existence.filter(isBeaten).map(source => line(html('em', {}, 'the row itself'), '', '', source)),
+      ...row.cells.flatMap(({column, sources}) =>
+        sources.filter(isListed).map(source => line(column, row.row ? show(row.row[column]) : '', show(source.value), source))),
+    ];
   }
 
   function page(rows, place, isSearching) {
@@ -44,7 +42,7 @@ export function conflictsView(network, refresh, chosen = '') {
       html('div', {class: 'bar'},
         button('Previous', () => turn(() => starts.pop()), {disabled: starts.length === 1 || isSearching}),
         button('Next', () => turn(() => starts.push(nextStart)), {disabled: isDone || isSearching}),
-        note(isSearching ? 'Searching… ' : !rows.length && isDone && 'None found. ',
+        note(isSearching ? 'Searching… ' : !rows.length && isDone && (starts.length > 1 ? 'No more. ' : 'None found. '),
           `${count(place.searched, 'row')} searched, ${isDone ? 'which is all' : `up to ${place.tables[0]}`}.`)),
     ];
   }

@@ -1,11 +1,13 @@
 // The dialog that adds, changes or deletes one row.
 import {call, select} from './api.js';
-import {foreseeDelete} from './cascade.js';
+import {foreseeDelete, foreseeUpdate} from './cascade.js';
 import {button, form, html, list, note, problem} from './dom.js';
 import {field} from './field.js';
+import {announce} from './notice.js';
 import {namePlaceholders} from './placeholders.js';
 import {pick} from './schema.js';
 import {isOneOf} from './sql.js';
+import {leftBy} from './undo.js';
 import {show, showCells} from './values.js';
 import {inPlainWords} from './wording.js';
 
@@ -13,7 +15,7 @@ const UNSURE = 'It is not known whether this was saved. Try again: it will not b
 const SAVED_BEFORE = 'Your first try was saved after all, without what you have changed since. Close this, and edit that row.';
 const GONE = 'Nothing was saved: meanwhile this row has been deleted, or has got another key.';
 
-/** `row` is as the user saw it, or null for a new one. `done` gets the answer to the commit, if there was one. */
+/** `row` is as the user saw it, or null for a new one. `done` gets the answer to the commit, with the row that it has `left` and whether it `isFinal`. */
 export function editRow(network, table, row, done) {
   const key = row && pick(row, table.key);
   const made = row ? [] : table.columns.filter(column => column.generated);
@@ -23,9 +25,13 @@ export function editRow(network, table, row, done) {
   const controls = html('fieldset');
   // However often an answer is lost, one dialog commits one transaction.
   const id = crypto.randomUUID();
+  /** The columns of the tries that got no answer, or null if there was none. */
+  let unanswered = null;
+  let isSaved = false;
 
   /** Runs what a button does, and shows what went wrong. */
   async function attempt(action) {
+    if (controls.disabled || !controls.form.reportValidity()) return;
     const focused = document.activeElement;
     controls.disabled = true;
     outcome.replaceChildren();
@@ -42,14 +48,21 @@ export function editRow(network, table, row, done) {
   }
 
   /** The edit counts only if the row is still as the user saw it. */
-  async function commit(edit) {
+  async function commit(edit, isFinal) {
     const edits = [...row ? [{op: 'expect', key, row}] : [], edit].map(part => ({table: table.name, ...part}));
     try {
-      finish(await call('POST', '/v1/transactions', {id, edits}));
+      const answer = await call('POST', '/v1/transactions', {id, edits});
+      isSaved = true;
+      dialog.close();
+      done({...answer, isFinal, left: leftBy(table, row, edit, answer.generated?.[0].row)});
     } catch (error) {
-      if (error.code === 'stale') refuse(await catchUp());
-      else if (error.code === 'id_reused') refuse(SAVED_BEFORE);
-      else if (error.code === 'outcome_unknown' || error.status === 0) refuse(UNSURE);
+      if (error.code === 'outcome_unknown' || error.status === 0) {
+        unanswered = new Set([...unanswered ?? [], ...Object.keys(edit.set ?? key ?? {})]);
+        refuse(UNSURE);
+      } else if (error.code === 'id_reused') {
+        unanswered = null;
+        refuse(SAVED_BEFORE);
+      } else if (error.code === 'stale') refuse(await catchUp());
       else throw error;
     }
   }
@@ -63,36 +76,58 @@ export function editRow(network, table, row, done) {
       .map(({name}) => html('span', {class: 'difference'}, `${name} was `, show(row[name]), ', and is now ', show(current[name])));
     row = current;
     fields.forEach(({name, rebase}) => rebase(row[name]));
-    return ['Nothing was saved, because this row has changed meanwhile. ', differences, ' If you still mean it, try again.'];
+    return ['Nothing was saved, because this row has changed meanwhile. ', differences,
+      // A second Enter or click, which may be on its way already, must not do what the first was stopped from.
+      html('label', {class: 'consent'}, html('input', {type: 'checkbox', required: true}), 'I have seen this, and still mean it')];
   }
 
-  function finish(answer) {
-    dialog.close();
-    done(answer);
-  }
-
-  /** Only what was changed is sent, since a value that is sent counts as entered here. */
+  /** Only what was changed is sent, since a value that is sent counts as entered here. A try in doubt may have changed more. */
   async function save() {
-    const cells = Object.fromEntries(fields.filter(({changed}) => changed()).map(({entry}) => entry()));
+    const cells = Object.fromEntries(fields.filter(({name, changed}) => changed() || unanswered?.has(name)).map(({entry}) => entry()));
     if (!row) return commit({op: 'insert', row: cells});
-    return Object.keys(cells).length ? commit({op: 'update', key, set: cells}) : finish();
+    if (!Object.keys(cells).length) {
+      isSaved = true;
+      return dialog.close();
+    }
+    if (await agreed(`Change ${subject.textContent} in ${table.name}?`, () => foreseeUpdate(network, table, row, cells), false)) {
+      await commit({op: 'update', key, set: cells});
+    }
   }
 
   async function remove() {
-    const {obstacle, effects} = await foreseeDelete(network, table, row);
-    if (obstacle) return refuse(obstacle);
-    if (confirm([`Delete ${subject.textContent} from ${table.name}?`, ...effects].join('\n\n'))) await commit({op: 'delete', key});
+    const foreseen = await agreed(`Delete ${subject.textContent} from ${table.name}?`, () => foreseeDelete(network, table, row), true);
+    if (foreseen) await commit({op: 'delete', key}, foreseen.isFinal);
+  }
+
+  /** Asks until what the user has agreed to is what would happen now, and gives that. */
+  async function agreed(question, foresee, asksAlways) {
+    for (let told; ;) {
+      const foreseen = await foresee();
+      const {obstacle, effects} = foreseen;
+      if (obstacle) return refuse(obstacle);
+      if (told === JSON.stringify(foreseen) || !(asksAlways || effects.length)) return foreseen;
+      if (!confirm([told && 'Other rows have changed meanwhile.', question, ...effects].filter(Boolean).join('\n\n'))) return null;
+      told = JSON.stringify(foreseen);
+    }
+  }
+
+  /** Until the answer has come, the dialog has the only copy of what was typed. */
+  function onclose() {
+    if (controls.disabled && !isSaved) return dialog.showModal();
+    dialog.remove();
+    if (unanswered && !isSaved) announce(problem(['It is not known whether your edit of ', table.name, ' ', subject, ' was saved.']));
   }
 
   controls.append(...fields.map(({element}) => element), html('footer', {}, outcome, html('div', {class: 'bar'},
     html('button', {class: 'primary'}, 'Save'),
     button('Cancel', () => dialog.close()),
     row && button('Delete', () => attempt(remove), {class: 'danger'}))));
-  const dialog = html('dialog', {onclose: () => dialog.remove()}, form({}, () => attempt(save),
+  const dialog = html('dialog', {onclose}, form({}, () => attempt(save),
     html('h1', {}, row ? [`${table.name}: `, subject] : `New row in ${table.name}`),
-    note(row ? 'A field that you empty is left without a value (NULL).' : 'An empty field takes its default.',
+    note('Shift+Enter starts a new line.',
       made.length > 0 && ` Its ${list(made.map(column => column.name))} will be made for you.`),
     controls));
+  announce();
   document.body.append(dialog);
   dialog.showModal();
   namePlaceholders(network, dialog);

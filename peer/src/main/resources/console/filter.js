@@ -10,7 +10,7 @@ export function readFilter(network, table, typed) {
   if (!typed) return {condition: 'TRUE', reading: ''};
   // The line break ends a comment.
   if (isSql(table, typed)) return {condition: `(${typed}\n)`, reading: ` where ${typed}`};
-  const words = [...typed.matchAll(/"([^"]+)"|\S+/g)].map(([word, phrase]) => phrase ?? word);
+  const words = [...typed.matchAll(/"([^"]+)"|\d{4}-\d\d-\d\d \d\d:[\d:.]+|\S+/g)].map(([word, phrase]) => phrase ?? word);
   return {
     condition: words.map(word => rowHas(network, table, word)).join(' AND '),
     reading: ` with ${words.map(word => `“${word}”`).join(' and ')}`,
@@ -43,11 +43,11 @@ function cellsHave(table, names, word) {
   const pattern = literal(`%${word.replaceAll(/[!%_]/g, '!$&')}%`);
   return table.columns.filter(column => names.includes(column.name)).flatMap(column => {
     const cell = quoted(column.name);
-    if (isNumeric(column)) return /^-?\d{1,300}([.,]\d{1,300})?$/.test(word) ? `${cell} = ${word.replace(',', '.')}` : [];
+    if (isNumeric(column)) return /^-?\d{1,300}([.,]\d{1,300})?(e[-+]?\d\d?)?$/i.test(word) ? `${cell} = ${word.replace(',', '.')}` : [];
     if (column.type === 'BOOLEAN') return /^(true|false)$/i.test(word) ? `${cell} = ${word}` : [];
     const isTime = column.type === 'DATE' || column.type === 'TIMESTAMP';
     // Nearly every date has a 1 or a 20 in it, so a date is found from its start: 2025, 2025-06 or 2025-06-30.
-    if (isTime) return /^\d{4}(-[\d:.T-]+)?$/.test(word) ? `CAST(${cell} AS TEXT) LIKE '${word}%'` : [];
+    if (isTime) return /^\d{4}(-[\d:.T -]+)?$/.test(word) ? `CAST(${cell} AS TEXT) LIKE '${word.replace(/[ T]/, '_')}%'` : [];
     return `${cell} ILIKE ${pattern} ESCAPE '!'`;
   });
 }

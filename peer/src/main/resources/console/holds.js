@@ -23,7 +23,7 @@ export function holdsView(_, refresh) {
     const {held, next} = await get('/v1/held', {limit: PAGE_HOLDS, ...cursors.length && {after: cursors.at(-1)}});
     if (!held.length && !cursors.length) return note('Nothing is held.');
     return [
-      grid(['Transaction', 'Reason', 'Row', 'What is wrong', 'It lifts by itself when'], held.map(hold => [
+      !held.length ? note('No more are held.') : grid(['Transaction', 'Reason', 'Row', 'What is wrong', 'It lifts by itself when'], held.map(hold => [
         hold.transaction,
         tag(holdReason(hold.reason), 'held'),
         place(hold),

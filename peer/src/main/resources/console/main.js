@@ -1,6 +1,7 @@
 // Signs in, lays out the bar, the menu and the page, and asks for the peer's status every second.
 import {get} from './api.js';
 import {button, digits, html, note, problem} from './dom.js';
+import {announce} from './notice.js';
 import {present} from './page.js';
 import {statusBar} from './status.js';
 import {forgetTokens, tokenForm, tokenOf} from './tokens.js';
@@ -16,6 +17,8 @@ const PATIENCE_MS = 2500;
 
 const PEER = document.documentElement.dataset.peer;
 
+const REFUSED = `${PEER} no longer takes your token.`;
+
 function signIn(message) {
   forgetTokens();
   document.body.replaceChildren(html('div', {class: 'sign-in'},
@@ -26,6 +29,15 @@ function signIn(message) {
       html('button', {class: 'primary'}, 'Sign in'))));
   document.querySelector('input').focus();
 }
+
+/** Over the page, so that an open editor keeps its text. */
+const signInAgain = () => new Promise(resolve => {
+  const onclose = () => resolve(dialog.remove());
+  const dialog = html('dialog', {onclose}, tokenForm({}, '', `${PEER}’s token`, () => dialog.close(), problem(REFUSED),
+    html('div', {class: 'bar'}, html('button', {class: 'primary'}, 'Sign in'), button('Sign out', signOut))));
+  document.body.append(dialog);
+  dialog.showModal();
+});
 
 function signOut() {
   forgetTokens();
@@ -87,8 +99,12 @@ function run(network) {
       state = JSON.stringify(status);
       tellPage(state);
     } catch (error) {
-      if (error.status === 401) return signOut();
-      bar.fail(error.message);
+      clearTimeout(overdue);
+      bar.fail(error.status === 401 ? REFUSED : error.message);
+      if (error.status === 401) {
+        await signInAgain();
+        definition = null;
+      }
     } finally {
       clearTimeout(overdue);
     }
@@ -99,7 +115,10 @@ function run(network) {
     setTimeout(() => bar.isJustBack() || performance.now() >= until ? poll() : rest(until), QUICK_POLL_MS);
   }
 
-  addEventListener('hashchange', open);
+  addEventListener('hashchange', () => {
+    announce();
+    open();
+  });
   layOut();
   poll();
 }

@@ -2,11 +2,14 @@
 import {getAt} from './api.js';
 import {count, digits, grid, html, note, problem, tag} from './dom.js';
 import {fan, ring} from './graph.js';
+import {summarise} from './summary.js';
 import {guestForm} from './tokens.js';
 import {address} from './values.js';
 
 /** With more peers than this, a drawing of all edges cannot be read. */
 const MOST_ON_A_RING = 12;
+
+const PATIENCE_MS = 2500;
 
 const href = peer => address('network', peer);
 
@@ -51,27 +54,30 @@ export function networkView(network, refresh, centre = network.peer) {
   ];
 
   let outcome;
-  let isAsking = false;
+  let askedAt = null;
 
   /** A peer that is silent must not hold up the drawing, or this peer's status. */
   function ask() {
-    if (isAsking) return;
-    isAsking = true;
+    if (askedAt !== null) return;
+    askedAt = performance.now();
     getAt(network, centre, '/v1/status').then(status => ({status}), error => ({error})).then(async answer => {
       outcome = answer;
+      askedAt = Infinity;
       await refresh();
-      isAsking = false;
+      askedAt = null;
     });
   }
 
   async function load() {
     ask();
-    const {status, error} = outcome ?? {};
+    const {status, error} = performance.now() - askedAt > PATIENCE_MS ? {error: {message: `${centre} is not answering.`}} : outcome ?? {};
+    const {mood, phrases} = status && centre !== network.peer ? summarise(status, false) : {};
     const links = new Map(status?.links.map(link => [link.peer, link]));
     const troubledFirst = neighbours.toSorted((a, b) => (links.get(a)?.connected ?? 1) - (links.get(b)?.connected ?? 1));
     const inside = names(centre, centre);
     return [
       error?.message && problem(error.message),
+      ['trouble', 'offline'].includes(mood) && problem(`${centre}: ${phrases.join(' · ')}`),
       error?.status === 401 && [note(`Only ${centre} knows the state of its links.`), guestForm(centre, refresh)],
       html('div', {class: 'drawing'}, graph(links, troubledFirst)),
       status && note(`${count(status.placeholders, 'placeholder')} in the tables.`,

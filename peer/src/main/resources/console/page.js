@@ -3,6 +3,7 @@ import {conflictsView} from './conflicts.js';
 import {html, problem} from './dom.js';
 import {holdsView} from './holds.js';
 import {networkView} from './network.js';
+import {notice} from './notice.js';
 import {namePlaceholders} from './placeholders.js';
 import {rowsView} from './rows.js';
 import {whyView} from './why.js';
@@ -55,9 +56,9 @@ export function present(main, network, firstState) {
   try {
     const [name, ...parts] = location.hash.slice(1).split('/').map(decodeURIComponent);
     view = VIEWS[name](network, refresh, ...parts);
-    main.replaceChildren(view.head, content);
+    main.replaceChildren(view.head, notice, content);
   } catch {
-    main.replaceChildren(problem('There is no such page.'));
+    main.replaceChildren(notice, problem('There is no such page.'));
     return () => {};
   }
   refresh();
@@ -67,11 +68,13 @@ export function present(main, network, firstState) {
   };
 }
 
-/** What is wider than the screen stays scrolled as it was. A new drawing starts at its middle. */
+/** What is wider than the screen stays scrolled as it was, and the focus stays on its control. A new drawing starts at its middle. */
 function replace(content, loaded) {
   const panes = () => [...content.querySelectorAll('.grid, .drawing')];
   const before = new Map(panes().map(pane => [pane.className, pane.scrollLeft]));
+  const focused = content.contains(document.activeElement) && document.activeElement.outerHTML;
   content.replaceChildren(loaded);
+  [...content.querySelectorAll('a, button')].find(control => control.outerHTML === focused)?.focus({preventScroll: true});
   for (const pane of panes()) {
     pane.scrollLeft = before.get(pane.className) ?? (pane.matches('.drawing') ? (pane.scrollWidth - pane.clientWidth) / 2 : 0);
   }

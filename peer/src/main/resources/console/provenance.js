@@ -3,31 +3,41 @@
 import {getAt} from './api.js';
 import {button, html, note, problem, tag} from './dom.js';
 import {guestForm} from './tokens.js';
-import {isBeaten, rowLink, show, showCells, sourcesOf, whyLink} from './values.js';
+import {isBeaten, isInView, rowLink, show, showCells, sourcesOf, whyLink} from './values.js';
 
 /** From the strongest. */
 const STATES = ['shown', 'agrees', 'arriving', 'held', 'hidden', 'overridden', 'lost', 'orphaned', 'filled', 'removed'];
 
+/** A peer searches a whole transaction to answer, so it is not asked at every refresh, and less often the longer that takes. */
+const LEAST_AGE_MS = 3000;
+const REST = 10;
+
 /** Returns the function that draws an explained row. It calls `refresh` when another peer has answered. */
 export function provenance(network, refresh) {
-  // A peer searches a whole transaction to answer, so it is asked once, and not at every refresh.
   const answers = new Map();
+  /** When each is to be asked for again. */
+  const due = new Map();
 
   function premises(mapping, transaction, sources) {
     const witness = [...new Set(sources.flatMap(source => source.witness.split('.')))].join('.');
     const id = `${mapping.name} ${transaction} ${witness}`;
-    if (!answers.has(id)) {
-      answers.set(id, {});
+    const start = performance.now();
+    if (!answers.has(id)) answers.set(id, {});
+    if (start >= (due.get(id) ?? 0)) {
+      due.set(id, Infinity);
       getAt(network, mapping.source, '/v1/premises', {transaction, mapping: mapping.name, witness})
         .catch(error => ({error}))
-        .then(answer => answers.set(id, answer))
-        .then(refresh);
+        .then(answer => {
+          answers.set(id, answer);
+          due.set(id, performance.now() + Math.max(LEAST_AGE_MS, answer.error ? 0 : REST * (performance.now() - start)));
+          refresh();
+        });
     }
     return answers.get(id);
   }
 
   function askAgain() {
-    for (const [id, answer] of answers) if (!answer.rows?.length) answers.delete(id);
+    for (const [id, answer] of answers) if (!answer.rows?.length) [answers, due].forEach(map => map.delete(id));
     refresh();
   }
 
@@ -71,8 +81,6 @@ const card = (title, content, kind = '') => html('div', {class: `card ${kind}`},
 
 const strongest = sources => STATES.find(state => sources.some(source => source.state === state));
 
-const isInView = source => source.state === 'shown' || source.state === 'agrees';
-
 /**
  * Nearly every route also brings the row itself, which shows whatever became of the values. So the values decide. A route
  * is `bare` if it brings none, as when they lost on the way.
@@ -101,10 +109,14 @@ function entry(sources, state) {
 
 /** The values of a row that a mapping used, and those that lost to them there. */
 function valuesUsed(sources) {
-  const told = sources.filter(source => source.column && (source.used || isBeaten(source)));
+  // What is still arriving beside a value that has arrived, such as its echo, is not what the mapping read.
+  const isPassing = ({state, column}) =>
+    state === 'arriving' && sources.some(other => other.column === column && other.used && other.state !== 'arriving');
+  const told = sources.filter(source => source.column && (source.used || isBeaten(source)) && !isPassing(source));
   const distinct = Map.groupBy(told, ({column, transaction, value}) => JSON.stringify([column, transaction, value]));
   return [...distinct.values()].map(([source]) => html('div', {title: source.transaction},
     html(isBeaten(source) ? 'del' : 'span', {}, `${source.column} `, show(source.value)),
     html('span', {class: 'note'}, ` from ${source.origin}`),
+    source.state === 'arriving' && html('small', {}, 'still arriving there'),
     isBeaten(source) && html('small', {}, `${source.state}: ${source.because}`)));
 }

@@ -1,49 +1,53 @@
 // One table, a page at a time, with each value marked by where it came from.
-import {select, why} from './api.js';
+import {countRows, parseJson, select, why} from './api.js';
 import {button, digits, form, grid, html, note, problem} from './dom.js';
 import {editRow} from './editor.js';
 import {faultOfCondition, readFilter} from './filter.js';
+import {announce} from './notice.js';
 import {columnNames, ownKeyColumns, pick, tableNamed} from './schema.js';
-import {literal, quoted} from './sql.js';
+import {literal, quoted, sortsAfter} from './sql.js';
 import {undoButton} from './undo.js';
 import {address, isBeaten, isNumeric, show, showCells, whyLink} from './values.js';
 
 const PAGE_ROWS = 25;
 
 /** The filter and the page are parts of the address, so that Back, a reload and a bookmark keep them. */
-export function rowsView(network, refresh, name, typed = '', page = '1') {
+export function rowsView(network, refresh, name, typed = '', afterJson = '') {
   const table = tableNamed(network, name);
-  if (!table || !/^[1-9]\d{0,8}$/.test(page)) throw new RangeError(name);
+  /** The key that the page starts after, so that no row is skipped or repeated when earlier ones come and go. */
+  let after = afterJson && parseJson(afterJson);
+  if (!table || (after && after.length !== table.key.length)) throw new RangeError(name);
   const filter = html('input', {type: 'search', 'aria-label': 'Filter', value: typed, placeholder: example(table)});
-  const notice = html('div', {class: 'bar', role: 'status'});
-  let offset = (page - 1) * PAGE_ROWS;
+  const keyOf = row => table.key.map(column => row[column]);
   let loadedFilter = '';
 
-  function saved(answer) {
+  function saved({transaction, generated, left, isFinal}) {
     const undone = undo => {
-      notice.replaceChildren(note(`Undone in ${undo}.`));
+      announce(note(`Undone in ${undo}.`));
       refresh();
     };
-    if (answer) {
-      const {transaction, generated} = answer;
-      notice.replaceChildren(note(`Saved as ${transaction}.`, generated && madeFor(generated[0])), undoButton({transaction}, undone));
-    }
+    announce(note(`${left.row ? 'Saved' : 'Deleted'} as ${transaction}: ${name} `, showCells(left.key), '.', generated && madeFor(generated[0])),
+      !isFinal && undoButton({transaction}, left, undone));
     refresh();
   }
 
   const edit = row => editRow(network, table, row, saved);
 
   function turnTo(row) {
-    offset = Math.max(0, row);
-    const here = address('table', name, typed, offset ? offset / PAGE_ROWS + 1 : '');
+    after = row ? keyOf(row) : '';
+    const here = address('table', name, typed, after && JSON.stringify(after));
     if (here !== location.hash) history.pushState(null, '', here);
-    notice.querySelector('.problem')?.remove();
     refresh();
+  }
+
+  async function turnBack(earlier) {
+    const [row] = await select(table, earlier, `ORDER BY ${table.key.map(column => `${quoted(column)} DESC`)} LIMIT 1 OFFSET ${PAGE_ROWS}`);
+    turnTo(row);
   }
 
   function search() {
     typed = filter.value.trim();
-    turnTo(0);
+    turnTo(null);
   }
 
   async function line(row) {
@@ -56,7 +60,7 @@ export function rowsView(network, refresh, name, typed = '', page = '1') {
       ...table.columns.map(column => cell(table, column, row[column.name], sources(column.name))),
       html('td', {class: 'actions'},
         html('a', {href: whyLink(name, key)}, 'Why?'),
-        network.may_write && button('Edit', () => edit(row))),
+        network.may_write && button('Edit', () => edit(row), {'data-row': JSON.stringify(key)})),
     ];
   }
 
@@ -65,9 +69,14 @@ export function rowsView(network, refresh, name, typed = '', page = '1') {
     if (typed !== loadedFilter) await draw(note('Searching…'));
     loadedFilter = typed;
     const {condition, reading} = readFilter(network, table, typed);
-    let found;
+    const isLater = after ? sortsAfter(table.key, after) : 'TRUE';
+    const earlier = `${condition} AND (${isLater}) IS NOT TRUE`;
+    let found, offset;
     try {
-      found = await select(table, condition, `ORDER BY ${table.key.map(quoted)} LIMIT ${PAGE_ROWS + 1} OFFSET ${offset}`);
+      [found, offset] = await Promise.all([
+        select(table, `${condition} AND (${isLater})`, `ORDER BY ${table.key.map(quoted)} LIMIT ${PAGE_ROWS + 1}`),
+        after ? countRows(table, earlier) : 0,
+      ]);
     } catch (error) {
       if (error.code !== 'bad_query') throw error;
       return [problem(`The filter is not a condition that can be tested: ${faultOfCondition(error.message)}`),
@@ -77,8 +86,8 @@ export function rowsView(network, refresh, name, typed = '', page = '1') {
     return [
       grid([...table.columns.map(column => heading(table, column)), ''], rows, columnNames(table)),
       html('div', {class: 'bar'},
-        button('Previous', () => turnTo(offset - PAGE_ROWS), {disabled: offset === 0}),
-        button('Next', () => turnTo(offset + PAGE_ROWS), {disabled: found.length <= PAGE_ROWS}),
+        button('Previous', () => turnBack(earlier).catch(refresh), {disabled: offset === 0}),
+        button('Next', () => turnTo(found[PAGE_ROWS - 1]), {disabled: found.length <= PAGE_ROWS}),
         note(rows.length ? `Rows ${digits(offset + 1)} to ${digits(offset + rows.length)}` : 'No rows', reading),
         legend()),
     ];
@@ -86,7 +95,7 @@ export function rowsView(network, refresh, name, typed = '', page = '1') {
 
   const head = form({class: 'bar'}, search, html('h1', {}, name), filter, html('button', {}, 'Filter'),
     network.may_write && button('Add a row', () => edit(null), {class: 'primary'}));
-  return {head: html('div', {}, head, notice), load};
+  return {head, load};
 }
 
 /** A made id sorts its row anywhere, so the link finds it. */

@@ -14,6 +14,8 @@ export function summarise(status, isReturning) {
   const live = status.links.filter(link => link.connected);
   const cut = status.links.filter(link => !link.connected);
   const stuck = cut.filter(link => link.backlog);
+  // One that is away may have the new one by now, and is named anyway.
+  const behind = status.behind.filter(peer => live.some(link => link.peer === peer) && !status.ahead.includes(peer));
   const left = [
     status.problem && `takes no edits: ${status.problem}`,
     !status.offline && stuck.length > 0 && `${digits(total(stuck, 'backlog'))} waiting to go to ${peers(stuck)}`,
@@ -22,6 +24,7 @@ export function summarise(status, isReturning) {
     status.collisions.count > 0 && `${count(status.collisions.count, 'row')} entered twice with different values, see Conflicts`,
     status.orphans.count > 0 && `${count(status.orphans.count, 'renamed or remade row')} left an edit behind, such as ${status.orphans.rows[0]}; see Conflicts`,
     status.changing && 'following a change of the network',
+    behind.length > 0 && `${list(behind)} ${behind.length > 1 ? 'have' : 'has'} an older definition`,
     status.ahead.length > 0 && `${list(status.ahead)} ${status.ahead.length > 1 ? 'have' : 'has'} a newer definition`,
     !status.offline && work(status, live, isReturning),
   ].filter(Boolean);

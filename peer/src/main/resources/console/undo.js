@@ -1,20 +1,36 @@
 // Takes back what was done at this peer.
 import {call} from './api.js';
 import {button, html, problem} from './dom.js';
+import {pick} from './schema.js';
 import {inPlainWords} from './wording.js';
 
-/** `what` has the transaction, and the table and key if only one row is meant. `done` gets the undo's transaction. */
-export function undoButton(what, done) {
+const CHANGED = 'Nothing was undone, because the row has changed since. Edit it instead.';
+
+/**
+ * `what` has the transaction, and the table and key if only one row is meant. `seen` has a table, a key and the `row` that must
+ * still be there, or null. `done` gets the undo's transaction.
+ */
+export function undoButton(what, seen, done) {
   const id = crypto.randomUUID();
   const outcome = html('span');
-  const undo = () => call('POST', '/v1/transactions', {id, edits: [{op: 'undo', ...what}]})
-    .then(answer => done(answer.transaction), error => outcome.replaceChildren(problem(inPlainWords(error.message))));
+  const refuse = error => outcome.replaceChildren(problem(error.code === 'stale' ? CHANGED : inPlainWords(error.message)));
+  const undo = () => call('POST', '/v1/transactions', {id, edits: [{op: 'expect', ...seen}, {op: 'undo', ...what}]})
+    .then(answer => done(answer.transaction), refuse);
   return html('span', {}, button('Undo', undo, {title: `Takes back ${what.transaction}`}), outcome);
 }
 
+/** What an edit of a row has left, as far as its undo would take that away. */
+export function leftBy(table, before, {op, key, row, set}, made) {
+  if (op === 'delete') return {table: table.name, key, row: null};
+  const defaults = Object.fromEntries(table.columns.map(column => [column.name, column.default]));
+  const after = {...before ?? defaults, ...row, ...set, ...made};
+  const isWhole = op === 'insert' || table.key.some(name => name in set);
+  return {table: table.name, key: pick(after, table.key), row: isWhole ? after : set};
+}
+
 /** Why a source of this row does not show, with a button if an edit at this peer is the cause. */
-export function reason(network, {table, key}, source, done) {
+export function reason(network, {table, key, row}, source, done) {
   const transaction = source.state === 'orphaned' ? source.transaction : source.by;
   const mayUndo = network.may_write && source.state !== 'held' && transaction?.startsWith(`${network.peer}:`);
-  return source.because && [inPlainWords(source.because), ' ', mayUndo && undoButton({transaction, table, key}, done)];
+  return source.because && [inPlainWords(source.because), ' ', mayUndo && undoButton({transaction, table, key}, {table, key, row}, done)];
 }

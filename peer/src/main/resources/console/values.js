@@ -5,6 +5,8 @@ export const isPlaceholder = value => value?.placeholder !== undefined;
 
 export const isNumeric = column => /^(INTEGER|REAL|DECIMAL)/.test(column.type);
 
+export const isInView = source => source.state === 'shown' || source.state === 'agrees';
+
 export const isBeaten = source => source.state === 'lost' || source.state === 'overridden';
 
 /** Every source of an explained row, each with its `column`, which those of the row's existence lack. */
@@ -60,15 +62,15 @@ export const tableLink = table => address('table', table);
 export const rowLink = ({table, key}, site = '') =>
   html('a', {href: site + whyLink(table, key), target: site ? '_blank' : null}, `${table}: `, showCells(key));
 
-/** What was typed, as the API takes it. An empty field is NULL. */
+/** What was typed for a column that is not a text, as the API takes it. */
 export function parse(typed, column) {
-  if (typed === '') return null;
   if (column.type === 'BOOLEAN') return typed === 'true';
   if (column.type === 'DATE' || column.type === 'TIMESTAMP') return typed.trim();
-  if (!isNumeric(column)) return typed;
   const digits = typed.trim().replace(/^(-?)0+(?=\d)/, '$1');
   if (!/^-?\d+(\.\d+)?(e[-+]?\d+)?$/i.test(digits)) {
     throw new Error(`${column.name} takes a number such as 8 or 8.5, not “${typed}”.`);
   }
+  // 7.000 may be seven thousand.
+  if (column.type === 'INTEGER' && digits.includes('.')) throw new Error(`${column.name} takes a whole number, not ${digits}.`);
   return JSON.rawJSON(digits);
 }

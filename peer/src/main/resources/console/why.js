@@ -9,12 +9,12 @@ export function whyView(network, refresh, table, keyJson) {
   const key = parseJson(keyJson);
   const draw = provenance(network, refresh);
 
-  const line = source => [
+  const line = (source, row) => [
     source.column ?? html('em', {}, 'the row itself'),
     source.column && show(source.value),
     tag(source.state),
     [source.transaction, html('small', {title: `Stamp ${source.stamp}`}, new Date(source.time).toLocaleString())],
-    reason(network, {table, key}, source, refresh),
+    reason(network, {table, key, row}, source, refresh),
   ];
 
   async function load() {
@@ -23,11 +23,11 @@ export function whyView(network, refresh, table, keyJson) {
     return [
       !explanation.row && note('This peer does not show the row.'),
       sources.length > 0 && [
-        grid(['Column', 'Value', 'State', 'Entered in', 'Why'], sources.map(line)),
+        grid(['Column', 'Value', 'State', 'Entered in', 'Why'], sources.map(source => line(source, explanation.row))),
         html('div', {class: 'drawing'}, draw(explanation)),
       ],
     ];
   }
 
-  return {head: html('h1', {}, html('a', {href: tableLink(table)}, table), ': ', showCells(key)), load, hasHeldRows: true};
+  return {head: html('h1', {}, html('a', {href: tableLink(table)}, table), ': ', showCells(key)), load, isLive: true, hasHeldRows: true};
 }

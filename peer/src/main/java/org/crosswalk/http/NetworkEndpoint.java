@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.crosswalk.client.Addresses;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.json.Json;
@@ -28,6 +29,13 @@ record NetworkEndpoint(Network network, Peer peer, Keyring keyring) implements R
         out.writeStartObject();
         out.writeStringField("peer", peer.name());
         out.writeBooleanField("may_write", mayWrite);
+        Json.writeStrings(
+                out,
+                "deletes_accepted_by",
+                network.peers().values().stream()
+                        .filter(this::acceptsDeletes)
+                        .map(Peer::name)
+                        .toList());
         out.writeArrayFieldStart("tables");
         for (Table table : peer.tables().values()) {
             table(out, table);
@@ -51,6 +59,11 @@ record NetworkEndpoint(Network network, Peer peer, Keyring keyring) implements R
         }
         out.writeEndArray();
         out.writeEndObject();
+    }
+
+    private boolean acceptsDeletes(Peer other) {
+        return Stream.concat(Stream.of(other.trust().general()), other.trust().tables().values().stream())
+                .anyMatch(rules -> rules.acceptDeletes().contains(peer.name()));
     }
 
     private void table(JsonGenerator out, Table table) throws IOException {
@@ -92,6 +105,7 @@ record NetworkEndpoint(Network network, Peer peer, Keyring keyring) implements R
         out.writeStringField("parent", parent.name());
         Json.writeStrings(out, "parent_columns", columnNames(parent, reference.parentColumns()));
         out.writeStringField("on_delete", reference.onDelete().name().toLowerCase(Locale.ROOT));
+        out.writeStringField("on_update", reference.onUpdate().name().toLowerCase(Locale.ROOT));
         out.writeEndObject();
     }
 

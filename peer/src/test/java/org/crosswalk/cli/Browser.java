@@ -79,6 +79,17 @@ final class Browser implements AutoCloseable {
                 Map.of("width", PHONE_WIDTH, "height", 740, "deviceScaleFactor", 2, "mobile", true));
     }
 
+    /** Runs this in place of each of the page's requests whose address has these words. It may call {@code send()}. */
+    void intercept(String words, String script) {
+        driver.executeScript("""
+                const words = arguments[0], plain = window.plainFetch ??= fetch;
+                window.fetch = async (url, options) => {
+                  const send = () => plain(url, options);
+                  if (url.includes(words)) { %s }
+                  return send();
+                }""".formatted(script), words);
+    }
+
     void clickOn(String selector) {
         use(By.cssSelector(selector), WebElement::click);
     }

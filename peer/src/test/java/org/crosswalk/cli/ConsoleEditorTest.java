@@ -24,6 +24,7 @@ class ConsoleEditorTest extends AtTheOffice {
         assertThat(browser.valueOf("[name=name]")).isEqualTo("Ada Jones");
         assertThat(browser.valueOf("[name=fee]")).isEqualTo("13.5");
 
+        browser.clickOn(".consent input");
         browser.click("Save");
         browser.awaitText("td", "13.50");
         assertThat(registry.rows("office", ADA)).containsExactly("Ada Jones,13.50");
@@ -39,6 +40,7 @@ class ConsoleEditorTest extends AtTheOffice {
         assertThat(registry.rows("office", ADA)).containsExactly("Ada Smith,30.00");
 
         registry.commit("office", "DELETE FROM student WHERE id = 1");
+        browser.clickOn(".consent input");
         browser.type("[name=fee]", "1\n");
         browser.awaitText("dialog .problem", "this row has been deleted");
     }
