@@ -31,7 +31,8 @@ final class SalvageCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Logs.start();
-        Salvage.run(new Applied(peer.network.folder).inForce(peer.network::read), peer.name(), data, folder)
+        Applied applied = new Applied(peer.network.folder);
+        Salvage.run(applied, applied.inForce(peer.network::read), peer.name(), data, folder)
                 .forEach((table, rows) -> spec.commandLine()
                         .getOut()
                         .println("Salvaged " + rows + (rows == 1 ? " row of " : " rows of ") + table + "."));

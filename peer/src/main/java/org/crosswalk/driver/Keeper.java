@@ -19,11 +19,11 @@ import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
+import org.crosswalk.engine.Past;
 import org.crosswalk.link.Links;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
-import org.crosswalk.recovery.FormerNeighbours;
 import org.crosswalk.rocks.DataFolder;
 import org.crosswalk.rocks.RocksStore;
 import org.crosswalk.rocks.StoreException;
@@ -37,7 +37,7 @@ public final class Keeper {
     private final String name;
     private final Credentials credentials;
     private final Keyring keyring;
-    private final FormerNeighbours formers;
+    private final Past past;
     private final DataFolder data;
     private final Links links;
     private final Meters meters = new Meters();
@@ -53,7 +53,7 @@ public final class Keeper {
             String name,
             Credentials credentials,
             Keyring keyring,
-            FormerNeighbours formers,
+            Past past,
             DataFolder data,
             Links links)
             throws IOException, InterruptedException {
@@ -61,7 +61,7 @@ public final class Keeper {
         this.name = name;
         this.credentials = credentials;
         this.keyring = keyring;
-        this.formers = formers;
+        this.past = past;
         this.data = data;
         this.links = links;
         this.instance = open(data.openStore());
@@ -192,7 +192,7 @@ public final class Keeper {
                     credentials.peerKey(),
                     credentials.idRange(),
                     credentials.hasRunBefore(),
-                    formers,
+                    past,
                     new SecureRandom().nextLong());
             opened = new Instance(
                     network.peer(name),

@@ -79,7 +79,7 @@ public final class Engine {
         self = identity.name();
         this.identity = identity;
         this.store = store;
-        catalogue = new Catalogue(network);
+        catalogue = new Catalogue(network, identity.past().defaults());
         core = open(false);
         large = new LargeWork(core, coroutines);
         isOffline = core.batch.counter(OFFLINE) != 0;
@@ -344,7 +344,12 @@ public final class Engine {
     private Core open(boolean isOldCopy) {
         long nonce = new SplittableRandom(identity.nonce() + session).nextLong();
         Recovery.Start start = new Recovery.Start(
-                self, identity.peerKey(), identity.hasRunBefore(), identity.formers(), nonce, session);
+                self,
+                identity.peerKey(),
+                identity.hasRunBefore(),
+                identity.past().neighbours(),
+                nonce,
+                session);
         Reset.prepare(store, catalogue, start, isOldCopy);
         return new Core(catalogue, identity, start, store, limits);
     }

@@ -1,7 +1,6 @@
 package org.crosswalk.engine;
 
 import java.util.OptionalInt;
-import org.crosswalk.recovery.FormerNeighbours;
 
 /**
  * What a peer knows apart from its data folder.
@@ -10,7 +9,7 @@ import org.crosswalk.recovery.FormerNeighbours;
  * @param peerKey 32 bytes of this peer alone; it encrypts the log that neighbours keep
  * @param idRange the first digits of its generated ids, if the authority has given it a range
  * @param hasRunBefore whether these credentials have started a peer before, on any disk
- * @param formers by the definitions that have been applied
+ *
  * @param nonce random, and new at each start
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -20,9 +19,9 @@ public record Identity(
         byte[] peerKey,
         OptionalInt idRange,
         boolean hasRunBefore,
-        FormerNeighbours formers,
+        Past past,
         long nonce) {
     public Identity(String name, byte[] networkKey, byte[] peerKey, boolean hasRunBefore, long nonce) {
-        this(name, networkKey, peerKey, OptionalInt.empty(), hasRunBefore, FormerNeighbours.NONE, nonce);
+        this(name, networkKey, peerKey, OptionalInt.empty(), hasRunBefore, Past.NONE, nonce);
     }
 }

@@ -22,7 +22,7 @@ record Erasures(Exchange.Parts parts) {
         List<Amendment> amendments = new ArrayList<>();
         for (Derivation erased : own) {
             Ends ends = row.endsOf(erased.token).only(end -> end.version != 0);
-            boolean isOutdated = NewColumns.isOutdated(parts.catalogue().relation(row.id.owner()), erased);
+            boolean isOutdated = NewColumns.isOutdated(parts.catalogue(), row.id, erased);
             Time stop = isOutdated ? erased.born : Time.NEVER;
             for (Derivation erasure : erasures) {
                 boolean takesRow = erasure.fact.column() == Relation.EXISTS

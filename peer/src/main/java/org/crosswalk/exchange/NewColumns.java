@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.network.Table;
+import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Batch;
+import org.crosswalk.value.Value;
 
 /**
  * The columns with a default that old rows may still lack. An own row gets the default when its transaction is read again, and a
@@ -66,11 +68,14 @@ public final class NewColumns {
             boolean isLacking = existence.isLogged() ? of.source().clock() <= column.addedAfter() : !column.isWritten();
             // A stopgap stands only beside an existence that is no better.
             int conversions = existence.isLogged() ? 1 : of.conversions();
-            if (isLacking && !hasDefault(row, column.position(), of.source(), conversions)) {
+            Value value = existence.isLogged()
+                    ? parts.catalogue().firstDefault(table, column.position())
+                    : table.table().columns().get(column.position()).defaultValue();
+            if (isLacking && value.isReal() && !hasDefault(row, column.position(), of.source(), conversions)) {
                 int flags = existence.isLogged() ? 0 : Fact.STOPGAP | (of.flags() & (Fact.SHARED | Fact.RESTATED));
                 Fact fact = new Fact(
                         column.position(),
-                        table.table().columns().get(column.position()).defaultValue(),
+                        value,
                         of.source(),
                         existence.isLogged() ? of.source() : of.reference(),
                         Fact.DEFAULT | flags,
@@ -90,12 +95,10 @@ public final class NewColumns {
     }
 
     /** Whether it is a default that an own row got after it was inserted, and that the column no longer has. */
-    static boolean isOutdated(Relation table, Derivation logged) {
+    static boolean isOutdated(Catalogue catalogue, RowId row, Derivation logged) {
         return isLate(logged)
-                && !table.table()
-                        .columns()
-                        .get(logged.fact.column())
-                        .defaultValue()
+                && !catalogue
+                        .firstDefault(catalogue.relation(row.owner()), logged.fact.column())
                         .equals(logged.fact.value());
     }
 
@@ -119,7 +122,7 @@ public final class NewColumns {
         List<Column> found = new ArrayList<>(0);
         for (int column = 0; column < columns.size(); column++) {
             long added = batch.counter(counter(table, column));
-            if (added != 0 && columns.get(column).defaultValue().isReal()) {
+            if (added != 0) {
                 found.add(new Column(
                         column, added - 1, parts.catalogue().network().writes(table.peer(), table.table(), column)));
             }

@@ -15,8 +15,8 @@ import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Value;
 
 /**
- * Logs how many columns each table had when a transaction edited it. A column that is added later then gets its DEFAULT in
- * the rows that the transaction inserted, as if it had always been there.
+ * Logs how many columns each table had when a transaction edited it. A column that is added later then gets its first DEFAULT in
+ * the rows that the transaction inserted.
  */
 final class Widths {
     private Widths() {}
@@ -38,7 +38,7 @@ final class Widths {
             Relation table = catalogue.relation(in.fixed32());
             List<Table.Column> columns = table.table().columns();
             for (int column = in.integer(); column < columns.size(); column++) {
-                Value value = columns.get(column).defaultValue();
+                Value value = catalogue.firstDefault(table, column);
                 for (Transaction.Write write : transaction.writes()) {
                     if (write.row().owner() == table.id() && !(value instanceof Value.Null)) {
                         add(write.entries(), column, value, transaction.stamp());

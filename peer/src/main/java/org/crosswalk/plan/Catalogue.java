@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.crosswalk.network.FirstDefaults;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
+import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Finds peers, tables and mappings by their {@link Ids}. Rows outlive a definition, so they may name peers and mappings that are gone. */
@@ -25,6 +27,7 @@ public final class Catalogue {
     private static final Mapping UNKNOWN_MAPPING = former(UNKNOWN, UNKNOWN, UNKNOWN);
 
     private final Network network;
+    private final FirstDefaults firstDefaults;
     private final Map<Integer, String> peers = new HashMap<>();
     private final Map<Integer, Relation> relations = new LinkedHashMap<>();
     private final HashBasedTable<String, String, Relation> byName = HashBasedTable.create();
@@ -37,6 +40,11 @@ public final class Catalogue {
     private final Supplier<Subjects> subjects = Suppliers.memoize(() -> new Subjects(this));
 
     public Catalogue(Network network) {
+        this(network, FirstDefaults.NONE);
+    }
+
+    public Catalogue(Network network, FirstDefaults firstDefaults) {
+        this.firstDefaults = firstDefaults;
         this.network = network;
         network.peers().forEach((name, peer) -> {
             register(peers, Ids.of(name), name, name);
@@ -50,6 +58,15 @@ public final class Catalogue {
 
     public Network network() {
         return network;
+    }
+
+    public FirstDefaults firstDefaults() {
+        return firstDefaults;
+    }
+
+    /** What a column has in the own rows that were inserted before it was added. */
+    public Value firstDefault(Relation table, int column) {
+        return firstDefaults.of(table.peer(), table.table(), column);
     }
 
     public Subjects subjects() {

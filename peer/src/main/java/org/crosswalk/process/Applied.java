@@ -9,22 +9,18 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
-import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
 import org.crosswalk.recovery.Change;
@@ -47,13 +43,8 @@ public record Applied(Path folder) {
     }
 
     private static final String HEADING = "crosswalk definition, format 1, ";
-    /** Before the name of a peer, whose last schema is kept since its log may come back. */
-    private static final String RETIRED = "retired ";
 
-    /** Before the names of two peers that have been neighbours, and so may keep each other's logs. */
-    private static final String FORMER = "former ";
-
-    private static final Pattern SCHEMA = Pattern.compile("(?:" + RETIRED + ")?peers/([^/]+)/schema\\.sql");
+    private static final Pattern SCHEMA = Pattern.compile("peers/([^/]+)/schema\\.sql");
 
     /** Empty if no definition has been applied. */
     public String digest() throws IOException {
@@ -70,8 +61,11 @@ public record Applied(Path folder) {
     }
 
     public Sources sources() throws IOException {
-        return new Sources(
-                new TreeMap<>(Maps.filterKeys(entries(), key -> !key.startsWith(RETIRED) && !key.startsWith(FORMER))));
+        return new Sources(new TreeMap<>(Maps.filterKeys(entries(), key -> !EarlierDefinitions.owns(key))));
+    }
+
+    EarlierDefinitions past() throws IOException {
+        return new EarlierDefinitions(Maps.filterKeys(entries(), EarlierDefinitions::owns));
     }
 
     private Map<String, String> entries() throws IOException {
@@ -97,18 +91,7 @@ public record Applied(Path folder) {
         PrivateFiles.syncAll(folder, sources.files().keySet());
         Map<String, String> entries = new HashMap<>(sources.files());
         if (hasAnyRun()) {
-            entries().forEach((key, text) -> {
-                Matcher schema = SCHEMA.matcher(key);
-                if (key.startsWith(FORMER)) {
-                    entries.put(key, text);
-                } else if (schema.matches() && !sources.files().containsKey(schemaOf(schema.group(1)))) {
-                    entries.put(RETIRED + schemaOf(schema.group(1)), text);
-                }
-            });
-            Set<String> links = linksOf(sources.read());
-            linksOf(sources().read()).stream()
-                    .filter(link -> !links.contains(link))
-                    .forEach(link -> entries.put(link, ""));
+            entries.putAll(past().after(sources(), sources).entries());
         }
         write(entries, sources.digest());
     }
@@ -119,28 +102,6 @@ public record Applied(Path folder) {
                 .map(SCHEMA::matcher)
                 .filter(Matcher::matches)
                 .anyMatch(schema -> Credentials.of(folder, schema.group(1)).hasRunBefore());
-    }
-
-    /** The peers of a definition that were a peer's neighbours under an earlier one, and are not now. */
-    Set<String> formerNeighbours(Network network, String peer) throws IOException {
-        Set<String> known = entries().keySet();
-        Set<String> present = network.neighbours(peer);
-        return network.peers().keySet().stream()
-                .filter(other -> !present.contains(other) && known.contains(link(peer, other)))
-                .collect(Collectors.toSet());
-    }
-
-    private static Set<String> linksOf(Network network) {
-        return network.mappings().stream()
-                .filter(mapping -> !mapping.source().equals(mapping.target()))
-                .filter(mapping -> network.peer(mapping.source()).link() != null
-                        || network.peer(mapping.target()).link() != null)
-                .map(mapping -> link(mapping.source(), mapping.target()))
-                .collect(Collectors.toSet());
-    }
-
-    private static String link(String one, String other) {
-        return FORMER + (one.compareTo(other) < 0 ? one + " " + other : other + " " + one);
     }
 
     /** Gives a new folder what is in force here, as its own files too. */
@@ -179,27 +140,11 @@ public record Applied(Path folder) {
 
     /** The refusals of {@code apply}, for the change from what is in force. */
     public void requireSafe(Change change) throws IOException {
-        List<String> dangers = new ArrayList<>(change.dangers());
-        Map<String, String> entries = entries();
-        for (String peer : change.peers().added()) {
-            String schema = entries.get(RETIRED + schemaOf(peer));
-            if (schema != null) {
-                Network retired = NetworkReader.read(
-                        Map.of(schemaOf(peer), schema, "peers/" + peer + "/peer.toml", "api = \"127.0.0.1:1\""));
-                new Change(retired, change.after())
-                        .dangers()
-                        .forEach(danger ->
-                                dangers.add(danger + " (the log of a retired peer comes back with its name)"));
-            }
-        }
+        List<String> dangers = past().dangers(change);
         if (!dangers.isEmpty()) {
             throw new IllegalArgumentException("this change of definition is unsafe, so nothing was changed:\n  "
                     + String.join("\n  ", dangers) + "\nUndo that, or add a new table instead.");
         }
-    }
-
-    private static String schemaOf(String peer) {
-        return "peers/" + peer + "/schema.sql";
     }
 
     boolean isRunning(String peer) throws IOException {

@@ -10,6 +10,7 @@ import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.driver.Keeper;
+import org.crosswalk.engine.Past;
 import org.crosswalk.http.Api;
 import org.crosswalk.link.Links;
 import org.crosswalk.link.Sockets;
@@ -70,7 +71,10 @@ public final class RunningPeer implements AutoCloseable {
         try {
             if (data.hasEarlierFormat()) {
                 try (RocksStore store = RocksStore.open(data.store())) {
-                    Reset.requireReadable(store, network.peer(name));
+                    Reset.requireReadable(
+                            store,
+                            network.peer(name),
+                            new Applied(networkFolder).past().firstDefaults());
                 }
             }
             data.tieTo(credentials);
@@ -94,9 +98,16 @@ public final class RunningPeer implements AutoCloseable {
 
     /** Opens its store under a definition that gives it the same addresses. If that fails, it stays paused. */
     synchronized void resume(Network network) throws IOException, InterruptedException {
-        Released released = new Released(credentials, applied.formerNeighbours(network, name));
+        Released released = new Released(credentials, applied.past().formerNeighbours(network, name));
         links.define(network, name, released.formers().all());
-        Keeper keeper = new Keeper(network, name, credentials, keyring, released.formers(), data, links);
+        Keeper keeper = new Keeper(
+                network,
+                name,
+                credentials,
+                keyring,
+                new Past(released.formers(), applied.past().firstDefaults()),
+                data,
+                links);
         api.serve(network, name, keeper);
         this.network = network;
         Thread watcher = Thread.ofPlatform().name("watcher").daemon().unstarted(() -> watch(keeper, released));

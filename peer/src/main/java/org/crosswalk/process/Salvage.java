@@ -25,7 +25,7 @@ public final class Salvage {
     private Salvage() {}
 
     /** Writes each table as CSV into a new folder, and returns how many rows each has. */
-    public static SortedMap<String, Long> run(Network network, String name, Path data, Path to)
+    public static SortedMap<String, Long> run(Applied applied, Network network, String name, Path data, Path to)
             throws IOException, InterruptedException {
         if (!DataFolder.holdsData(data)) {
             throw new IOException(data + " holds no peer's data");
@@ -36,6 +36,10 @@ public final class Salvage {
         Network alone = onLoopback(network);
         Path work = PrivateFiles.createFolder(to.resolve(".copy"));
         try (DataFolder original = DataFolder.open(data, name)) {
+            if (!applied.digest().isEmpty()) {
+                // The log is read with the defaults that it knows of.
+                applied.copyTo(work);
+            }
             new Issuer(work, alone).ensure(List.of(name));
             original.copyTo(work.resolve("data"), Credentials.of(work, name));
             try (RunningPeer _ = RunningPeer.start(work, alone, name, work.resolve("data"))) {

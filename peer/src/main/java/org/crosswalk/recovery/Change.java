@@ -17,10 +17,12 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.crosswalk.network.FirstDefaults;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
+import org.crosswalk.value.Value;
 
 /** What a new definition would change. Tables are named as {@code peer.table}. */
 public record Change(Network before, Network after) {
@@ -71,10 +73,34 @@ public record Change(Network before, Network after) {
 
     /** Why logs that were written under the old definition would be misread. */
     public List<String> dangers() {
+        return dangers(FirstDefaults.NONE);
+    }
+
+    /** The same where some defaults have changed before. */
+    public List<String> dangers(FirstDefaults defaults) {
         return staying().stream()
                 .flatMap(peer -> Definition.shapesOf(before.peer(peer)).stream()
-                        .flatMap(shape -> shape.dangerIn(after.peer(peer)).stream()))
+                        .flatMap(shape -> shape.dangerIn(after.peer(peer), defaults).stream()))
                 .toList();
+    }
+
+    /** The old default of each column whose default changes, by {@link FirstDefaults#name}. */
+    public Map<String, Value> replacedDefaults() {
+        Map<String, Value> replaced = new TreeMap<>();
+        for (String peer : staying()) {
+            for (Table old : before.peer(peer).tables().values()) {
+                Table table = after.peer(peer).tables().getOrDefault(old.name(), old);
+                for (int column = 0;
+                        column < Math.min(old.columns().size(), table.columns().size());
+                        column++) {
+                    Value was = old.columns().get(column).defaultValue();
+                    if (!was.equals(table.columns().get(column).defaultValue())) {
+                        replaced.put(FirstDefaults.name(peer, old, column), was);
+                    }
+                }
+            }
+        }
+        return replaced;
     }
 
     /** The peers that go through their rows before they answer again. */

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.crosswalk.network.FirstDefaults;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
@@ -42,8 +43,8 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
         }
 
         /** Why a log that was written for this shape would be misread by the peer's new one. */
-        Optional<String> dangerIn(Peer peer) {
-            return Optional.ofNullable(problem(this, peer.tables().get(table)))
+        Optional<String> dangerIn(Peer peer, FirstDefaults defaults) {
+            return Optional.ofNullable(problem(this, peer, defaults))
                     .map(problem -> "in table %s.%s, %s".formatted(peer.name(), table, problem));
         }
     }
@@ -153,9 +154,9 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
     }
 
     /** Throws an {@link IllegalArgumentException} if a log that was written under this definition would be misread by the peer's new one. */
-    void requireReadableBy(Peer peer) {
+    void requireReadableBy(Peer peer, FirstDefaults defaults) {
         for (Shape old : shapes) {
-            old.dangerIn(peer).ifPresent(danger -> {
+            old.dangerIn(peer, defaults).ifPresent(danger -> {
                 throw new IllegalArgumentException(
                         "%s cannot start on its data with this definition: %s. Nothing was changed. Undo that, or add a new table instead"
                                 .formatted(peer.name(), danger));
@@ -163,7 +164,8 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
         }
     }
 
-    private static @Nullable String problem(Shape old, @Nullable Table table) {
+    private static @Nullable String problem(Shape old, Peer peer, FirstDefaults defaults) {
+        Table table = peer.tables().get(old.table());
         if (table == null) {
             return "rows may have been entered, so it cannot be removed or renamed";
         }
@@ -175,9 +177,9 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
                         + ", and a column cannot be removed, renamed, moved or given another type";
             }
         }
-        for (Table.Column added :
-                table.columns().subList(old.columns().size(), table.columns().size())) {
-            if (added.notNull() && added.defaultValue() instanceof Value.Null) {
+        for (int i = old.columns().size(); i < table.columns().size(); i++) {
+            Table.Column added = table.columns().get(i);
+            if (added.notNull() && defaults.of(peer.name(), table, i) instanceof Value.Null) {
                 return "the new column " + added.name()
                         + " is NOT NULL, so the rows that are there need a DEFAULT for it";
             }

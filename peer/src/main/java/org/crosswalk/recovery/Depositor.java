@@ -42,6 +42,12 @@ final class Depositor {
         this.log = log;
         this.vault = vault;
         this.neighbours = neighbours;
+        for (Neighbour neighbour : neighbours) {
+            if (neighbour.is(Fact.REFILL_LEFT)) {
+                neighbour.set(Fact.REFILL_LEFT, 0);
+                refill(neighbour);
+            }
+        }
     }
 
     /** Has the whole log deposited again, since a neighbour that may have kept some of it is gone. */
@@ -165,7 +171,7 @@ final class Depositor {
 
     /** The log is whole again. What was owed to whom went with the disk, so it goes to every neighbour that has ever started over. */
     void gathered() {
-        neighbours.stream().filter(neighbour -> neighbour.is(Fact.LIFE)).forEach(this::refill);
+        neighbours.stream().filter(neighbour -> neighbour.is(Fact.KNOWN_LIFE)).forEach(this::refill);
     }
 
     /** Notes that a neighbour has given back a transaction which the log lacked. */

@@ -39,6 +39,11 @@ final class LinkRevision {
                 parts,
                 "sweeping " + neighbour.id,
                 (_, next) -> Inventory.isLeftOver(next, neighbour.id, (int) neighbour.get(Fact.SWEEP_BEFORE)));
+        if (neighbour.get(Fact.LAST_ERRANDS_DEFINITION) != definition
+                && link.isQueued(self, neighbour.get(Fact.LAST_ERRAND))) {
+            // The neighbour will drop it, even if this change is of no concern to the link.
+            neighbour.set(Fact.IS_OWED_INVENTORY, 1);
+        }
     }
 
     /** Takes note of what the neighbour's hello wishes for, and returns whether that is news. */
@@ -135,6 +140,7 @@ final class LinkRevision {
         long errand = parts.completion()
                 .post(link, carrier, Errands.revised(definition, link.inventory(), neighbour.get(Fact.WISH_HEARD)));
         neighbour.set(Fact.LAST_ERRAND, errand);
+        neighbour.set(Fact.LAST_ERRANDS_DEFINITION, definition);
         neighbour.set(Fact.IS_GIVING, 0);
         neighbour.set(Fact.HAS_LOST_RULES, 0);
     }

@@ -21,8 +21,10 @@ final class Neighbour {
         KEY(Reset.KEPT),
         /** It has not been there since this peer's definition changed. */
         IS_BEHIND(""),
-        /** Its latest recovery that this peer knows of. */
-        LIFE(""),
+        /** Its latest recovery that this peer has acted on. */
+        KNOWN_LIFE(""),
+        /** Format 6 counted here what a refill had yet to send. */
+        REFILL_LEFT(""),
         IS_OWED_SUPPLY(""),
         /** It has recovered without this peer, and may lack transactions that it had deposited here. */
         IS_OWED_DEPOSITS(""),
@@ -42,6 +44,8 @@ final class Neighbour {
         HAS_LOST_RULES(""),
         /** The number of the message that ended that. */
         LAST_ERRAND(""),
+        /** The fingerprint of the definition under which it was sent. */
+        LAST_ERRANDS_DEFINITION(""),
         /** Names this peer's wish for an inventory of the neighbour's, until it has had one. */
         WISH(""),
         WISH_HEARD(""),

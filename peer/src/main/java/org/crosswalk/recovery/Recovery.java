@@ -334,8 +334,8 @@ public final class Recovery {
         Hello.Progress progress = hello.progress();
         neighbour.link.setGathering(progress.stage() == Stage.GATHERING);
         neighbour.link.setFirstNumber(progress.firstNumber());
-        if (progress.life() != neighbour.get(Fact.LIFE)) {
-            neighbour.set(Fact.LIFE, progress.life());
+        if (progress.life() != neighbour.get(Fact.KNOWN_LIFE)) {
+            neighbour.set(Fact.KNOWN_LIFE, progress.life());
             depositor.refill(neighbour);
             memory.tellAgain();
             if (progress.stage() == Stage.GATHERING) {

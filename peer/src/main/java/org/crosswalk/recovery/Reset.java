@@ -4,6 +4,7 @@ import java.util.Set;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.exchange.Lives;
 import org.crosswalk.log.Log;
+import org.crosswalk.network.FirstDefaults;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.plan.Catalogue;
@@ -54,11 +55,11 @@ public final class Reset {
     }
 
     /** Reads, and fails as {@link #prepare} would for a store that needs an {@link Upgrade}. */
-    public static void requireReadable(Store store, Peer peer) {
+    public static void requireReadable(Store store, Peer peer, FirstDefaults defaults) {
         Batch batch = new Batch(store);
         Definition old = Definition.stored(batch);
         if (old != null) {
-            old.requireReadableBy(peer);
+            old.requireReadableBy(peer, defaults);
         }
         Upgrade.requireReadable(batch, peer.name());
     }
@@ -76,7 +77,7 @@ public final class Reset {
         Definition old = Definition.stored(batch);
         boolean isRevised = old != null && old.fingerprint() != definition.fingerprint();
         if (old != null && isRevised) {
-            old.requireReadableBy(network.peer(start.name()));
+            old.requireReadableBy(network.peer(start.name()), catalogue.firstDefaults());
         }
         Definition.recall(batch, catalogue);
         boolean lacksItsLog = Upgrade.prepare(batch, catalogue, start.name(), RESTORED);

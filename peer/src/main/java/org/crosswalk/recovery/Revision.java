@@ -15,6 +15,7 @@ import org.crosswalk.plan.Relation;
 import org.crosswalk.recovery.Neighbour.Fact;
 import org.crosswalk.recovery.Rulebook.Kind;
 import org.crosswalk.store.Batch;
+import org.crosswalk.value.Value;
 
 /**
  * Follows a change of definition while the peer goes on working. On opening it compares {@linkplain Rulebook rulebooks}, and notes
@@ -109,8 +110,17 @@ final class Revision {
             if (old.widthOf(table) < table.table().columns().size()) {
                 newColumns.noteWidening();
             }
-            for (int column :
-                    Definition.defaulted(table.table(), old.widthOf(table)).toArray()) {
+            for (int column = old.widthOf(table);
+                    column < table.table().columns().size();
+                    column++) {
+                Value first = parts.shared().catalogue().firstDefault(table, column);
+                Value present = table.table().columns().get(column).defaultValue();
+                if (!first.isReal() && !present.isReal()) {
+                    continue;
+                }
+                // This peer has missed the definition that added the column.
+                hasOtherDefaults |= !first.equals(present);
+                isRechecked |= !first.equals(present);
                 newColumns.add(table, column, parts.log().last());
                 own.owe(OwnRevision.Job.FILL);
                 isRechecked |= parts.shared().catalogue().network().writes(table.peer(), table.table(), column);

@@ -87,7 +87,7 @@ final class Supply {
             completion.post(
                     neighbour.link,
                     carrier,
-                    Errands.supplied(neighbour.get(Neighbour.Fact.LIFE), isGathering.getAsBoolean()));
+                    Errands.supplied(neighbour.get(Neighbour.Fact.KNOWN_LIFE), isGathering.getAsBoolean()));
             neighbour.set(Neighbour.Fact.IS_OWED_SUPPLY, 0);
             jobs.remove(neighbour);
         }

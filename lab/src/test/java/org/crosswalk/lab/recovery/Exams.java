@@ -17,7 +17,7 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.recovery.Reset;
 import org.crosswalk.value.Value;
 
-/** Simulated peers that copy exams along arrows such as {@code "north>south"}, and keep their rooms to themselves. */
+/** Simulated peers that copy exams along arrows such as {@code "north>south"} or {@code "north>south?i=2"}, and keep their rooms to themselves. */
 final class Exams {
     final Cluster cluster;
     private final List<String> peers;
@@ -74,6 +74,12 @@ final class Exams {
 
     /** The peers that are down stay so. */
     void redefine(String arrows) {
+        define(arrows);
+        cluster.runUntilQuiet();
+    }
+
+    /** The same, but no time passes. */
+    void define(String arrows) {
         for (Host host : cluster.hosts()) {
             boolean wasUp = host.isUp();
             host.redefine(network(arrows));
@@ -81,17 +87,16 @@ final class Exams {
                 host.start();
             }
         }
-        cluster.runUntilQuiet();
     }
 
     private Network network(String arrows) {
         Map<String, String> files = new HashMap<>();
         for (String arrow : Splitter.on(' ').omitEmptyStrings().split(arrows)) {
-            List<String> ends = Splitter.on('>').splitToList(arrow);
+            List<String> ends = Splitter.onPattern("[>?]").splitToList(arrow);
             files.put(
-                    "mappings/%s_%s.map".formatted(ends.getFirst(), ends.getLast()),
-                    "mapping %1$s_%2$s: %1$s.exam(id: i, grade: g) -> %2$s.exam(id: i, grade: g).\n"
-                            .formatted(ends.getFirst(), ends.getLast()));
+                    "mappings/%s_%s.map".formatted(ends.getFirst(), ends.get(1)),
+                    "mapping %1$s_%2$s: %1$s.exam(id: i, grade: g)%3$s -> %2$s.exam(id: i, grade: g).\n"
+                            .formatted(ends.getFirst(), ends.get(1), ends.size() > 2 ? ", " + ends.getLast() : ""));
         }
         for (String peer : peers) {
             files.put(

@@ -1,0 +1,71 @@
+package org.crosswalk.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.cli.Site.run;
+import static org.crosswalk.process.TestNetwork.insertStudents;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.process.TestNetwork;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rows that are older than a column keep the default that it came with. North and south each have a student of their own. */
+@Timeout(300)
+class DefaultsTest {
+    private Site site;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        site = new Site(folder.resolve("network"), folder.resolve("data"));
+        new TestNetwork(site.net()).campus("north").campus("south").students("north", "south");
+        site.up();
+        site.client("north").commit(insertStudents(1, 1));
+        site.client("south").commit(insertStudents(2, 1));
+        site.settle();
+    }
+
+    @AfterEach
+    void down() {
+        site.down();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DEFAULT 5, DEFAULT 6, 5", "NOT NULL DEFAULT 1, NOT NULL, 1", "'', DEFAULT 3, null"})
+    void alsoAtAPeerThatMissedTheColumnAndAfterALostDisk(String first, String later, String kept) throws Exception {
+        site.kill("south");
+        for (String rules : List.of(first, later)) {
+            for (String peer : List.of("north", "south")) {
+                Files.writeString(
+                        site.net().resolve("peers/" + peer + "/schema.sql"),
+                        TestNetwork.SCHEMA.replace("NOT NULL);", "NOT NULL, year INTEGER " + rules + ");"));
+            }
+            run(0, "apply", site.net());
+            site.settle();
+            assertThat(year("north", 1)).isEqualTo(kept);
+        }
+
+        site.up();
+        assertThat(year("south", 2)).isEqualTo(kept);
+        site.settle();
+        assertThat(year("south", 2)).isEqualTo(kept);
+        assertThat(site.students("south")).isEqualTo(2);
+
+        site.kill("north");
+        PrivateFiles.deleteAll(site.data().resolve("north"));
+        site.up();
+        site.settle();
+        assertThat(year("north", 1)).isEqualTo(kept);
+    }
+
+    private String year(String peer, int student) throws IOException {
+        return site.rows(peer, "SELECT year FROM student WHERE id = " + student).replaceAll("[\\[\\]]", "");
+    }
+}
