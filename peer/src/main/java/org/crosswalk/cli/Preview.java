@@ -17,6 +17,7 @@ record Preview(Change change, boolean showsAll, PrintWriter out) {
             return;
         }
         print("Rows may change in", change.reach());
+        print("And, if that holds or frees a transaction or brings a parent, in", change.reachByHolds());
         print(
                 "These lose every row that was entered at them, at all peers",
                 change.peers().removed());

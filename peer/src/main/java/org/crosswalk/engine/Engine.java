@@ -21,6 +21,7 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.log.Log;
+import org.crosswalk.log.Repeats;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
@@ -227,7 +228,8 @@ public final class Engine {
                 isOffline,
                 core.holds.count(),
                 core.tables.placeholders(),
-                Listing.collisions(core.batch).status(),
+                new Repeats(core.batch, catalogue)
+                        .before(Listing.collisions(core.batch).status(), wallMs),
                 Listing.orphans(core.batch).status(),
                 core.exchange.stopped(),
                 core.recovery.onOneDisk(),

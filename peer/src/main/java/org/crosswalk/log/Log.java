@@ -225,7 +225,7 @@ public final class Log {
         batch.setCounter(LAST, Math.max(last(), stamp.clock()));
         batch.count(SIZE, 1);
         if (memo != null) {
-            batch.put(Space.REQUEST.key().text(memo.id()), memo.write(stamp.write(new Encoder())));
+            remember(stamp, memo);
         }
         if (stamp.clock() > recentAfter) {
             recent.put(stamp.clock(), new Page(stamp.clock(), bytes));
@@ -235,6 +235,19 @@ public final class Log {
             Page oldest = requireNonNull(recent.pollFirstEntry()).getValue();
             recentBytes -= oldest.bytes().length;
             recentAfter = oldest.clock();
+        }
+    }
+
+    /** An id keeps the answer of its first transaction, whichever of them the log gets first. */
+    private void remember(Stamp stamp, Memo memo) {
+        Encoder key = Space.REQUEST.key().text(memo.id());
+        byte[] known = batch.get(key);
+        Stamp other = known == null ? Stamp.LAST : Stamp.read(new Decoder(known));
+        if (known != null) {
+            new Repeats(batch, parts.catalogue()).add(memo.id(), stamp.min(other), stamp.max(other));
+        }
+        if (stamp.isBefore(other)) {
+            batch.put(key, memo.write(stamp.write(new Encoder())));
         }
     }
 

@@ -119,7 +119,7 @@ public record Change(Network before, Network after) {
                         || Definition.defaulted(table, width).anyMatch(column -> after.writes(peer, table, column)));
     }
 
-    /** The tables whose rows may change: those that the change names, and all that mappings lead to from there. */
+    /** The tables whose rows may change: those that the change names, all that mappings lead to from there, and all of a peer with new constraints. */
     public SortedSet<String> reach() {
         Set<String> mappings = Set.copyOf(mappings().all().toList());
         Set<String> trusting = trust();
@@ -135,7 +135,23 @@ public record Change(Network before, Network after) {
         SortedSet<String> reached = new TreeSet<>();
         Traverser.<String>forGraph(feeds::get).breadthFirst(first).forEach(reached::add);
         reached.removeIf(table -> !after.peers().containsKey(peerOf(table)));
+        rechecks().stream().flatMap(this::tablesOf).forEach(reached::add);
         return reached;
+    }
+
+    /** The other tables of the peers that it reaches. A hold takes a whole transaction, and a placeholder brings its parent. */
+    public SortedSet<String> reachByHolds() {
+        SortedSet<String> reached = reach();
+        return reached.stream()
+                .map(Change::peerOf)
+                .distinct()
+                .flatMap(this::tablesOf)
+                .filter(table -> !reached.contains(table))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private Stream<String> tablesOf(String peer) {
+        return after.peer(peer).tables().keySet().stream().map(table -> peer + "." + table);
     }
 
     private static String peerOf(String table) {

@@ -32,8 +32,8 @@ public final class Reset {
     /** A reset clears it. */
     private static final String RESTORED = "restored";
 
-    private static final Set<Space> KEPT_SPACES =
-            Set.of(Space.LOG, Space.REQUEST, Space.ID_BLOCK, Space.DEPOSIT, Space.DEFINITION, Space.SIGHTING);
+    private static final Set<Space> KEPT_SPACES = Set.of(
+            Space.LOG, Space.REQUEST, Space.REPEAT, Space.ID_BLOCK, Space.DEPOSIT, Space.DEFINITION, Space.SIGHTING);
 
     private Reset() {}
 

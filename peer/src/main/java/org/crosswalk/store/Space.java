@@ -8,6 +8,8 @@ public enum Space {
     LOG('l'),
     /** a client's id for a transaction: its stamp, and the rest of its memo. */
     REQUEST('q'),
+    /** clock: an own transaction repeats an earlier one's request; both in words. */
+    REPEAT('Q'),
     /** number: this peer has made ids in that block of its range. */
     ID_BLOCK('B'),
     /** row id: its derivations, ends, passes and visible values. */

@@ -3,7 +3,12 @@ package org.crosswalk.lab.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.crosswalk.lab.sim.MemoryStore;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +68,26 @@ class NewLifeTest {
 
         assertThat(net.host("north").engine().status().state()).isEqualTo("ready");
         assertThat(net.count("north", "exam")).isEqualTo(2);
+    }
+
+    @Test
+    void aRequestThatAnOldCopyCommitsAgainIsReportedAndKeepsItsFirstAnswer() {
+        Exams net = new Exams("north>south");
+        List<Edit> edits = List.of(new Edit.Insert(net.table("north", "room"), Map.of(0, new Value.Int(1))));
+        MemoryStore backup = net.backUp("north");
+        Outcome first = net.cluster.commit("north", "sheet-17", edits);
+        net.cluster.runUntilQuiet();
+        net.host("south").kill();
+        net.host("north").restore(backup);
+        net.start("north");
+        net.cluster.commit("north", "sheet-17", edits);
+
+        net.start("south");
+        net.wipe("north");
+
+        assertThat(net.cluster.commit("north", "sheet-17", edits)).isEqualTo(first);
+        assertThat(net.host("north").engine().status().collisions().rows())
+                .anyMatch(words -> words.contains("sheet-17"));
     }
 
     @Test
