@@ -20,6 +20,8 @@ import org.crosswalk.exchange.Opening;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Loss;
@@ -93,7 +95,7 @@ public final class Admission {
             collisions.note(view.relation.table(), view.id.key(), collides);
             orphaned.note(view.relation.table(), view.id.key(), orphans.cause(view) != null);
         }
-        new OrphanedFills(court, orphaned).note(opened.keySet(), histories);
+        new OrphanedFills(court, orphaned, orphans).note(opened.keySet(), histories);
         return new Result(
                 authors(opened, changes, trial, views, wereHeld),
                 new ArrayList<>(changes.values()),
@@ -137,10 +139,32 @@ public final class Admission {
                 .toList();
     }
 
-    /** Why the edits of an own transaction are held; null if they are not. */
+    /** Why the edits of an own transaction are held, or what this peer's own mappings make of them; null if neither is. */
     public Outcome.@Nullable Refused holdOnEdits(Stamp transaction) {
         Holds.Reason reason = holds.get(transaction);
-        return reason != null && reason.direct() ? new Outcome.Refused(reason.code(), reason.message()) : null;
+        return reason != null && (reason.direct() || isOfOwnMaking(reason))
+                ? new Outcome.Refused(reason.code(), reason.message())
+                : null;
+    }
+
+    /** Where neighbours write too, a fault may be that of an echo which has yet to follow the transaction. */
+    private boolean isOfOwnMaking(Holds.Reason reason) {
+        Relation table = court.tables().relation(reason.row());
+        boolean isOfValue = reason.code().equals(Violation.Reason.TYPE.code())
+                || reason.code().equals(Violation.Reason.CHECK.code());
+        List<String> writers = parts.catalogue().network().mappings().stream()
+                .filter(mapping -> mapping.target().equals(table.peer()))
+                .filter(mapping ->
+                        mapping.head().stream().anyMatch(atom -> atom.table().equals(table.table())))
+                .map(Mapping::source)
+                .toList();
+        return writers.stream().allMatch(table.peer()::equals)
+                || (isOfValue && inspect(reason.row()).isLocal());
+    }
+
+    /** This peer's own fills of a placeholder that stand. */
+    public List<Spell> fillsOf(Value placeholder) {
+        return new Histories(court).of(RowId.alias(placeholder)).fills();
     }
 
     public @Nullable Hold holdOn(Stamp transaction) {

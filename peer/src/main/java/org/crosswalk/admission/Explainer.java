@@ -164,7 +164,7 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
                         Explanation.State.ORPHANED,
                         name(renamer),
                         name(renamer)
-                                + " has renamed or replaced the row; make the edit under its new key, and undo this one");
+                                + " has renamed, replaced or deleted the row that it was made in; make the edit again where it belongs, and undo this one");
     }
 
     private Explanation.Fate overridden(Fact fact, Stamp cutter) {

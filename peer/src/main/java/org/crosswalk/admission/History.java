@@ -74,6 +74,13 @@ final class History {
         }
     }
 
+    /** Of an alias: the ids that were filled in here, and stand. */
+    List<Spell> fills() {
+        return spells.stream()
+                .filter(spell -> spell.isEnteredHere() && spell.end() == null)
+                .toList();
+    }
+
     boolean isChangedBy(Stamp transaction) {
         return spells.stream().anyMatch(spell -> spell.names(transaction));
     }

@@ -2,7 +2,10 @@ package org.crosswalk.admission;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Names;
@@ -36,6 +39,42 @@ public final class Inspection {
 
     public boolean isOn(Spell spell) {
         return view.isOn(spell);
+    }
+
+    /** Whether it is an update of another row than the one that shows under this key. */
+    public boolean isStale(Spell spell) {
+        return view.isStale(spell);
+    }
+
+    /** The records that make up the row, with all their past. */
+    public List<Row> records() {
+        view.histories.thaw();
+        return view.sources.stream()
+                .map(source -> source.row)
+                .filter(row -> view.histories.resolve(row.id(), view.isHeld).equals(view.id))
+                .toList();
+    }
+
+    /** Visits the facts of other origins that only this peer's markers keep out of a cell, with the rows in which they are spelt. */
+    public void forEachOverridden(int column, Stamp now, BiConsumer<RowId, Fact> visitor) {
+        for (Row row : records()) {
+            for (Derivation next : row.derivations()) {
+                Fact fact = next.fact();
+                if (fact.column() == column
+                        && next.isVisible()
+                        && next.isAtHome()
+                        && !view.histories.policy.isOwn(fact.source())
+                        && !row.cutters(fact, false).isEmpty()
+                        && row.outlives(next, now)) {
+                    visitor.accept(row.id(), fact);
+                }
+            }
+        }
+    }
+
+    /** Whether nothing in it has come from another peer. */
+    boolean isLocal() {
+        return view.spells.stream().allMatch(spell -> spell.derivation().isLocal());
     }
 
     /** What a cell shows, or would if the row did. */

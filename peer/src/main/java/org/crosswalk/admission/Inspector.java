@@ -74,6 +74,9 @@ final class Inspector {
         for (Unit mover : view.losersOfOldValues()) {
             faults.add(new Fault(Violation.supportHeld(relation, row.key()), mover, row, List.of(row)));
         }
+        for (Unit successor : view.successorsOfHeldDelete()) {
+            faults.add(new Fault(Violation.deleteHeld(relation, row.key()), successor, row, List.of(row)));
+        }
         for (Violation violation : view.violations()) {
             Unit blamed = violation.columns().equals(List.of(EXISTS))
                     ? requireNonNull(view.shown(EXISTS)).start()

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds this peer's patches that their row may have left behind when it got another key. A rename arrives as the end of one row
  * and the start of another, so any transaction counts that does both in one table. A change of definition leaves no end: the
- * row that the patch was made in is then as if it had never been.
+ * row that the patch was made in is then as if it had never been. A patch is also left behind in a row that lives on by a support
+ * which its author had not seen, and so is the update that an old copy of this peer made of a row that it had deleted.
  */
 final class Orphans {
     /** {@code renamer} is null if no transaction has taken the row away, and it is just not derived any more. */
@@ -29,10 +30,10 @@ final class Orphans {
         this.court = court;
     }
 
-    /** Whether it is a patch of this peer's whose row has gone, though another may have its key. */
+    /** Whether it is an update of this peer's whose row has gone, though another may have its key. */
     static boolean isLeftBehind(Spell spell, View view) {
         return spell.isEnteredHere()
-                && spell.fact().is(Fact.PATCH)
+                && spell.fact().is(Fact.TIED)
                 && spell.end() == null
                 && (view.values() == null || view.isStale(spell));
     }
@@ -58,10 +59,24 @@ final class Orphans {
             return new Cause(null);
         }
         Unit remover = whole.remover(isItsRow);
-        return remover != null
-                        && bringsRows.computeIfAbsent(new Removal(remover.stamp(), view.id.owner()), this::brings)
-                ? new Cause(remover.stamp())
-                : null;
+        if (remover == null) {
+            return null;
+        }
+        Stamp removal = remover.stamp();
+        boolean isListed = remover.isDirect()
+                ? removal.isBefore(patch.source())
+                : livesOn(whole, removal) || mayRename(removal, view.id.owner());
+        return isListed ? new Cause(removal) : null;
+    }
+
+    private static boolean livesOn(View row, Stamp removal) {
+        return row.values() != null
+                && row.spells.stream().anyMatch(spell -> spell.column() == EXISTS && spell.covers(removal));
+    }
+
+    /** Whether a transaction that has taken a row from a table has also brought one. */
+    boolean mayRename(Stamp transaction, int table) {
+        return bringsRows.computeIfAbsent(new Removal(transaction, table), this::brings);
     }
 
     private boolean brings(Removal removal) {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Names;
@@ -150,7 +151,9 @@ final class View {
                 writers.accept(last);
             }
             Spell spell = shown(column);
-            Unit source = differs && before != null && spell != null ? spell.source() : null;
+            // A patch may have had its turn before its row.
+            Unit source =
+                    differs && spell != null && (before != null || spell.fact().is(Fact.PATCH)) ? spell.source() : null;
             if (source != null) {
                 authors.accept(source.stamp());
             }
@@ -231,6 +234,36 @@ final class View {
             }
         }
         return found;
+    }
+
+    /** The transactions of another row that takes this key, while the delete of the one that has it is held. */
+    List<Unit> successorsOfHeldDelete() {
+        List<Unit> found = List.of();
+        for (int i = 0; i < spells.size(); i++) {
+            Spell old = spells.get(i);
+            Unit delete = old.end();
+            if (old.column() == EXISTS && delete != null && isOn(old)) {
+                Stream<Unit> successors = spells.stream()
+                        .filter(next -> next.column() == EXISTS
+                                && OriginRow.areRivals(
+                                        old.fact().row(), next.fact().row())
+                                && !next.start().stamp().isBefore(delete.stamp())
+                                && (next.end() == null || isHeld.test(next.end())))
+                        .flatMap(this::shownSince);
+                found = Stream.concat(found.stream(), successors).distinct().toList();
+            }
+        }
+        return found;
+    }
+
+    /** The starts and ends, from an existence's start on, of what its origin has entered, unless they are held or direct. */
+    private Stream<Unit> shownSince(Spell existence) {
+        return spells.stream()
+                .filter(spell -> spell.fact().source().origin()
+                        == existence.fact().source().origin())
+                .flatMap(spell -> Stream.concat(Stream.of(spell.start()), Stream.ofNullable(spell.end())))
+                .filter(unit -> !unit.stamp().isBefore(existence.start().stamp()))
+                .filter(unit -> !unit.isDirect() && !isHeld.test(unit));
     }
 
     private void take(History source, List<Spell> on) {

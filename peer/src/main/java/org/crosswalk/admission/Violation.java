@@ -84,6 +84,12 @@ public record Violation(Reason reason, List<Integer> columns, String message) {
         return new Violation(Reason.ROW_HELD, List.of(), "it edits " + row + ", whose insert is held");
     }
 
+    static Violation deleteHeld(Relation relation, List<Value> key) {
+        String row = describe(relation, relation.table().key(), key);
+        return new Violation(
+                Reason.ROW_HELD, List.of(), "it edits a new row under the key of " + row + ", whose delete is held");
+    }
+
     static Violation supportHeld(Relation relation, List<Value> key) {
         String row = describe(relation, relation.table().key(), key);
         return new Violation(

@@ -46,7 +46,7 @@ public record Conflicts(
         for (Derivation next : row.derivations()) {
             Value value = next.fact().value();
             // A patch's marker may be archived, and so may its row's existence.
-            if (next.isLogged() && next.fact().is(Fact.PATCH)) {
+            if (next.isLogged() && next.fact().is(Fact.TIED)) {
                 return false;
             }
             if (next.parent() == null

@@ -85,7 +85,14 @@ final class Workspace {
         holds = new Holds(catalogue, batch);
         tables = new Tables(parts, self);
         admission = new Admission(parts, tables, holds);
-        author = new Author(self, parts, tables, admission, new Runs(batch, admission, setup.flows(), self));
+        author = new Author(
+                self,
+                parts,
+                tables,
+                admission,
+                new Runs(batch, admission, setup.flows(), self),
+                setup.plan().identifiers(),
+                setup.names());
         ids = new IdMaker(setup.idBlocks(), peerKey, nonce);
     }
 

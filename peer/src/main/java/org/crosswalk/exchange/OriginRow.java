@@ -26,6 +26,11 @@ public final class OriginRow {
         return row != NONE && row != MENTIONED;
     }
 
+    /** The id of the table of a row that {@linkplain #isKnown is known}. */
+    public static int table(long row) {
+        return (int) (row >>> Integer.SIZE);
+    }
+
     /** Whether they are two rows of one table. Rows of different tables may well be about the same thing. */
     public static boolean areRivals(long one, long other) {
         return one != other && isKnown(one) && isKnown(other) && (one ^ other) >>> Integer.SIZE == 0;

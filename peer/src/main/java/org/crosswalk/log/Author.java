@@ -12,12 +12,21 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.network.Table;
+import org.crosswalk.plan.Identifier;
+import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.request.Intake;
 
 /** Makes a transaction of a client's edits. */
-public record Author(String self, Exchange.Parts parts, Tables tables, Admission admission, Runs runs) {
+public record Author(
+        String self,
+        Exchange.Parts parts,
+        Tables tables,
+        Admission admission,
+        Runs runs,
+        List<Identifier> identifiers,
+        Names names) {
     /** Runs a transaction at this peer. It may change nothing but the rows and the batch. */
     public interface Stage {
         Admission.Result run(Transaction transaction);
@@ -47,6 +56,7 @@ public record Author(String self, Exchange.Parts parts, Tables tables, Admission
         runs.begin();
         editor.drafts.forEach(
                 (row, draft) -> draft.addEntries(row, stamp, admission.inspect(row), parts.policy(), runs, entries));
+        editor.drafts.values().forEach(draft -> editor.fills.supersede(draft, identifiers, names));
         editor.fills.addEntries(stamp, entries);
         List<Transaction.Write> writes = new ArrayList<>(entries.size());
 

@@ -84,17 +84,18 @@ final class Draft {
             existence = spell.column() == Relation.EXISTS && isBetterHome(spell, existence, id) ? spell : existence;
         }
         boolean isOwnRow = existence != null && existence.isEnteredHere();
+        boolean unbinds = row == null || changesUnique();
         BitSet overridden = new BitSet();
         for (Spell spell : seen) {
-            // The rows that an own id has drawn here go back to their placeholder when that id is deleted. Its own
-            // echo does not.
-            boolean leaves = row == null
+            // The rows that an own id has drawn here go back to their placeholder when that id is deleted, or gets
+            // other UNIQUE values. Its own echo does not.
+            boolean leaves = unbinds
                     && existence != null
                     && isOwnRow
                     && existence.spelt().equals(id)
                     && !spell.spelt().equals(id)
                     && !spell.fact().source().equals(existence.fact().source());
-            if (!leaves && overrides(spell, row)) {
+            if (!leaves && !isPatchOfAnotherRow(spell, visible, stamp) && overrides(spell, row)) {
                 boolean isRemote = !policy.isOwn(spell.fact().source());
                 boolean erases =
                         spell.column() == Relation.EXISTS ? row == null : !isInserted && clears(spell.column());
@@ -113,6 +114,11 @@ final class Draft {
             boolean isGiven = isExistence || written.get(column);
             if (isGiven && !isInserted && clears(column)) {
                 add(entries, home, Entry.clearing(column, patched, stamp));
+                if (policy.mayErase() && before != null && !(before.get(column) instanceof Value.Null)) {
+                    // Their origins still have the values that an earlier edit has replaced only here.
+                    visible.forEachOverridden(
+                            column, stamp, (spelt, fact) -> add(entries, spelt, Entry.ending(fact, true)));
+                }
             } else if (isExistence
                     || ((isGiven || isInserted) && relation.keyPosition(column) < 0 && !clears(column))) {
                 Stamp reference =
@@ -153,11 +159,29 @@ final class Draft {
                 || (home != null && !home.isEnteredHere() && spell.spelt().equals(id));
     }
 
+    private boolean changesUnique() {
+        List<Value> row = after;
+        return row != null
+                && before != null
+                && relation.table().uniques().stream()
+                        .flatMap(List::stream)
+                        .anyMatch(column -> !row.get(column).equals(before.get(column)));
+    }
+
+    /** An own patch of a row that has had this key may still count at that row's origin. */
+    private boolean isPatchOfAnotherRow(Spell spell, Inspection visible, Stamp stamp) {
+        return spell.isEnteredHere()
+                && spell.fact().is(Fact.PATCH)
+                && (before == null ? spell.fact().reference().isBefore(stamp) : visible.isStale(spell));
+    }
+
     private boolean overrides(Spell spell, @Nullable List<Value> row) {
         int column = spell.column();
         if (row == null) {
-            // A deleted row keeps its derived cells, which a travelling delete needs to find its way.
-            return column == Relation.EXISTS || spell.isEnteredHere();
+            // A deleted row keeps its derived cells and its patches. A travelling delete needs them to find its way,
+            // and the patches go on counting at the row's origin.
+            return column == Relation.EXISTS
+                    || (spell.isEnteredHere() && !spell.fact().is(Fact.PATCH));
         }
         // A real value beats a linked placeholder anyway, and binds it if that stays.
         boolean binds = column != Relation.EXISTS

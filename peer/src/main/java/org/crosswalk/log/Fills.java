@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Inspection;
+import org.crosswalk.admission.Slot;
 import org.crosswalk.admission.Spell;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
@@ -15,6 +16,7 @@ import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Homes;
+import org.crosswalk.plan.Identifier;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
@@ -44,9 +46,11 @@ final class Fills {
         return admission.inspect(row).isBound(column);
     }
 
+    /** Its echoes do not make it another peer's. */
     boolean isEnteredHere(RowId row) {
         return admission.inspect(row).seen().stream()
-                .allMatch(spell -> spell.column() != Relation.EXISTS || spell.isEnteredHere());
+                .allMatch(spell -> spell.column() != Relation.EXISTS
+                        || parts.policy().isOwn(spell.fact().source()));
     }
 
     /** The column must be {@linkplain #isOpen open}. */
@@ -73,6 +77,23 @@ final class Fills {
             if (inspection.shown(Relation.EXISTS) == null && Homes.isHome(relation, column, parts.catalogue())) {
                 inspection.bindings(column).stream()
                         .filter(Spell::isEnteredHere)
+                        .forEach(overridden::add);
+            }
+        }
+    }
+
+    /** A row that takes the UNIQUE values which name a placeholder is what that stands for, whatever was filled in for it. */
+    void supersede(Draft draft, List<Identifier> identifiers, Names names) {
+        List<Value> row = draft.after;
+        for (int i = 0; row != null && i < identifiers.size(); i++) {
+            Identifier identifier = identifiers.get(i);
+            Slot slot = identifier.relation().equals(draft.relation)
+                    ? Slot.of(draft.relation, identifier.columns(), row)
+                    : null;
+            Value id = slot == null ? Value.NULL : row.get(identifier.id());
+            if (slot != null && id.isReal() && !slot.holds(draft.before)) {
+                admission.fillsOf(names.name(Names.Sort.NAMED, identifier.role(), slot.values())).stream()
+                        .filter(fill -> !fill.value().equals(id))
                         .forEach(overridden::add);
             }
         }

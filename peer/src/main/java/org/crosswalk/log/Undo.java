@@ -4,16 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.crosswalk.admission.Admission;
+import org.crosswalk.admission.Spell;
 import org.crosswalk.admission.Violation;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.network.Table;
 import org.crosswalk.network.Trust;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.value.Value;
@@ -29,6 +32,11 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
         for (Transaction.Write write : undone.writes()) {
             if (isChosen(edit, write.row()) && !write.entries().isEmpty() && !isUndone(write.row(), undone.stamp())) {
                 write.entries().forEach(entry -> requireUndoable(entry, edit.transaction()));
+                Stamp later = new LaterEdits(parts, admission, stamp).latest(write, undone.stamp());
+                if (later != null) {
+                    throw refusal("%s has edited %s since; undo that first"
+                            .formatted(later.name(parts.catalogue()), describe(write.row())));
+                }
                 writes.add(new Transaction.Write(
                         write.row(),
                         write.entries().stream()
@@ -43,6 +51,7 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
         }
         return rehearsal.apply(new Transaction(stamp, writes), (_, run) -> {
             run.newlyHeld().forEach(held -> refuseFor(requireNonNull(admission.holdOn(held)), held.equals(stamp)));
+            writes.forEach(write -> requireKeyFree(write, undone.stamp(), stamp));
             return null;
         });
     }
@@ -84,12 +93,54 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
         if (entry.kind() == Entry.Kind.ERASE) {
             String origin = parts.catalogue().peer(entry.reference().origin());
             Trust trust = parts.catalogue().network().peer(origin).trust();
-            if (Stream.concat(Stream.of(trust.general()), trust.tables().values().stream())
-                    .anyMatch(rules -> rules.acceptDeletes().contains(self))) {
+            if (tablesOf(entry, origin).stream()
+                    .anyMatch(table -> trust.acceptsDeletes(table.table().name(), self))) {
                 throw refusal(origin + " accepts the deletes of " + self + ", so " + id
                         + " deletes at the origin too; enter the values again instead");
             }
         }
+    }
+
+    /** The tables in which the origin may have entered what an erasure is aimed at. */
+    private List<Relation> tablesOf(Entry erasure, String origin) {
+        List<Relation> all = parts.catalogue().relationsOf(origin);
+        List<Relation> named = all.stream()
+                .filter(table -> OriginRow.isKnown(erasure.row()) && table.id() == OriginRow.table(erasure.row()))
+                .toList();
+        return named.isEmpty() ? all : named;
+    }
+
+    /** A deleted row must not come back into one that has taken its key since. */
+    private void requireKeyFree(Transaction.Write write, Stamp undone, Stamp undo) {
+        if (write.entries().stream().noneMatch(entry -> entry.column() == Relation.EXISTS)) {
+            return;
+        }
+        List<Spell> existences = admission.inspect(admission.resolve(write.row())).seen().stream()
+                .filter(spell -> spell.column() == Relation.EXISTS)
+                .toList();
+        List<Fact> revived = existences.stream()
+                .filter(spell -> spell.start().stamp().equals(undo))
+                .map(Spell::fact)
+                .toList();
+        for (Spell other : existences) {
+            Fact fact = other.fact();
+            // A row that is only gathered or mentioned is no other row than its key says.
+            if (!revived.isEmpty()
+                    && OriginRow.isKnown(fact.row())
+                    && undone.isBefore(fact.source())
+                    && revived.stream().noneMatch(back -> back.row() == fact.row())) {
+                throw refusal("%s has entered another row as %s since"
+                        .formatted(fact.source().name(parts.catalogue()), describe(write.row())));
+            }
+        }
+    }
+
+    private String describe(RowId row) {
+        if (!row.isOfTable()) {
+            return "the same id";
+        }
+        Table table = parts.catalogue().relation(row.owner()).table();
+        return table.describe(table.key(), admission.resolve(row).key());
     }
 
     /** A value that lost upstream to the undone one is back only once the undo has been there, so a gap is waited out. */

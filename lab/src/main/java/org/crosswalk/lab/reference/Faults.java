@@ -34,6 +34,7 @@ final class Faults {
                     show(row);
                     blamed.addAll(blamedByValues(row));
                     row.moversOfHeldUpdates().forEach(blamed::add);
+                    row.editsBehindHeldDelete().forEach(blamed::add);
                     relation.table().foreignKeys().forEach(reference -> judgeReference(row, reference));
                 } else {
                     row.editsOfHeldRow().forEach(blamed::add);

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
@@ -199,6 +200,28 @@ final class View {
                         .map(Part::start)
                         .filter(start -> Unit.BY_TIME.compare(start, insert) > 0 && !existedAt(start))
                         .filter(start -> start.part() != Unit.Part.DIRECT || insert.part() == Unit.Part.DIRECT));
+    }
+
+    /** The edits of a rival that would take this row's key while its delete is held. */
+    Stream<Unit> editsBehindHeldDelete() {
+        return parts(Relation.EXISTS)
+                .map(Part::spell)
+                .filter(rival -> rival.end() == null || outlook.isHeld(rival.end()))
+                .filter(rival -> Iterables.any(on, part -> givesWayTo(part.spell(), rival)))
+                .flatMap(rival -> parts.stream()
+                        .map(Part::spell)
+                        .filter(spell -> spell.fact().source().origin()
+                                == rival.fact().source().origin())
+                        .flatMap(spell -> Stream.concat(Stream.of(spell.start()), Stream.ofNullable(spell.end())))
+                        .filter(unit -> !unit.stamp().isBefore(rival.start().stamp())))
+                .filter(unit -> unit.part() != Unit.Part.DIRECT && !outlook.isHeld(unit));
+    }
+
+    private static boolean givesWayTo(Spell spell, Spell rival) {
+        return spell.fact().column() == Relation.EXISTS
+                && spell.end() != null
+                && !rival.start().stamp().isBefore(spell.end().stamp())
+                && OriginRow.areRivals(spell.fact().row(), rival.fact().row());
     }
 
     private boolean existedAt(Unit edit) {

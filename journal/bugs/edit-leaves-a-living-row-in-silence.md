@@ -1,0 +1,14 @@
+# An edit or a fill stopped counting, and nothing said so
+
+**Found by** the tester of plain use.
+
+**How it showed.** South noted something on north's student. East then sent her too, and north deleted her: the note went, unlisted. A filled id went unlisted when its course was renamed.
+
+**Cause.** A patch belongs to the supports that its author saw. Only renames were listed, and fills only if their placeholder had never been made.
+
+**Fix.** Both are listed as orphans now, and so is an update that a restored peer made of a row that it had deleted.
+Keeping the note would need the history of overlapping supports at every peer downstream, and in every verdict, where it is archived. That was not tried.
+
+**Cost.** The note has to be entered again.
+
+**Test.** `4-what-a-row-leaves-behind-is-listed`.
