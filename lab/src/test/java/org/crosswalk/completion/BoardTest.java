@@ -99,13 +99,38 @@ class BoardTest {
             if (isOnDisk) {
                 restart();
             }
-            board.stabilise(board.page(NORTH));
+            board.stabilise(List.of(board.page(NORTH)));
 
             assertThat(board.stable(board.page(NORTH))).isEqualTo(first(unfinished, NORTH) - 1);
             assertThat(unfinished).noneMatch(board.marks::isStable);
             assertThat(reliances)
                     .allMatch(each -> !board.marks.isStable(each.carrier()) || board.marks.isStable(each.on()));
         }
+    }
+
+    @Test
+    void aPeerThatIsBehindDoesNotReadItsBacklogAgainToFindItsMarks() {
+        limits = CRAMPED;
+        board = blank();
+        // Each relies on a later one of the other origin, and the last is not sealed.
+        for (int clock = 1; clock <= 500; clock++) {
+            board.add(new Notice.After(new Stamp(clock, NORTH), new Stamp(clock, SOUTH), WEST, PARTS), null);
+            board.add(new Notice.After(new Stamp(clock, SOUTH), new Stamp(clock + 1, NORTH), WEST, PARTS), null);
+        }
+        board.seal(new Stamp(500, NORTH), null);
+        board.seal(new Stamp(500, SOUTH), null);
+        restart();
+        board.stabilise(List.of(board.page(NORTH)));
+
+        long reads = store.reads();
+        board.stabilise(List.of(board.page(NORTH)));
+        assertThat(store.reads()).isEqualTo(reads);
+        assertThat(board.stable(board.page(NORTH))).isZero();
+
+        board.seal(new Stamp(501, NORTH), null);
+        board.stabilise(List.of(board.page(NORTH)));
+        assertThat(board.stable(board.page(NORTH))).isEqualTo(501);
+        assertThat(board.stable(board.page(SOUTH))).isEqualTo(500);
     }
 
     @Test
@@ -148,7 +173,7 @@ class BoardTest {
 
         board.add(held.at(Claim.CLOSED), null);
         assertThat(held.isOpen()).isFalse();
-        board.stabilise(board.page(NORTH));
+        board.stabilise(List.of(board.page(NORTH)));
         assertThat(board.stable(board.page(NORTH))).isEqualTo(1_001);
         restart();
         assertThat(board.page(NORTH).notices.all()).hasSize(2 * 999);

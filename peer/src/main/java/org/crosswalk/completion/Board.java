@@ -1,16 +1,12 @@
 package org.crosswalk.completion;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.crosswalk.exchange.Marks;
@@ -79,6 +75,7 @@ final class Board {
     private final int fewClaims;
     private final Notices.Room room;
     private final Page[] pages;
+    private final MarkLimits markLimits;
     private final BitSet unsaved = new BitSet();
     private final List<Listener> listeners = new ArrayList<>();
     private long firstRecord;
@@ -92,6 +89,7 @@ final class Board {
         room = new Notices.Room(limits.boardBytes());
         this.batch = batch;
         this.marks = marks;
+        markLimits = new MarkLimits(marks);
         pages = new Page[marks.size()];
         Arrays.setAll(
                 pages, index -> new Page(index, marks.origin(index), new Notices(batch, room, marks.origin(index))));
@@ -107,9 +105,7 @@ final class Board {
             Page page = page(notice.carrier().origin());
             if (page != null) {
                 page.notices.found(notice);
-                size++;
-                page.size++;
-                openClaims += notice instanceof Claim claim && claim.isOpen() ? 1 : 0;
+                count(page, notice);
             }
         });
     }
@@ -214,9 +210,7 @@ final class Board {
         } else if (!news.isAmong(of(carrier))) {
             page.notices.add(news);
             page.closedUpTo = Math.min(page.closedUpTo, carrier.clock() - 1);
-            size++;
-            page.size++;
-            openClaims += news instanceof Claim claim && claim.isOpen() ? 1 : 0;
+            count(page, news);
             for (Listener listener : listeners) {
                 listener.noticed(news, from);
             }
@@ -240,6 +234,7 @@ final class Board {
             return;
         }
         marks.advance(page.index, last.clock());
+        markLimits.dropStable(page.index);
         page.markedAt = ++markCount;
         unsaved.set(page.index);
         page.notices.dropUpTo(last.clock(), notice -> {
@@ -261,22 +256,18 @@ final class Board {
     }
 
     /**
-     * Advances an origin's mark as far as its transactions are complete, with the marks of all that they rely on. Those go
+     * Advances these origins' marks as far as their transactions are complete, with the marks of all that they rely on. Those go
      * together, since a reader who hears of the one no longer hears of the reliance.
      */
-    void stabilise(Page first) {
-        Map<Page, Long> limits = new LinkedHashMap<>(Map.of(first, completeUpTo(first)));
-        for (boolean hasChanged = true; hasChanged; ) {
-            hasChanged = false;
-            for (Page page : List.copyOf(limits.keySet())) {
-                int known = limits.size();
-                long limit = reliableUpTo(page, limits);
-                hasChanged |= limit < requireNonNull(limits.put(page, limit)) || limits.size() > known;
-            }
-        }
-        if (requireNonNull(limits.get(first)) > stable(first)) {
-            limits.forEach((page, limit) -> mark(new Stamp(limit, page.origin), null));
-        }
+    void stabilise(List<Page> chosen) {
+        long[] limits = Arrays.stream(pages)
+                .mapToLong(page -> Math.max(stable(page), completeUpTo(page)))
+                .toArray();
+        markLimits.lower(limits);
+        BitSet advancing = new BitSet();
+        chosen.forEach(page -> advancing.set(page.index, limits[page.index] > stable(page)));
+        markLimits.withAllReliedOn(advancing, limits).stream()
+                .forEach(index -> mark(new Stamp(limits[index], pages[index].origin), null));
     }
 
     /** Writes the seals and marks that have changed as one record, and now and then all of them in place of the records so far. */
@@ -330,33 +321,27 @@ final class Board {
         }
     }
 
+    private void count(Page page, Notice added) {
+        size++;
+        page.size++;
+        if (added instanceof Claim claim && claim.isOpen()) {
+            openClaims++;
+        } else if (added instanceof Notice.After after) {
+            markLimits.add(after);
+        }
+    }
+
+    /** The clock before the first sealed transaction with an open claim. */
     private long completeUpTo(Page page) {
-        page.closedUpTo =
-                before(page, page.closedUpTo, page.sealed, notice -> notice instanceof Claim claim && claim.isOpen());
-        return page.closedUpTo;
-    }
-
-    private long reliableUpTo(Page page, Map<Page, Long> limits) {
-        return before(
-                page,
-                0,
-                requireNonNull(limits.get(page)),
-                notice -> notice instanceof Notice.After after
-                        && !marks.isStable(after.on())
-                        && after.on().clock()
-                                > limits.computeIfAbsent(
-                                        requireNonNull(page(after.on().origin())), this::completeUpTo));
-    }
-
-    /** The clock before the first carrier between these two that has such a notice, or else the second. */
-    private static long before(Page page, long after, long upTo, Predicate<Notice> stops) {
-        return page.notices.isEmpty()
-                ? upTo
+        page.closedUpTo = page.notices.isEmpty()
+                ? page.sealed
                 : page.notices
-                        .between(after, upTo)
-                        .filter(ofCarrier -> ofCarrier.stream().anyMatch(stops))
+                        .between(page.closedUpTo, page.sealed)
+                        .filter(ofCarrier ->
+                                ofCarrier.stream().anyMatch(notice -> notice instanceof Claim claim && claim.isOpen()))
                         .findFirst()
                         .map(ofCarrier -> ofCarrier.getFirst().carrier().clock() - 1)
-                        .orElse(upTo);
+                        .orElse(page.sealed);
+        return page.closedUpTo;
     }
 }

@@ -1,5 +1,7 @@
 package org.crosswalk.completion;
 
+import java.util.List;
+
 /** Advances the stable marks. They go to every peer, so each origin's advances only now and then. */
 final class Marking {
     private static final long MARK_MS_PER_PEER = 10;
@@ -38,17 +40,22 @@ final class Marking {
         if (nowMs < markAtMs) {
             return;
         }
-        boolean isBehind = false;
         boolean marksOthers = ++markRounds % MARKS_OF_OTHERS == 0;
-        for (Board.Page page : board.pages()) {
-            if (page.sealed > board.stable(page)) {
-                if (page.origin == self || (marksOthers && marksBefore[page.index] == board.stable(page) + 1)) {
-                    board.stabilise(page);
-                }
-                isBehind |= page.sealed > board.stable(page);
-                marksBefore[page.index] = marksOthers ? board.stable(page) + 1 : marksBefore[page.index];
-            }
+        List<Board.Page> behind = board.pages().stream().filter(this::isBehind).toList();
+        List<Board.Page> due = behind.stream()
+                .filter(page ->
+                        page.origin == self || (marksOthers && marksBefore[page.index] == board.stable(page) + 1))
+                .toList();
+        if (!due.isEmpty()) {
+            board.stabilise(due);
         }
-        markAtMs = isBehind ? nowMs + markEveryMs : Long.MAX_VALUE;
+        if (marksOthers) {
+            behind.forEach(page -> marksBefore[page.index] = board.stable(page) + 1);
+        }
+        markAtMs = behind.stream().anyMatch(this::isBehind) ? nowMs + markEveryMs : Long.MAX_VALUE;
+    }
+
+    private boolean isBehind(Board.Page page) {
+        return page.sealed > board.stable(page);
     }
 }

@@ -76,7 +76,7 @@ public final class MemoryStore implements Store {
     }
 
     /** How many keys have been read. */
-    long reads() {
+    public long reads() {
         return reads;
     }
 
