@@ -22,6 +22,7 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.crosswalk.credentials.Keyring;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one client's requests, one at a time. A request is judged by its head before any of its body is kept. */
@@ -117,7 +118,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         } catch (IllegalArgumentException _) {
             throw ApiError.malformed("the request's address has a bad % escape");
         }
-        upload.expect(HttpUtil.getContentLength(head, 0L));
+        upload.begin(HttpUtil.getContentLength(head, 0L), route.needs() != Keyring.Access.NONE);
         receiving = new Admitted(head, uri, route);
         keepAlive = HttpUtil.isKeepAlive(head);
         if (waits) {

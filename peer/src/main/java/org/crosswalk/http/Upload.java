@@ -19,17 +19,26 @@ final class Upload {
     private byte[] bytes = {};
     private int length;
     private int countedBytes;
+    private boolean mayBeCounted;
 
     Upload(Budget budget) {
         this.budget = budget;
     }
 
-    /** Makes room for a body of this size, or says why there is none. */
-    void expect(long size) {
+    /** Makes room for the next request's body, or says why there is none. One that needs no token takes nothing of the budget. */
+    void begin(long size, boolean needsToken) {
+        mayBeCounted = needsToken;
+        expect(size);
+    }
+
+    private void expect(long size) {
         if (size > MAX_BYTES) {
             throw ApiError.tooLarge("a request may have up to " + (MAX_BYTES >> 20) + " MiB");
         }
         if (size > UNCOUNTED_BYTES) {
+            if (!mayBeCounted) {
+                throw ApiError.tooLarge("this address takes no body");
+            }
             if (size - countedBytes > budget.leftBytes) {
                 throw ApiError.overloaded();
             }

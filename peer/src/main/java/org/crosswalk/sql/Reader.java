@@ -94,14 +94,18 @@ final class Reader implements AutoCloseable {
         }
     }
 
-    private void answer(String sql, Deadline deadline, Results results) throws SQLException, IOException {
+    private void requireTime(Deadline deadline) {
         if (mustGiveWay.getAsBoolean()) {
             throw QueryException.gaveWay();
         }
         if (deadline.hasPassed()) {
             throw deadline.exceeded();
         }
-        Translation query = new Translation(sql, peer);
+    }
+
+    private void answer(String sql, Deadline deadline, Results results) throws SQLException, IOException {
+        requireTime(deadline);
+        Translation query = new Translation(sql, peer, () -> requireTime(deadline));
         int maxValueBytes = Math.min(MAX_ANSWER_BYTES, MAX_BUFFERED_BYTES / query.buffers());
         connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, maxValueBytes);
         execute(query, deadline, true, results);

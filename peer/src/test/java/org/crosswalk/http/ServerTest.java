@@ -138,6 +138,18 @@ class ServerTest {
     }
 
     @Test
+    void aRequestThatNeedsNoTokenTakesNothingOfThatBudget() throws IOException {
+        try (Socket announced =
+                send(head("GET /open/a", "", "Content-Length: " + Upload.MAX_BYTES + "\r\nExpect: 100-continue\r\n"))) {
+            assertThat(status(announced)).isEqualTo("413");
+        }
+        String chunk = "x".repeat(1 << 20);
+        assertThat(exchange(head("GET /open/a", "", "Transfer-Encoding: chunked\r\n" + CLOSE)
+                        + "%x\r\n%s\r\n0\r\n\r\n".formatted(chunk.length(), chunk)))
+                .contains(" 413 ");
+    }
+
+    @Test
     void httpsIsTrustedThroughTheNetworksAuthority() throws Exception {
         try (HttpClient client =
                 HttpClient.newBuilder().sslContext(Tls.forClient(credentials)).build()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.crosswalk.sql.FakeEngine.ask;
 import static org.crosswalk.sql.FakeEngine.put;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,7 +14,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.sql.QueryException.Reason;
@@ -82,6 +85,7 @@ class QueryTest {
                 "SELECT * FROM student WHERE name IN ('a', 'b')",
                 "SELECT * FROM student WHERE id BETWEEN 7 AND 9",
                 "SELECT * FROM account WHERE number = 7",
+                "WITH a AS (SELECT id, upper(name) n FROM student), b AS (SELECT id, n || '!' n FROM a) SELECT * FROM b WHERE id = 7",
                 "SELECT * FROM exam WHERE (course, student) > ('L1', 7) ORDER BY course, student LIMIT 9",
                 "SELECT * FROM exam WHERE (student, course) IN ((1, 'a'), (2, 'b'))",
                 "SELECT * FROM student, exam LEFT JOIN account ON number = student WHERE student = id AND name = 'Ada'",
@@ -138,6 +142,53 @@ class QueryTest {
                     .isEqualTo(Reason.TOO_SLOW);
             assertThat(ask(hasty, "SELECT 1")).isEqualTo("[[1]]");
         }
+    }
+
+    @Test
+    void slowFunctionsAreStoppedAtTheTimeLimitToo(@TempDir Path other) {
+        // Each takes a good part of a second, and only a few of SQLite's instructions.
+        String slow = "replace(replace(%s, 'a', '" + "a".repeat(900) + "'), 'a', '" + "a".repeat(999) + "') LIKE '%%"
+                + "a".repeat(990) + "b'";
+        String constants = String.join(", ", Collections.nCopies(600, slow.formatted("'a'")));
+        try (Tables hasty = new FakeEngine().open(other, FakeEngine.NORTH, 1, Duration.ofSeconds(1))) {
+            for (String query : List.of(
+                    COUNTING + "SELECT count(*) FROM n WHERE " + slow.formatted("substr('a' || i, 1, 1)"),
+                    "SELECT " + constants)) {
+                assertTimeoutPreemptively(
+                        Duration.ofSeconds(40),
+                        () -> assertThat(failure(hasty, query).reason()).isEqualTo(Reason.TOO_SLOW));
+            }
+        }
+    }
+
+    @Test
+    void chainsOfSubqueriesAreAnsweredHoweverTheyWouldGrowIfMerged() {
+        String deep = "coalesce(".repeat(90) + "x" + ", 1)".repeat(90);
+        String wide = "CASE WHEN x > 0 THEN x ELSE x END";
+        for (String term : List.of(deep, wide)) {
+            assertThat(ask(tables, chain(60, "SELECT " + term + " x FROM %s"))).isEqualTo("[[2]]");
+        }
+        String nested = "SELECT id x FROM student WHERE id = 2";
+        for (int i = 0; i < 40; i++) {
+            nested = "SELECT " + wide + " x FROM (" + nested + ") WHERE x > 0";
+        }
+        assertThat(ask(tables, nested)).isEqualTo("[[2]]");
+        assertThat(ask(tables, chain(150, "SELECT x FROM %s"))).isEqualTo("[[2]]");
+    }
+
+    @Test
+    void withQueriesThatWouldBeCopiedWithoutEndAreRefused() {
+        for (String query : List.of(chain(40, "SELECT a.x FROM %1$s a, %1$s b"), chain(5_000, "SELECT x FROM %s"))) {
+            assertThat(failure(tables, query)).hasMessageContaining("too large");
+        }
+    }
+
+    /** Each WITH query reads the one before, and the first has a 2. */
+    private static String chain(int length, String step) {
+        return IntStream.range(0, length)
+                .mapToObj(i -> ", c%d AS (%s)".formatted(i + 1, step.formatted("c" + i)))
+                .collect(Collectors.joining(
+                        "", "WITH c0 AS (SELECT id x FROM student WHERE id = 2)", " SELECT * FROM c" + length));
     }
 
     @Test

@@ -19,7 +19,9 @@ public final class Callbacks {
 
     private static final int INSTRUCTIONS_BETWEEN_CHECKS = 2000;
 
-    private Program program = new Program();
+    private static final Program NO_PROGRAM = new Program(0, () -> {});
+
+    private Program program = NO_PROGRAM;
     private BooleanSupplier stop = () -> false;
 
     /** SQLite passes on only the text of an exception. */
@@ -45,7 +47,7 @@ public final class Callbacks {
 
     /** Lets go of the last query and its time limit. */
     public void rest() {
-        program = new Program();
+        program = NO_PROGRAM;
         stop = () -> false;
     }
 
@@ -59,6 +61,7 @@ public final class Callbacks {
         @Override
         protected void xFunc() throws SQLException {
             try {
+                program.checkpoint.run();
                 Computation computation = program.computation(value_int(0));
                 Value[] arguments = new Value[computation.parameters().size()];
                 for (int i = 0; i < arguments.length; i++) {

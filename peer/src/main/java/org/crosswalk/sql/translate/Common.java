@@ -22,17 +22,20 @@ record Common(Scope.Source source, String sql) {
                 && query.common().isEmpty()
                 && query.orderBy() == null
                 && Syntax.mentions(union.body(1), name) > 0)) {
-            Relation rows = around.query(query);
-            return of(source(name, common.names(), rows, program), rows.sql());
+            Subquery plain = Subquery.of(() -> around.query(query), program);
+            return of(source(name, common.names(), plain.rows(), program), plain.sql(), plain.expansion());
         }
         // SQLite runs the recursive part for one row at a time, and not for a round of them.
         if (union.ALL() != null && union.body(1) instanceof SqlParser.SelectContext step && step.DISTINCT() != null) {
             throw new StatementException("the recursive part of " + name
                     + " cannot be DISTINCT after UNION ALL; UNION takes out the repeated rows of all rounds");
         }
-        Relation first = around.body(union.body(0), null);
+        Subquery start = Subquery.of(() -> around.body(union.body(0), null), program);
+        Relation first = start.rows();
         Scope.Source self = source(name, common.names(), first, program);
-        Relation next = new Queries(program, around.scope().withSource(self)).body(union.body(1), null);
+        Subquery again = Subquery.of(
+                () -> new Queries(program, around.scope().withSource(self)).body(union.body(1), null), program);
+        Relation next = again.rows();
         List<SqlType> types = Queries.commonTypes(List.of(first.terms(), next.terms()));
         for (int i = 0; i < types.size(); i++) {
             if (types.get(i).kind() != self.types().get(i).kind()) {
@@ -41,7 +44,11 @@ record Common(Scope.Source source, String sql) {
             }
         }
         String rest = next.widened(types, program).sql() + around.paging(query.paging());
-        return of(self, first.sql() + Queries.operator(union) + rest);
+        // A recursive query is never merged into what reads it.
+        return of(
+                self,
+                first.sql() + Queries.operator(union) + rest,
+                start.expansion().and(again.expansion()).unmerged());
     }
 
     /** The names that a list after an alias gives the columns, or else their own. */
@@ -59,10 +66,13 @@ record Common(Scope.Source source, String sql) {
 
     private static Scope.Source source(
             String name, SqlParser.@Nullable NamesContext given, Relation rows, Program program) {
-        return new Scope.Source(name, program.freshName(), columnNames(given, rows), rows.types());
+        return new Scope.Source(name, program.freshName(), columnNames(given, rows), rows.types(), Expansion.NONE);
     }
 
-    private static Common of(Scope.Source source, String query) {
-        return new Common(source, source.sql() + " AS (" + query + ")");
+    private static Common of(Scope.Source source, String query, Expansion expansion) {
+        return new Common(
+                new Scope.Source(
+                        source.name(), source.sql(), source.columnNames(), source.types(), expansion.copied(query)),
+                source.sql() + " AS (" + query + ")");
     }
 }

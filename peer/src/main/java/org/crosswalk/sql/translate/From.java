@@ -38,12 +38,16 @@ record From(String sql, List<Scope.Column> columns) {
         SqlParser.TableContext table = source.table();
         if (table != null) {
             Scope.Source found = outer.source(Syntax.unquoted(table.name()));
+            program.expand(found.expansion().at(table.depth()));
             return named(found, table.alias() == null ? found.name() : Syntax.name(table.alias()), program);
         }
-        Relation rows = new Queries(program, outer).query(source.query());
+        Subquery inner = Subquery.of(() -> new Queries(program, outer).query(source.query()), program);
+        program.expand(inner.expansion());
+        Relation rows = inner.rows();
         List<String> names = Common.columnNames(source.names(), rows);
         String name = source.alias() == null ? "" : Syntax.name(source.alias());
-        return named(new Scope.Source(name, "(" + rows.sql() + ")", names, rows.types()), name, program);
+        return named(
+                new Scope.Source(name, "(" + inner.sql() + ")", names, rows.types(), inner.expansion()), name, program);
     }
 
     private static From named(Scope.Source source, String name, Program program) {

@@ -25,11 +25,29 @@ final class Program {
     /** CURRENT_TIMESTAMP is the same throughout a statement. */
     final LocalDateTime now = LocalDateTime.now(ZoneOffset.UTC);
 
+    final int statementChars;
+
+    /** To be run before each computation, since one may take seconds. */
+    final Runnable checkpoint;
+
+    /** Of the query that is being translated, so far. */
+    Expansion expansion = Expansion.NONE;
+
     private final List<Computation> computations = new ArrayList<>();
     private final Map<String, Integer> numbers = new HashMap<>();
     private int names;
     private int buffers;
     private long chars;
+
+    /** Takes the length of the user's text, and a check that throws once the statement is to be given up. */
+    Program(int statementChars, Runnable checkpoint) {
+        this.statementChars = statementChars;
+        this.checkpoint = checkpoint;
+    }
+
+    void expand(Expansion more) {
+        expansion = expansion.and(more);
+    }
 
     String freshName() {
         return "t" + names++;
@@ -72,6 +90,7 @@ final class Program {
 
     Term call(String name, SqlType type, List<Term> arguments, Function<Value[], Value> body) {
         if (arguments.stream().allMatch(argument -> argument.constant() != null)) {
+            checkpoint.run();
             return Term.of(body.apply(arguments.stream().map(Term::constant).toArray(Value[]::new)), type);
         }
         if (type.kind() == Kind.TEXT) {

@@ -28,7 +28,7 @@ record Scope(@Nullable Scope outer, List<Column> columns, List<Source> sources, 
     }
 
     /** A table or a WITH query, with {@code sql} as its name in SQLite. */
-    record Source(String name, String sql, List<String> columnNames, List<SqlType> types) {}
+    record Source(String name, String sql, List<String> columnNames, List<SqlType> types, Expansion expansion) {}
 
     Scope withColumns(List<Column> inner) {
         return new Scope(this, inner, List.of());

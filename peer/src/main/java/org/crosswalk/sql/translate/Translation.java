@@ -12,11 +12,17 @@ import org.crosswalk.sql.syntax.Syntax;
  * cannot write or reach a file. It runs on a connection with {@link Callbacks}.
  */
 public final class Translation {
-    final Program program = new Program();
+    final Program program;
     private final Relation query;
 
     /** Throws a StatementException or a ValueException that says what is wrong with the query. */
     public Translation(String sql, Peer peer) {
+        this(sql, peer, () -> {});
+    }
+
+    /** The same for a query that ends with whatever the checkpoint throws, while it is translated or run. */
+    public Translation(String sql, Peer peer, Runnable checkpoint) {
+        program = new Program(sql.length(), checkpoint);
         List<Scope.Source> tables =
                 peer.tables().values().stream().map(Translation::source).toList();
         query = new Queries(program, new Scope(null, List.of(), tables)).query(Syntax.query(sql));
@@ -47,6 +53,7 @@ public final class Translation {
                 table.columns().stream().map(Table.Column::name).toList(),
                 table.columns().stream()
                         .map(column -> SqlType.of(column.type()))
-                        .toList());
+                        .toList(),
+                Expansion.NONE);
     }
 }
