@@ -15,14 +15,26 @@ import org.crosswalk.network.Peer;
 final class Delivery {
     private Delivery() {}
 
+    /** Asks the peers what the authority has said before, since it cannot tell by itself that it is an old copy. */
+    static void recall(Issuer issuer, Network network) throws IOException, InterruptedException {
+        Courier courier = new Courier(issuer.dispatch());
+        Map<String, List<byte[]>> heard = Sweep.each(campuses(network), name -> {
+            try {
+                return courier.collect(
+                        name, Objects.requireNonNull(network.peer(name).link()));
+            } catch (IOException _) {
+                // The delivery that follows names it.
+                return List.of();
+            }
+        });
+        issuer.recall(heard.values().stream().flatMap(List::stream).toList());
+    }
+
     /** Returns the peers that have confirmed it. */
     static List<String> toAll(Issuer issuer, Network network, PrintWriter out)
             throws IOException, InterruptedException {
         Courier courier = new Courier(issuer.dispatch());
-        List<String> campuses = network.peers().values().stream()
-                .filter(peer -> peer.link() != null)
-                .map(Peer::name)
-                .toList();
+        List<String> campuses = campuses(network);
         Map<String, String> problems = Sweep.each(campuses, name -> {
             try {
                 courier.deliver(name, Objects.requireNonNull(network.peer(name).link()));
@@ -44,5 +56,12 @@ final class Delivery {
                         : "Told %d of %d peers that have a link address. The others, and laptops, hear it from their neighbours."
                                 .formatted(told.size(), campuses.size()));
         return told;
+    }
+
+    private static List<String> campuses(Network network) {
+        return network.peers().values().stream()
+                .filter(peer -> peer.link() != null)
+                .map(Peer::name)
+                .toList();
     }
 }

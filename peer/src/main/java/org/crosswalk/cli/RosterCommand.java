@@ -27,6 +27,7 @@ abstract class RosterCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         Network inForce = new Applied(network.folder).inForce(network::read);
         Issuer issuer = new Issuer(network.folder, inForce);
+        Delivery.recall(issuer, inForce);
         change(issuer, out);
         return Delivery.toAll(issuer, inForce, out).isEmpty() && mustReachAPeer() ? 1 : 0;
     }

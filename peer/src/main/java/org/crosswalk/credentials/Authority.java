@@ -12,6 +12,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -75,13 +76,45 @@ final class Authority {
         return register.newest(peer) != null;
     }
 
-    /** Enters the certificate in a peer's folder if the register has none, as when it is older than the register. */
+    /** Enters the certificate in a peer's folder, which the register may lack after a crash, or if it is an old copy. */
     void enter(String peer, Credentials credentials) throws IOException, GeneralSecurityException {
-        if (!hasIssuedTo(peer) && credentials.hasCertificate()) {
-            X509Certificate found = credentials.certificate();
+        try {
+            if (credentials.hasCertificate()) {
+                enter(credentials.certificate());
+            }
+        } catch (IOException | GeneralSecurityException e) {
+            // A damaged file must not stop the revocation or replacement that mends it.
+            if (!hasIssuedTo(peer)) {
+                throw e;
+            }
+        }
+    }
+
+    /** Takes up the revocations and certificates of a roster that it has signed, and may have forgotten since. */
+    void recall(byte[] said, Collection<String> peers) throws IOException, GeneralSecurityException {
+        Roster roster = Roster.read(said, certificate.getPublicKey());
+        revoke(Revoked.listedIn(roster.revocations()));
+        for (String peer : peers) {
+            X509Certificate listed = roster.certificateOf(peer);
+            if (listed != null) {
+                enter(listed);
+            }
+        }
+    }
+
+    private void enter(X509Certificate found) throws GeneralSecurityException {
+        List<X509Certificate> known = register.all(Tls.peerName(found));
+        boolean isNew = known.stream().map(Revoked::lineOf).noneMatch(Revoked.lineOf(found)::equals);
+        if (isNew && (known.isEmpty() || !revoked.contains(found))) {
             found.verify(certificate.getPublicKey());
             register.add(found);
         }
+    }
+
+    /** Whether it knows of a revocation that its roster does not list. */
+    boolean hasNews() throws IOException, GeneralSecurityException {
+        Roster last = roster();
+        return last != null && !Revoked.listedIn(last.revocations()).covers(revoked);
     }
 
     boolean isDue(Peer peer) throws IOException {
@@ -119,9 +152,13 @@ final class Authority {
 
     /** Lists each of the peer's certificates, since other programs do not know of lines. */
     void revoke(String peer) throws IOException {
-        revoked = revoked.plus(new Revoked(register.all(peer).stream()
+        revoke(new Revoked(register.all(peer).stream()
                 .map(X509Certificate::getSerialNumber)
                 .collect(Collectors.toSet())));
+    }
+
+    private void revoke(Revoked more) throws IOException {
+        revoked = revoked.plus(more);
         PrivateFiles.writeForFoldersOwner(folder.resolve(Credentials.REVOKED), revoked.text());
     }
 

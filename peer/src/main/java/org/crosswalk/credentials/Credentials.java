@@ -13,10 +13,14 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** One peer's own folder under {@code NETWORK/secrets}. It holds all that the peer needs, and nothing of another's. */
 public record Credentials(Path folder) {
@@ -32,6 +36,7 @@ public record Credentials(Path folder) {
     static final String PEER_KEY = "peer.key";
     static final String TIES_STORES = "ties-stores";
     static final String ID_RANGE = "id-range";
+    private static final String OUTRANKED = "outranked-";
     private static final String HAS_RUN = "has-run";
 
     public static Credentials of(Path network, String peer) {
@@ -129,7 +134,7 @@ public record Credentials(Path folder) {
         } catch (GeneralSecurityException e) {
             throw new IOException("its revocation list is not from this network's authority", e);
         }
-        if (!revoked().serials().containsAll(listed.serials()) && Files.isWritable(folder)) {
+        if (!revoked().covers(listed) && Files.isWritable(folder)) {
             PrivateFiles.underLock(folder, () -> addRevoked(listed));
         }
         return listed;
@@ -139,9 +144,11 @@ public record Credentials(Path folder) {
     void take(Roster roster) throws IOException {
         PrivateFiles.underLock(folder, () -> {
             addRevoked(Revoked.listedIn(roster.revocations()));
-            if (Roster.numberOf(roster) < Roster.numberOf(Roster.in(folder))) {
+            Roster had = Roster.in(folder);
+            if (Roster.numberOf(roster) < Roster.numberOf(had)) {
                 return false;
             }
+            keepWhatIsUnsaid(had, roster);
             Map<String, String> files = filesOf(roster);
             if (hasCertificate()) {
                 files.put(TLS_CERTIFICATE, Pem.of(roster.newest(certificate())));
@@ -161,6 +168,29 @@ public record Credentials(Path folder) {
         files.put(AUTHORITY_CERTIFICATE, Pem.of(roster.authority()));
         files.put(REVOCATION_LIST, Pem.of(roster.revocations()));
         return files;
+    }
+
+    /** The rosters that are the only signed word of some revocation. The authority learns from them what it has forgotten. */
+    List<Roster> outranked() throws IOException {
+        List<Roster> found = new ArrayList<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, OUTRANKED + "*")) {
+            for (Path file : files) {
+                Optional.ofNullable(Roster.at(file)).ifPresent(found::add);
+            }
+        }
+        return found;
+    }
+
+    private void keepWhatIsUnsaid(@Nullable Roster had, Roster newer) throws IOException, GeneralSecurityException {
+        Revoked said = Revoked.listedIn(newer.revocations());
+        if (had != null && !said.covers(Revoked.listedIn(had.revocations()))) {
+            writeChanged(Map.of(OUTRANKED + Roster.numberOf(had), new String(had.bytes(), US_ASCII)));
+        }
+        for (Roster earlier : outranked()) {
+            if (said.covers(Revoked.listedIn(earlier.revocations()))) {
+                Files.deleteIfExists(folder.resolve(OUTRANKED + Roster.numberOf(earlier)));
+            }
+        }
     }
 
     private boolean addRevoked(Revoked more) throws IOException {
@@ -187,7 +217,7 @@ public record Credentials(Path folder) {
         }
     }
 
-    private String line(String name) throws IOException {
+    String line(String name) throws IOException {
         String text = Files.readString(folder.resolve(name)).strip();
         if (text.isEmpty()) {
             throw new IOException(folder.resolve(name) + " is empty");

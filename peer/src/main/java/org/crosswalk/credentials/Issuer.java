@@ -1,14 +1,19 @@
 package org.crosswalk.credentials;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.SignatureException;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
@@ -126,6 +131,34 @@ public final class Issuer {
         withAuthority(() -> renewAll(revoking(peer)));
     }
 
+    /**
+     * Takes up what these rosters and those in this folder say, should the authority be an old copy. What it did not sign is left out.
+     *
+     * @param heard the rosters that peers have
+     */
+    public void recall(Collection<byte[]> heard) throws IOException {
+        withAuthority(() -> {
+            Authority authority = authority();
+            Set<ByteBuffer> different =
+                    new HashSet<>(heard.stream().map(ByteBuffer::wrap).toList());
+            for (String holder : issued()) {
+                Stream.concat(
+                                Stream.ofNullable(Roster.in(credentials(holder).folder())),
+                                credentials(holder).outranked().stream())
+                        .forEach(roster -> different.add(ByteBuffer.wrap(roster.bytes())));
+            }
+            for (ByteBuffer roster : different) {
+                try {
+                    authority.recall(roster.array(), network.peers().keySet());
+                } catch (SignatureException _) {
+                    // A dishonest peer must not be able to stop its own revocation.
+                }
+            }
+            authority.saveRegister();
+            return true;
+        });
+    }
+
     public Dispatch dispatch() throws IOException {
         return withAuthority(() -> {
             Authority authority = authority();
@@ -190,13 +223,13 @@ public final class Issuer {
         return roster;
     }
 
-    private boolean isAnyDue(Authority authority) throws IOException {
+    private boolean isAnyDue(Authority authority) throws IOException, GeneralSecurityException {
         for (Peer peer : network.peers().values()) {
             if (authority.isDue(peer)) {
                 return true;
             }
         }
-        return !authority.fits(network) || isDue(issued());
+        return authority.hasNews() || !authority.fits(network) || isDue(issued());
     }
 
     /** It goes by the peers' own files, which is quick, and notices a renewal that was cut short. */

@@ -29,7 +29,8 @@ public final class Keyring {
         WRITE
     }
 
-    private record Tokens(String write, String read) {}
+    /** One whose file cannot be read is null, and opens nothing. */
+    private record Tokens(@Nullable String write, @Nullable String read) {}
 
     private record Proof(X509Certificate certificate, PrivateKey key, SslContext client, SslContext server) {}
 
@@ -49,7 +50,7 @@ public final class Keyring {
     private List<FileTime> readAt;
     private volatile @Nullable Roster roster;
     private volatile Revoked revoked = Revoked.NONE;
-    private volatile Tokens tokens;
+    private volatile Tokens tokens = new Tokens(null, null);
     private volatile Proof proof;
     private volatile boolean isReplaced;
 
@@ -105,6 +106,11 @@ public final class Keyring {
         return roster;
     }
 
+    /** Earlier rosters with revocations that the newest lacks, as when its authority was put back from a copy. */
+    public List<Roster> outranked() throws IOException {
+        return credentials.outranked();
+    }
+
     /** The revocations as a list that other programs read, or null if the authority has signed none. */
     public @Nullable String revocationList() throws IOException {
         Roster known = roster;
@@ -131,11 +137,10 @@ public final class Keyring {
             return Access.NONE;
         }
         Tokens now = tokens;
-        byte[] given = token.getBytes(UTF_8);
-        if (MessageDigest.isEqual(given, now.write().getBytes(UTF_8))) {
+        if (matches(token, now.write())) {
             return Access.WRITE;
         }
-        return MessageDigest.isEqual(given, now.read().getBytes(UTF_8)) ? Access.READ : Access.NONE;
+        return matches(token, now.read()) ? Access.READ : Access.NONE;
     }
 
     public SSLEngine newTlsEngine(boolean asClient) {
@@ -191,14 +196,32 @@ public final class Keyring {
         }
     }
 
+    private static boolean matches(String given, @Nullable String token) {
+        return token != null && MessageDigest.isEqual(given.getBytes(UTF_8), token.getBytes(UTF_8));
+    }
+
+    /** No damaged file keeps a token in force, and no damaged token delays the rest. */
     private void readFiles() throws IOException {
+        List<IOException> failures = new ArrayList<>();
+        tokens = new Tokens(readToken(Credentials.TOKEN, failures), readToken(Credentials.READ_TOKEN, failures));
         try {
             readRefusals();
-            tokens = new Tokens(credentials.token(), credentials.readToken());
             proof = proofFor(credentials.certificate(), readKey());
             noteIfReplaced();
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw Tls.damaged(credentials.folder(), e);
+        }
+        if (!failures.isEmpty()) {
+            throw failures.getFirst();
+        }
+    }
+
+    private @Nullable String readToken(String file, List<IOException> failures) {
+        try {
+            return credentials.line(file);
+        } catch (IOException e) {
+            failures.add(e);
+            return null;
         }
     }
 

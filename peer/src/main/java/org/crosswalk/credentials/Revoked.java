@@ -54,6 +54,10 @@ public record Revoked(Set<BigInteger> serials) {
                 .anyMatch(serial -> serial.shiftRight(RENEWAL_BITS).equals(line));
     }
 
+    boolean covers(Revoked other) {
+        return serials.containsAll(other.serials);
+    }
+
     public Revoked plus(Revoked more) {
         Set<BigInteger> all = new HashSet<>(serials);
         all.addAll(more.serials);

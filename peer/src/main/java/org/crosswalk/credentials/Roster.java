@@ -78,12 +78,16 @@ public final class Roster {
 
     /** Null if the folder has none that is whole. Any neighbour then sends it again. */
     static @Nullable Roster in(Path folder) throws IOException {
-        Path file = folder.resolve(Credentials.ROSTER);
+        return at(folder.resolve(Credentials.ROSTER));
+    }
+
+    /** The same for another file beside the authority's certificate. */
+    static @Nullable Roster at(Path file) throws IOException {
         try {
             return Files.exists(file)
                     ? read(
                             Files.readAllBytes(file),
-                            Pem.certificate(folder.resolve(Credentials.AUTHORITY_CERTIFICATE))
+                            Pem.certificate(file.resolveSibling(Credentials.AUTHORITY_CERTIFICATE))
                                     .getPublicKey())
                     : null;
         } catch (GeneralSecurityException _) {

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.crosswalk.credentials.Keyring;
@@ -98,9 +99,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             links.received(neighbour, this, ByteBufUtil.getBytes(message));
         } else if (kind == HELLO) {
             Wire.requireVersion(message.readInt());
-            theirRoster = Math.max(theirRoster, message.readLong());
+            long confirmed = message.readLong();
+            theirRoster = Math.max(theirRoster, confirmed);
             shareRoster();
+            if (keyring.objectionTo(certificate) != null && confirmed >= Roster.numberOf(keyring.roster())) {
+                review();
+            }
             links.heard(this);
+        } else if (kind == Wire.RECALL && neighbour == null) {
+            Stream.concat(keyring.outranked().stream(), Stream.ofNullable(keyring.roster()))
+                    .forEach(roster -> write(ROSTER, Unpooled.wrappedBuffer(roster.bytes())));
+            sayHello();
         } else if (kind == ROSTER) {
             long sent = keyring.learn(ByteBufUtil.getBytes(message));
             theirRoster = Math.max(theirRoster, sent);
@@ -114,10 +123,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    /** The neighbour, once this end knows all that it knows of revocations. */
+    /** The neighbour, once this end knows all that it knows of revocations. One that is refused is only sent the roster. */
     @Nullable
     Neighbour heardFrom() {
-        return theirRoster >= 0 && theirRoster <= Roster.numberOf(keyring.roster()) ? neighbour : null;
+        boolean isAccepted = certificate != null && keyring.objectionTo(certificate) == null;
+        return isAccepted && theirRoster >= 0 && theirRoster <= Roster.numberOf(keyring.roster()) ? neighbour : null;
     }
 
     /** Takes the next step towards carrying frames, if it may. */

@@ -6,6 +6,8 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
 import org.crosswalk.credentials.Issuer;
@@ -15,11 +17,39 @@ import org.crosswalk.network.Peer;
 
 /** Brings the authority's roster to a peer. It calls at the link address, since an API may be open to its own machine alone. */
 public record Courier(Issuer.Dispatch dispatch) {
+    private interface Talk {
+        void run(DataInputStream in, DataOutputStream out) throws IOException;
+    }
+
+    private static final int MOST_ROSTERS = 16;
+    private static final int MOST_ROSTER_BYTES = 8 << 20;
     private static final int CONNECT_LIMIT_MS = 3000;
     private static final int ANSWER_LIMIT_MS = 10_000;
 
     /** Returns once the peer has confirmed the roster. */
     public void deliver(String peer, Peer.Address link) throws IOException {
+        call(peer, link, this::deliver);
+    }
+
+    /** The peer's roster, and the earlier ones that it has kept for their revocations. Nothing of them is checked. */
+    public List<byte[]> collect(String peer, Peer.Address link) throws IOException {
+        List<byte[]> rosters = new ArrayList<>();
+        call(peer, link, (in, out) -> {
+            readHello(in);
+            out.writeInt(1);
+            out.writeByte(Wire.RECALL);
+            out.flush();
+            for (int length = in.readInt(); in.readByte() == Wire.ROSTER; length = in.readInt()) {
+                if (length < 1 || length > MOST_ROSTER_BYTES || rosters.size() == MOST_ROSTERS) {
+                    throw new IOException("it sends more than its rosters");
+                }
+                rosters.add(in.readNBytes(length - 1));
+            }
+        });
+        return rosters;
+    }
+
+    private void call(String peer, Peer.Address link, Talk talk) throws IOException {
         try (Socket plain = new Socket()) {
             plain.connect(new InetSocketAddress(link.host(), link.port()), CONNECT_LIMIT_MS);
             plain.setSoTimeout(ANSWER_LIMIT_MS);
@@ -30,13 +60,13 @@ public record Courier(Issuer.Dispatch dispatch) {
             if (!found.equals(peer)) {
                 throw new SSLPeerUnverifiedException(found + " answers at its address");
             }
-            exchange(
+            talk.run(
                     new DataInputStream(socket.getInputStream()),
                     new DataOutputStream(new BufferedOutputStream(socket.getOutputStream())));
         }
     }
 
-    private void exchange(DataInputStream in, DataOutputStream out) throws IOException {
+    private void deliver(DataInputStream in, DataOutputStream out) throws IOException {
         long ours = Roster.numberOf(dispatch.roster());
         long theirs = readHello(in);
         if (theirs < ours) {

@@ -218,10 +218,6 @@ public final class Links {
             return null;
         }
         Neighbour found = neighbours.get(name);
-        String objection = keyring.objectionTo(certificate);
-        if (objection != null) {
-            throw new SSLPeerUnverifiedException(objection);
-        }
         if (dialled != null && found != dialled) {
             throw new SSLPeerUnverifiedException(name + " answers at its address");
         }

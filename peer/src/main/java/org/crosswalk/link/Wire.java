@@ -21,6 +21,9 @@ public final class Wire {
     static final byte KEEP = 4;
     static final byte ROSTER = 5;
 
+    /** The authority's courier asks for all the rosters that a peer has. A hello follows them. */
+    static final byte RECALL = 6;
+
     static final int HELLO_BYTES = Integer.BYTES + Long.BYTES;
 
     private Wire() {}

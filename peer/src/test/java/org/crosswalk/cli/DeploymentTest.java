@@ -12,21 +12,28 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import org.crosswalk.client.Addresses;
 import org.crosswalk.credentials.Credentials;
+import org.crosswalk.credentials.Issuer;
+import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two peer processes that each run from a bundle, and are looked after from the folder that made them. */
 @Timeout(300)
@@ -95,6 +102,44 @@ class DeploymentTest {
         await("the edit has come", () -> south.students("south") == 3);
         assertThat(ask(oldToken, "GET", "/v1/health", "").statusCode()).isEqualTo(401);
         run(0, "status", office.net());
+    }
+
+    @Test
+    void aPeerThatWasDownWhenItWasReplacedRefusesItsOldTokensOnItsReturn() throws Exception {
+        String oldToken = Credentials.of(office.net(), "north").token();
+        north.kill("north");
+        assertThat(run(0, "revoke", office.net(), "north", "--replace")).contains("Not reached: north");
+        // Whether 'up' still gets an answer depends on how soon north hears.
+        Main.commandLine()
+                .execute("up", north.net().toString(), "--data", north.data().toString());
+        await("north has heard", () -> ask(oldToken, "GET", "/v1/health", "").statusCode() == 401);
+    }
+
+    @ParameterizedTest(name = "the old copy has spoken first: {0}")
+    @ValueSource(booleans = {false, true})
+    void anAuthorityThatIsPutBackFromACopyRecallsItsRevocations(boolean hasSpoken, @TempDir Path copy)
+            throws Exception {
+        Path secrets = office.net().resolve("secrets");
+        Site.system("cp", "-a", secrets, copy);
+        X509Certificate revoked = Credentials.of(office.net(), "north").certificate();
+        run(0, "revoke", office.net(), "north");
+        PrivateFiles.deleteAll(secrets);
+        Files.move(copy.resolve("secrets"), secrets);
+        if (hasSpoken) {
+            Issuer issuer = new Issuer(office.net(), network.read());
+            issuer.renew();
+            Delivery.toAll(issuer, network.read(), new PrintWriter(Writer.nullWriter()));
+        }
+
+        assertThat(run(0, "renew", office.net())).contains("Told 2 of 2");
+        Path atSouth = Credentials.of(south.net(), "south").folder();
+        try (InputStream list = Files.newInputStream(atSouth.resolve("crl.pem"))) {
+            assertThat(CertificateFactory.getInstance("X.509").generateCRL(list).isRevoked(revoked))
+                    .isTrue();
+        }
+        assertThat(atSouth).isDirectoryNotContaining("glob:**/outranked-*");
+        assertThat(Credentials.of(office.net(), "south").revoked().contains(revoked))
+                .isTrue();
     }
 
     @Test

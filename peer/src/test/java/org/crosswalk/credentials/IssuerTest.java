@@ -205,6 +205,34 @@ class IssuerTest {
     }
 
     @Test
+    void aTokenWhoseFileIsGoneOrEmptyOpensNothing() throws IOException {
+        Keyring keyring = new Keyring(north);
+        String write = north.token();
+        String read = north.readToken();
+        Files.delete(north.folder().resolve("read-token"));
+        Files.writeString(north.folder().resolve("token"), "another");
+        Files.writeString(north.folder().resolve("revoked"), "damaged");
+        assertThatThrownBy(keyring::refresh).isInstanceOf(IOException.class);
+        assertThat(List.of(write, read, "")).allMatch(token -> keyring.access(token) == Access.NONE);
+        assertThat(keyring.access("another")).isEqualTo(Access.WRITE);
+
+        Files.writeString(north.folder().resolve("token"), "");
+        assertThatThrownBy(keyring::refresh).isInstanceOf(IOException.class);
+        assertThat(List.of("another", "")).allMatch(token -> keyring.access(token) == Access.NONE);
+    }
+
+    @Test
+    void aCertificateThatTheRegisterMissedInACrashIsRevokedToo() throws IOException {
+        Path register = network.folder().resolve("secrets/_authority/issued");
+        String before = Files.readString(register);
+        issuer(network).replace("south");
+        Files.writeString(register, before);
+
+        issuer(network).revoke("south");
+        assertThat(new Keyring(north).isRevoked(south.certificate())).isTrue();
+    }
+
+    @Test
     void aPeerWhoseFolderIsLostGetsNoNewKeys() throws IOException {
         PrivateFiles.deleteAll(north.folder());
         issuer(network.laptop("west")).ensure(List.of("west"));

@@ -208,7 +208,7 @@ class LinksTest {
         north.awaitLink("a_laptop");
         new Issuer(folder, network).replace("a_laptop");
         north.keyring.refresh();
-        awaitLog("a link was not accepted: the certificate of a_laptop is revoked");
+        awaitLog("no link to a_laptop: the certificate of a_laptop is revoked");
         assertThat(north.connections).isEmpty();
         for (String file : List.of("secrets/a_laptop/tls.key", "secrets/a_laptop/tls.crt")) {
             Files.copy(
@@ -250,7 +250,7 @@ class LinksTest {
         Thread.sleep(500);
         thaw.release();
         west.awaitLink("south");
-        awaitLog("a link was not accepted: the certificate of z_laptop is revoked");
+        awaitLog("no link to z_laptop: the certificate of z_laptop is revoked");
         assertThat(laptop.connects).hasValue(0);
     }
 
@@ -287,7 +287,7 @@ class LinksTest {
                 new TestNetwork(machines.resolve("without")).campus("north").read();
         new Issuer(folder, without, Clock.offset(Clock.systemUTC(), Duration.ofDays(181))).renew();
         north.keyring.refresh();
-        awaitLog("a link was not accepted: the certificate of a_laptop has expired");
+        awaitLog("no link to a_laptop: the certificate of a_laptop has expired");
         assertThat(north.connections).isEmpty();
     }
 

@@ -35,8 +35,8 @@ class WireTest {
                         .isEqualTo("0000000d01%08x%016x".formatted(Wire.VERSION, Roster.numberOf(dispatch.roster())));
             }
         }
-        assertThat(new byte[] {Wire.HELLO, Wire.PING, Wire.FRAME, Wire.KEEP, Wire.ROSTER})
-                .containsExactly(1, 2, 3, 4, 5);
+        assertThat(new byte[] {Wire.HELLO, Wire.PING, Wire.FRAME, Wire.KEEP, Wire.ROSTER, Wire.RECALL})
+                .containsExactly(1, 2, 3, 4, 5, 6);
         assertThat(new String(dispatch.roster().bytes(), US_ASCII)).matches("""
                 crosswalk roster, format 1
                 number \\d+
