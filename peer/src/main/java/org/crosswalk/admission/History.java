@@ -89,7 +89,18 @@ final class History {
     static boolean hasStarted(Spell spell, Predicate<Unit> isHeld, boolean isLent) {
         Unit source = spell.source();
         return (source == null || !isHeld.test(source))
+                && !spell.history().hasHeldOperand(spell, isHeld)
                 && ((isLent && spell.fact().is(Fact.SHARED)) || !isHeld.test(spell.start()));
+    }
+
+    /** Whether its value was computed from a cell that a held transaction has written. */
+    boolean hasHeldOperand(Spell spell, Predicate<Unit> isHeld) {
+        for (Stamp other : spell.fact().others().transactions()) {
+            if (isHeld.test(new Unit(other, policy.isOwn(other)))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean isOn(Spell spell, Predicate<Unit> isHeld, boolean isLent) {

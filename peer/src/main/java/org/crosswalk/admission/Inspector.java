@@ -71,8 +71,8 @@ final class Inspector {
         if (view.values() == null) {
             return;
         }
-        for (Unit mover : view.losersOfOldValues()) {
-            faults.add(new Fault(Violation.supportHeld(relation, row.key()), mover, row, List.of(row)));
+        for (Unit starter : view.startersOfHeldValues()) {
+            faults.add(new Fault(Violation.supportHeld(relation, row.key()), starter, row, List.of(row)));
         }
         for (Unit successor : view.successorsOfHeldDelete()) {
             faults.add(new Fault(Violation.deleteHeld(relation, row.key()), successor, row, List.of(row)));

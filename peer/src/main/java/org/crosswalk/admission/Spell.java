@@ -54,6 +54,7 @@ public record Spell(
 
     boolean names(Stamp transaction) {
         return (source != null && source.stamp().equals(transaction))
+                || fact().others().transactions().contains(transaction)
                 || start.stamp().equals(transaction)
                 || (end != null && end.stamp().equals(transaction));
     }

@@ -217,23 +217,36 @@ final class View {
         return editors;
     }
 
-    /** The transactions that have brought a row here without its old value, which a held update has replaced. */
-    List<Unit> losersOfOldValues() {
+    /** The transactions that would show without a value, since that also rests on one that is held. */
+    List<Unit> startersOfHeldValues() {
         List<Unit> found = List.of();
         for (int i = 0; i < spells.size(); i++) {
             Spell spell = spells.get(i);
-            Unit source = spell.source();
-            if (spell.fact().is(Fact.REPLACING) && spell.end() == null && source != null && isHeld.test(source)) {
-                Spell best = shown(spell.column());
-                if ((best == null || !best.value().isReal())
-                        && !spell.start().isDirect()
-                        && !isHeld.test(spell.start())) {
-                    found = Stream.concat(found.stream(), Stream.of(spell.start()))
-                            .toList();
-                }
+            boolean isComputed =
+                    spell.history().hasHeldOperand(spell, isHeld) && (spell.end() == null || isHeld.test(spell.end()));
+            if ((isComputed || leavesGap(spell)) && !spell.start().isDirect() && !isHeld.test(spell.start())) {
+                found = Stream.concat(found.stream(), Stream.of(spell.start())).toList();
             }
         }
         return found;
+    }
+
+    /** Whether its cell is empty since its source is held: an update whose old value has stayed behind, or what a new row takes from another. */
+    private boolean leavesGap(Spell spell) {
+        Unit source = spell.source();
+        Spell best = shown(spell.column());
+        return spell.end() == null
+                && source != null
+                && isHeld.test(source)
+                && (best == null || !best.value().isReal())
+                && (spell.fact().is(Fact.REPLACING)
+                        || (!spell.isStopgap() && isInsertedBy(spell.start().stamp())));
+    }
+
+    private boolean isInsertedBy(Stamp transaction) {
+        return spells.stream()
+                .anyMatch(spell ->
+                        spell.column() == EXISTS && spell.fact().source().equals(transaction));
     }
 
     /** The transactions of another row that takes this key, while the delete of the one that has it is held. */

@@ -67,7 +67,11 @@ final class Customs {
         boolean declines = !inlets.writes(sender, row.owner())
                 || !inlets.relays(sender, source.origin())
                 || (row.isOfTable()
-                        ? parts.policy().distrusts(catalogue.relation(row.owner()), source)
+                        ? parts.policy()
+                                .distrusts(
+                                        catalogue.relation(row.owner()),
+                                        source,
+                                        next.fact().others())
                         : parts.policy().distrusts(self, source));
         if (declines) {
             parts.batch().setCounter(Link.declinedCounter(sender), 1);

@@ -25,6 +25,7 @@ final class Conclusions {
 
     private final Program program;
     private final Context context;
+    private final Contributions contributions;
     private final Premise[] structural;
     private Program.Head head;
 
@@ -43,6 +44,7 @@ final class Conclusions {
     Conclusions(Program program, Context context) {
         this.program = program;
         this.context = context;
+        contributions = new Contributions(context.policy());
         head = program.heads[0];
         structural = new Premise[program.listCount() + program.constants.length];
         route = new int[] {program.mapping};
@@ -69,7 +71,7 @@ final class Conclusions {
         }
         Value[] spelt = isPlaced ? spell(cell, carrier, chosen, reads, count) : slots;
         Relation table = head.rule.target();
-        Fact fact = table == null ? carrier.fact() : fact(table, cell, carrier.fact(), chosen, count, spelt);
+        Fact fact = table == null ? carrier.fact() : fact(table, cell, carrier.fact(), chosen, reads, count, spelt);
         if (fact == null) {
             return;
         }
@@ -219,16 +221,23 @@ final class Conclusions {
     }
 
     private @Nullable Fact fact(
-            Relation table, Program.Cell cell, Fact carrier, Premise[] chosen, int count, Value[] spelt) {
+            Relation table,
+            Program.Cell cell,
+            Fact carrier,
+            Premise[] chosen,
+            Program.Read[] reads,
+            int count,
+            Value[] spelt) {
         Rule rule = head.rule;
         boolean restates = (cell.flags & Fact.RESTATED) != 0 && !carrier.is(Fact.PATCH);
         Stamp source = restates ? carrier.reference() : carrier.source();
         boolean returnsErasure = carrier.is(Fact.ERASURE)
                 && source.origin() == program.target
                 && program.target != context.policy().self();
+        Contributors others = contributions.of(carrier, restates, chosen, reads, count);
         if (returnsErasure
                 || cell.rule.carriers().stopped().contains(source.origin())
-                || context.policy().distrusts(table, source)
+                || context.policy().distrusts(table, source, others)
                 || !isWanted(spelt)) {
             return null;
         }
@@ -274,7 +283,8 @@ final class Conclusions {
                 depth,
                 restates || isVouchedFor
                         ? OriginRow.NONE
-                        : cell.isCarriedByGuard && !carrier.is(Fact.PATCH) ? OriginRow.MENTIONED : carrier.row());
+                        : cell.isCarriedByGuard && !carrier.is(Fact.PATCH) ? OriginRow.MENTIONED : carrier.row(),
+                others);
     }
 
     /** Whether a rule for a placeholder parent has a placeholder to make one for. */
@@ -402,7 +412,7 @@ final class Conclusions {
         }
         Derivation next = new Derivation(
                 fact,
-                Tokens.of(own, fact.column()),
+                Tokens.of(fact.others().mixedInto(own), fact.column()),
                 combination.born(),
                 common,
                 combination.take(),

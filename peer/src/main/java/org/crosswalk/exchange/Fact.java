@@ -15,7 +15,15 @@ import org.crosswalk.value.Value;
  * @param row the {@link OriginRow} that it was entered in; for an update or an erasure, see {@link Entry#row}
  */
 public record Fact(
-        int column, Value value, Stamp source, Stamp reference, int flags, int conversions, int depth, long row) {
+        int column,
+        Value value,
+        Stamp source,
+        Stamp reference,
+        int flags,
+        int conversions,
+        int depth,
+        long row,
+        Contributors others) {
     public static final int DEFAULT = 1;
     public static final int INVENTED = 2;
     public static final int STOPGAP = 4;
@@ -47,9 +55,19 @@ public record Fact(
     /** The one cell of an alias. */
     public static final int BINDING = 0;
 
+    /** One that only its source has had a part in. */
+    public Fact(
+            int column, Value value, Stamp source, Stamp reference, int flags, int conversions, int depth, long row) {
+        this(column, value, source, reference, flags, conversions, depth, row, Contributors.NONE);
+    }
+
     /** One that stands for no one row. */
     public Fact(int column, Value value, Stamp source, Stamp reference, int flags, int conversions, int depth) {
         this(column, value, source, reference, flags, conversions, depth, OriginRow.NONE);
+    }
+
+    Fact with(Contributors contributors) {
+        return new Fact(column, value, source, reference, flags, conversions, depth, row, contributors);
     }
 
     public static Fact binding(Value value, Stamp source) {
@@ -109,7 +127,8 @@ public record Fact(
         return conversions == other.conversions
                 && flags == other.flags
                 && isOfFamily(other)
-                && value.equals(other.value);
+                && value.equals(other.value)
+                && others.equals(other.others);
     }
 
     /** Whether nothing can be observed of the other while this one is there, here or further on. */
@@ -119,6 +138,7 @@ public record Fact(
         }
         // Evidence binds a linked placeholder even in a worse copy, and a failed copy meets fewer reads.
         return speaksFor(other)
+                && (others.isEmpty() || other.others.suspects().containsAll(others.suspects()))
                 && (!Policy.isLinked(other.value) || value.equals(other.value))
                 && (other.is(FAILED) || !is(FAILED));
     }

@@ -20,6 +20,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
     private final Rows store;
     private final Matcher matcher;
     private final Conclusions conclusions;
+    private final Contributions contributions;
     private final List<List<Premise>> lists = new ArrayList<>();
     private final boolean[] isListed;
     private final @Nullable Candidates[] sorted;
@@ -70,6 +71,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
         this.store = store;
         matcher = new Matcher(program, store, index, this);
         conclusions = new Conclusions(program, context);
+        contributions = new Contributions(context.policy());
         isListed = new boolean[program.listCount()];
         for (int i = 0; i < isListed.length; i++) {
             lists.add(new ArrayList<>(2));
@@ -227,7 +229,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
                 List<Premise> existences = premises(read).stream()
                         .filter(each -> patch.belongsTo(each.fact()))
                         .toList();
-                candidates[count++] = new Candidates(existences, new Reading(read, false));
+                candidates[count++] = new Candidates(existences, new Reading(read, false, contributions));
             }
         }
         choice.make(candidates, count, this, rows[trigger].id, run);
@@ -238,7 +240,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
         Candidates known = sorted[read.list()];
         Reading reading = readings[read.list()];
         if (reading == null || (!reading.suits(read, isCarrier) && (known == null || premises.size() > 1))) {
-            reading = new Reading(read, isCarrier);
+            reading = new Reading(read, isCarrier, contributions);
             readings[read.list()] = reading;
             known = null;
         }

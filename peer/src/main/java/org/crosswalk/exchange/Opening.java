@@ -156,6 +156,7 @@ public final class Opening {
         if (!derivation.fact.is(Fact.RESTATED)) {
             add(result.named, derivation.fact.source());
         }
+        derivation.fact.others().transactions().forEach(other -> add(result.named, other));
         for (End end : row.endsOf(derivation)) {
             add(result.named, end.time.stamp());
         }

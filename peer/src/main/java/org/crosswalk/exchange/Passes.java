@@ -247,7 +247,7 @@ final class Passes {
         out.number(start.phase())
                 .number(fact.flags())
                 .number(fact.conversions())
-                .fixed64(fact.row());
+                .fixed64(fact.others().mixedInto(fact.row()));
         return secret.hashBytes(out.toBytes()).asLong() | Tokens.COLUMN_MASK;
     }
 }

@@ -1,8 +1,9 @@
 package org.crosswalk.exchange;
 
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.crosswalk.network.Trust;
 import org.crosswalk.plan.Catalogue;
@@ -18,7 +19,7 @@ public final class Policy {
     private final Catalogue catalogue;
     private final int self;
     private final Trust trust;
-    private final Set<Integer> distrustedSomewhere = new HashSet<>();
+    private final Set<Integer> distrustedSomewhere = new TreeSet<>();
     private final boolean isRanked;
     private final boolean mayErase;
 
@@ -61,17 +62,19 @@ public final class Policy {
 
     /** Whether a peer distrusts this origin for all its tables. */
     public boolean distrusts(String peer, Stamp stamp) {
-        return isDistrustedSomewhere(stamp)
+        return isDistrustedSomewhere(stamp.origin())
                 && catalogue.network().peer(peer).trust().general().distrust().contains(origin(stamp));
     }
 
-    public boolean distrusts(Relation table, Stamp stamp) {
-        return isDistrustedSomewhere(stamp)
-                && catalogue
-                        .network()
-                        .peer(table.peer())
-                        .trust()
-                        .distrusts(table.table().name(), origin(stamp));
+    /** Whether a table's peer distrusts the source of a fact for it, or another origin that has had a part in that. */
+    public boolean distrusts(Relation table, Stamp source, Contributors others) {
+        return distrusts(table, source.origin())
+                || (!others.isEmpty() && others.suspects().stream().anyMatch(origin -> distrusts(table, origin)));
+    }
+
+    /** The origins that any peer distrusts for any table. */
+    public Set<Integer> distrustedSomewhere() {
+        return Collections.unmodifiableSet(distrustedSomewhere);
     }
 
     boolean acceptsDeletes(int table, Stamp stamp) {
@@ -160,8 +163,17 @@ public final class Policy {
         return order != 0 || a.equals(b) ? order : a.toString().compareTo(b.toString());
     }
 
-    private boolean isDistrustedSomewhere(Stamp stamp) {
-        return !distrustedSomewhere.isEmpty() && distrustedSomewhere.contains(stamp.origin());
+    boolean isDistrustedSomewhere(int origin) {
+        return !distrustedSomewhere.isEmpty() && distrustedSomewhere.contains(origin);
+    }
+
+    private boolean distrusts(Relation table, int origin) {
+        return isDistrustedSomewhere(origin)
+                && catalogue
+                        .network()
+                        .peer(table.peer())
+                        .trust()
+                        .distrusts(table.table().name(), catalogue.peer(origin));
     }
 
     private String origin(Stamp stamp) {

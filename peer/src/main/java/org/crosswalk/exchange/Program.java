@@ -51,7 +51,8 @@ final class Program {
             int spelling,
             boolean spellsValue,
             boolean namesHolder,
-            int input) {}
+            int input,
+            Rule.Part part) {}
 
     /** What the conditions say of a match. */
     enum Outcome {
@@ -318,7 +319,8 @@ final class Program {
                             || (isChildless
                                     && namesHolder(rule, read.atom())
                                     && (i == 0 || reads[i - 1].atom() != read.atom())),
-                    cell.carriers().inputs().size() > 1 ? cell.carriers().placeOf(read) : -1);
+                    cell.carriers().inputs().size() > 1 ? cell.carriers().placeOf(read) : -1,
+                    rule.partOf(cell, read));
             columns[read.atom()] |= Change.bit(read.column());
         }
         return new Cell(cell, reads, ordered.indexOf(cell.carrier()), rule.isCarriedByGuard(cell));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,7 @@ public final class Reader {
         Fact fact = (differs & Writer.KIND) != 0
                 ? new Fact(column, value, source, reference, in.integer(), in.integer(), in.integer(), row)
                 : new Fact(column, value, source, reference, before.flags(), before.conversions(), before.depth(), row);
+        fact = (differs & Writer.CONTRIBUTORS) != 0 ? fact.with(contributors()) : fact;
         long[] shared = (differs & Writer.SHARED) != 0 ? tokens.read(in, last.shared) : last.shared;
         Stamp[] needs = (differs & Writer.NEEDS) != 0 ? needs() : last.needs;
         long token = tokens.read(in, last.token);
@@ -116,9 +118,26 @@ public final class Reader {
     }
 
     private Pass pass() {
-        Fact fact =
-                new Fact(in.integer() - 1, in.value(), stamp(), stamp(), in.integer(), in.integer(), 0, in.fixed64());
+        int column = in.integer() - 1;
+        Value value = in.value();
+        Stamp source = stamp();
+        Stamp reference = stamp();
+        int flags = in.integer();
+        Fact fact = new Fact(
+                column,
+                value,
+                source,
+                reference,
+                flags & ~Writer.HAS_CONTRIBUTORS,
+                in.integer(),
+                0,
+                in.fixed64(),
+                (flags & Writer.HAS_CONTRIBUTORS) != 0 ? contributors() : Contributors.NONE);
         return new Pass(fact, in.fixed64(), time(), needs());
+    }
+
+    private Contributors contributors() {
+        return Contributors.of(Set.copyOf(in.list(this::stamp)), Set.copyOf(in.list(in::fixed32)));
     }
 
     private int[] route() {

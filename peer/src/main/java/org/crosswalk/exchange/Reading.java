@@ -4,7 +4,7 @@ import java.util.List;
 import org.crosswalk.value.Value;
 
 /** What matters of a premise to one read of a rule. */
-record Reading(Program.Read read, boolean carries) implements Candidates.Likeness {
+record Reading(Program.Read read, boolean carries, Contributions contributions) implements Candidates.Likeness {
     /** Whether it sorts premises as this does. */
     boolean suits(Program.Read other, boolean isCarrier) {
         return carries == isCarrier
@@ -12,7 +12,8 @@ record Reading(Program.Read read, boolean carries) implements Candidates.Likenes
                 && read.spelling() == other.spelling()
                 && read.spellsValue() == other.spellsValue()
                 && read.namesHolder() == other.namesHolder()
-                && (read.input() < 0) == (other.input() < 0);
+                && (read.input() < 0) == (other.input() < 0)
+                && read.part() == other.part();
     }
 
     @Override
@@ -59,7 +60,8 @@ record Reading(Program.Read read, boolean carries) implements Candidates.Likenes
     }
 
     private boolean areLevel(Fact one, Fact other) {
-        return read.input() < 0 || Precedence.areLevel(one, other);
+        return (read.input() < 0 || Precedence.areLevel(one, other))
+                && contributions.of(one, read.part()).equals(contributions.of(other, read.part()));
     }
 
     private boolean hasValueOf(Premise one, Premise other) {

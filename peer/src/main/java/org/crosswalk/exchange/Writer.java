@@ -25,6 +25,10 @@ public final class Writer {
     static final int INTRODUCES = 512;
     static final int ORIGIN_ROW = 1024;
     static final int LIVES = 2048;
+    static final int CONTRIBUTORS = 4096;
+
+    /** Beside the flags of a pass's fact: its contributors follow. */
+    static final int HAS_CONTRIBUTORS = 1 << 30;
 
     /** How many of the latest stamps can be named by their place. */
     static final int RECENT_STAMPS = 16;
@@ -116,6 +120,9 @@ public final class Writer {
         if ((differs & KIND) != 0) {
             out.number(fact.flags()).number(fact.conversions()).number(fact.depth());
         }
+        if ((differs & CONTRIBUTORS) != 0) {
+            contributors(fact.others());
+        }
         if ((differs & SHARED) != 0) {
             tokens.write(out, next.shared, last.shared);
         }
@@ -171,6 +178,7 @@ public final class Writer {
                 | (Objects.equals(a.parent, b.parent) ? 0 : PARENT)
                 | (a.state == b.state && a.sender == b.sender && a.inventory == b.inventory ? 0 : STATE)
                 | (a.lives.equals(b.lives) ? 0 : LIVES)
+                | (other.others().isEmpty() ? 0 : CONTRIBUTORS)
                 | (b.spelt == null ? 0 : PLACED)
                 | (b.introduces == 0 ? 0 : INTRODUCES);
     }
@@ -179,10 +187,21 @@ public final class Writer {
         Fact fact = pass.fact;
         out.number(fact.column() + 1).value(fact.value());
         stamp(fact.source());
-        stamp(fact.reference()).number(fact.flags()).number(fact.conversions());
-        out.fixed64(fact.row()).fixed64(pass.token);
+        boolean hasOthers = !fact.others().isEmpty();
+        stamp(fact.reference())
+                .number(fact.flags() | (hasOthers ? HAS_CONTRIBUTORS : 0))
+                .number(fact.conversions());
+        out.fixed64(fact.row());
+        if (hasOthers) {
+            contributors(fact.others());
+        }
+        out.fixed64(pass.token);
         time(pass.start);
         needs(pass.needs);
+    }
+
+    private void contributors(Contributors others) {
+        out.list(others.transactions(), this::stamp).list(others.suspects(), out::fixed32);
     }
 
     @SuppressWarnings("EnumOrdinal")

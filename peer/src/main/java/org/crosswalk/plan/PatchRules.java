@@ -110,6 +110,7 @@ final class PatchRules {
                                 .toList(),
                         carriers.returning(),
                         carriers.stopped()),
+                cell.operands().stream().map(read -> moved(read, atoms)).toList(),
                 cell.needsWinner(),
                 cell.isDefault(),
                 cell.isStopgap(),

@@ -75,6 +75,20 @@ public record Rule(
         return read.slot() >= 0 && (structural.get(read.slot()) || cell.needsWinner() || !read.equals(cell.carrier()));
     }
 
+    /** What a read has to do with the new fact, besides carrying it. */
+    public Part partOf(Cell cell, Read read) {
+        // A value shows only with its row, which answers for itself.
+        boolean isOwnRow = read.slot() < 0 && read.atom() == cell.carrier().atom() && !isJoinedIn(cell);
+        return isOwnRow || read.equals(cell.carrier())
+                ? Part.NONE
+                : cell.operands().contains(read) ? Part.OPERAND : Part.CONDITION;
+    }
+
+    /** Whether a fact of its making can be distrusted for the sake of another origin than its own. */
+    public boolean joinsOrigins() {
+        return cells.stream().anyMatch(cell -> cell.reads().stream().anyMatch(read -> partOf(cell, read) != Part.NONE));
+    }
+
     /** The value of an entry that could not be computed. It names no data, since the mapping may not select any. */
     public Value failure(Catalogue catalogue) {
         return new Value.Text("mapping " + catalogue.mapping(mapping).name() + " could not compute it");
@@ -84,6 +98,7 @@ public record Rule(
      * How one cell of the head is made. A column has one of these for each input that may carry its value.
      *
      * @param reads the cells of the body that it needs; the first is the carrier, whose source the new fact inherits
+     * @param operands the cells that its value is computed from, unless it is invented
      * @param needsWinner whether a loser must not carry: it would be combined with winners, or outlast a winner that gives NULL
      * @param isStopgap whether it only fills a column that the mapping does not know, and so comes and goes with the existence
      */
@@ -92,6 +107,7 @@ public record Rule(
             Term term,
             List<Read> reads,
             Carriers carriers,
+            List<Read> operands,
             boolean needsWinner,
             boolean isDefault,
             boolean isStopgap,
@@ -104,6 +120,14 @@ public record Rule(
 
     /** One cell of one body atom, and the slot that it binds: -1 for the row's existence. */
     public record Read(int atom, int column, int slot) {}
+
+    public enum Part {
+        NONE,
+        /** The fact is distrusted if this is. */
+        CONDITION,
+        /** It is also held if this is. */
+        OPERAND
+    }
 
     /** Whether other matches may derive the same fact. */
     public enum Sharing {

@@ -80,6 +80,9 @@ record Rulebook(SortedMap<Topic, SortedSet<Long>> hashes) {
                         .filter(origin -> peer.trust().distrusts(target.table().name(), origin))
                         .toList();
                 book.add(Kind.GIVES, Ids.of(peer.name()), List.of(MEANING, rule, distrusted));
+                if (rule.joinsOrigins()) {
+                    book.add(Kind.GIVES, Ids.of(peer.name()), parts.policy().distrustedSomewhere());
+                }
             }
         }
         Inlets inlets = new Inlets(catalogue, self);

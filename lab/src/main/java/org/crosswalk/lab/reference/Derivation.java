@@ -107,6 +107,9 @@ final class Derivation {
             if (other.isBetterCopyOf(statement)
                     && other.row().equals(statement.row())
                     && depthOf(other) <= depth
+                    && fact.others()
+                            .suspects()
+                            .containsAll(other.fact().others().suspects())
                     && (fact.is(Fact.FAILED) || !other.fact().is(Fact.FAILED))
                     && (!Winners.isLinked(fact.value())
                             || fact.value().equals(other.fact().value()))) {

@@ -33,7 +33,7 @@ final class Faults {
                 if (row.shows()) {
                     show(row);
                     blamed.addAll(blamedByValues(row));
-                    row.moversOfHeldUpdates().forEach(blamed::add);
+                    row.startersOfHeldValues().forEach(blamed::add);
                     row.editsBehindHeldDelete().forEach(blamed::add);
                     relation.table().foreignKeys().forEach(reference -> judgeReference(row, reference));
                 } else {

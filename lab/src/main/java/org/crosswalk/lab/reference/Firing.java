@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
@@ -127,7 +128,8 @@ final class Firing {
                 0,
                 restates || match.joinsPatch()
                         ? OriginRow.NONE
-                        : rule.isCarriedByGuard(cell) && !carrier.is(Fact.PATCH) ? OriginRow.MENTIONED : carrier.row());
+                        : rule.isCarriedByGuard(cell) && !carrier.is(Fact.PATCH) ? OriginRow.MENTIONED : carrier.row(),
+                match.contributors(restates));
     }
 
     private boolean isWanted() {
@@ -149,11 +151,12 @@ final class Firing {
                 || cell.carriers().stopped().contains(origin)
                 || depth > Rule.MAX_DEPTH
                 || fact.conversions() > Fact.MAX_CONVERSIONS
-                || catalogue
-                        .network()
-                        .peer(target.peer())
-                        .trust()
-                        .distrusts(target.table().name(), catalogue.peer(origin));
+                || Stream.concat(Stream.of(origin), fact.others().suspects().stream())
+                        .anyMatch(each -> catalogue
+                                .network()
+                                .peer(target.peer())
+                                .trust()
+                                .distrusts(target.table().name(), catalogue.peer(each)));
     }
 
     private Value inKey(Optional<Value> computed) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,8 +13,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.crosswalk.network.Peer;
 import org.crosswalk.plan.Body;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
@@ -33,6 +37,7 @@ final class Firings {
     private final Catalogue catalogue;
     private final Names names;
     private final Budget budget;
+    private final Set<Integer> suspects = new HashSet<>();
     private final IdentityHashMap<Rule, Memory> memories = new IdentityHashMap<>();
 
     /** A row that gains one fact has most of its matches still. */
@@ -48,6 +53,10 @@ final class Firings {
         this.catalogue = catalogue;
         this.names = names;
         this.budget = budget;
+        catalogue.network().peers().values().stream()
+                .map(Peer::trust)
+                .flatMap(trust -> Stream.concat(Stream.of(trust.general()), trust.tables().values().stream()))
+                .forEach(rules -> rules.distrust().forEach(name -> suspects.add(Ids.of(name))));
     }
 
     Row row(List<Reading> readings) {
@@ -80,7 +89,7 @@ final class Firings {
 
     private List<Firing.Made> made(Rule rule, List<Row> choice) {
         Set<Firing.Made> made = new LinkedHashSet<>();
-        for (Match match : Match.all(rule, choice, budget)) {
+        for (Match match : Match.all(rule, choice, suspects, budget)) {
             made.addAll(byMatch.computeIfAbsent(match.cell(), _ -> new HashMap<>())
                     .computeIfAbsent(match.met(), _ -> made(match)));
         }

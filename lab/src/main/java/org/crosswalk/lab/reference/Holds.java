@@ -71,7 +71,7 @@ final class Holds {
                         spell.fact().is(Fact.RESTATED)
                                 ? Stream.of(spell.start())
                                 : Stream.of(spell.source(), spell.start()),
-                        Stream.ofNullable(spell.end())))
+                        Stream.concat(spell.operands(site), Stream.ofNullable(spell.end()))))
                 .filter(unit -> site.trust().strictOrder().contains(site.origin(unit.stamp())))
                 .filter(unit -> blamed.stream()
                         .anyMatch(

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.reference;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -8,8 +9,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.crosswalk.exchange.Contributors;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Body;
 import org.crosswalk.plan.Carriers;
 import org.crosswalk.plan.Relation;
@@ -25,10 +28,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param met for each read the fact that meets it, or null if the read is left out
  * @param slots the placed values
+ * @param suspects the origins that any peer distrusts
  */
-record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nullable Value> slots) {
+record Match(
+        Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nullable Value> slots, Set<Integer> suspects) {
     /** Tries every choice of facts in the given row of each atom, but only one of those that look the same. */
-    static List<Match> all(Rule rule, List<Row> rows, Budget budget) {
+    static List<Match> all(Rule rule, List<Row> rows, Set<Integer> suspects, Budget budget) {
         Body body = rule.body();
         List<@Nullable Value> slots = new ArrayList<>(body.constants());
         for (int i = 0; i < rows.size(); i++) {
@@ -47,7 +52,7 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
         }
         List<Match> found = new ArrayList<>();
         for (Rule.Cell cell : rule.cells()) {
-            new Match(rule, cell, List.of(), slots).complete(rows, budget, found);
+            new Match(rule, cell, List.of(), slots, suspects).complete(rows, budget, found);
         }
         return found;
     }
@@ -64,6 +69,36 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
     /** Whether a condition cannot be computed. */
     boolean isUndecided() {
         return conditions().anyMatch(Optional::isEmpty);
+    }
+
+    /** Who has had a part in the new fact besides the carrier's source. */
+    Contributors contributors(boolean restates) {
+        Set<Stamp> transactions = new HashSet<>(carrier().others().transactions());
+        Set<Integer> origins = new HashSet<>(carrier().others().suspects());
+        for (int i = 0; i < met.size(); i++) {
+            Reading reading = met.get(i);
+            Contributors more =
+                    reading == null ? Contributors.NONE : adds(cell.reads().get(i), reading.fact());
+            transactions.addAll(more.transactions());
+            origins.addAll(more.suspects());
+        }
+        transactions.remove(carrier().source());
+        origins.remove(carrier().source().origin());
+        return Contributors.of(restates ? Set.of() : transactions, origins);
+    }
+
+    private Contributors adds(Rule.Read read, Fact fact) {
+        Rule.Part part = rule.partOf(cell, read);
+        if (part == Rule.Part.NONE || fact.is(Fact.DEFAULT | Fact.STOPGAP)) {
+            return Contributors.NONE;
+        }
+        return Contributors.of(
+                part == Rule.Part.OPERAND && !fact.is(Fact.RESTATED)
+                        ? Sets.union(fact.others().transactions(), Set.of(fact.source()))
+                        : Set.of(),
+                Sets.union(
+                        fact.others().suspects(),
+                        Sets.intersection(Set.of(fact.source().origin()), suspects)));
     }
 
     Stream<Reading> readings() {
@@ -131,7 +166,8 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
             if (reading.fact().column() == read.column()
                     && mayMeet(read, reading)
                     && (met.isEmpty()
-                            || tried.add(reading.look(cell.carriers().inputs().size() > 1)))) {
+                            || tried.add(
+                                    reading.look(cell.carriers().inputs().size() > 1, adds(read, reading.fact()))))) {
                 budget.spend(1);
                 List<@Nullable Value> bound = new ArrayList<>(slots);
                 if (read.column() == Relation.EXISTS || bind(read, reading.placement(), bound)) {
@@ -226,6 +262,6 @@ record Match(Rule rule, Rule.Cell cell, List<@Nullable Reading> met, List<@Nulla
     private Match with(@Nullable Reading next, List<@Nullable Value> bound) {
         List<@Nullable Reading> longer = new ArrayList<>(met);
         longer.add(next);
-        return new Match(rule, cell, longer, bound);
+        return new Match(rule, cell, longer, bound, suspects);
     }
 }

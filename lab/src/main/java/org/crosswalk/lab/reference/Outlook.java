@@ -55,9 +55,14 @@ final class Outlook {
         return !spell.fact().is(Fact.RESTATED) && isHeld(spell.source());
     }
 
+    boolean hasHeldOperand(Spell spell) {
+        return spell.operands(site()).anyMatch(this::isHeld);
+    }
+
     /** {@code lending} is whether the holds that a lent row may ignore are ignored. */
     boolean hasStarted(Spell spell, boolean lending) {
         return !hasHeldSource(spell)
+                && !hasHeldOperand(spell)
                 && (!isHeld(spell.start()) || (lending && spell.fact().is(Fact.SHARED)));
     }
 

@@ -1,6 +1,7 @@
 package org.crosswalk.lab.reference;
 
 import java.util.Comparator;
+import org.crosswalk.exchange.Contributors;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -17,7 +18,8 @@ record Reading(Placement placement, int depth, boolean passes) {
             Value placed,
             boolean isFailed,
             int depth,
-            @Nullable Age age) {}
+            @Nullable Age age,
+            Contributors adds) {}
 
     /** What decides which of several inputs carries a value. */
     record Age(boolean isEntered, Stamp source, Stamp reference, boolean isUpdate) {
@@ -27,14 +29,15 @@ record Reading(Placement placement, int depth, boolean passes) {
                 .reversed();
     }
 
-    Look look(boolean withAge) {
+    Look look(boolean withAge, Contributors adds) {
         return new Look(
                 placement.statement().row(),
                 fact().value(),
                 placement.value(),
                 fact().is(Fact.FAILED),
                 depth,
-                withAge && fact().column() != Relation.EXISTS ? age() : null);
+                withAge && fact().column() != Relation.EXISTS ? age() : null,
+                adds);
     }
 
     Age age() {

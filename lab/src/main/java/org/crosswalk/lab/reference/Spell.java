@@ -1,5 +1,6 @@
 package org.crosswalk.lab.reference;
 
+import java.util.stream.Stream;
 import org.crosswalk.exchange.Fact;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,11 @@ record Spell(
         @Nullable Unit end) {
     Fact fact() {
         return statement.fact();
+    }
+
+    /** The other transactions that its value was computed from. */
+    Stream<Unit> operands(Site site) {
+        return fact().others().transactions().stream().map(other -> Unit.of(site, other, true));
     }
 
     /** Whether it stands when that unit's transaction has run. */

@@ -174,17 +174,31 @@ final class View {
                 : parts(column).anyMatch(part -> part.value().equals(value));
     }
 
-    /** What has moved a held update into this row, which shows, and left the old value behind. */
-    Stream<Unit> moversOfHeldUpdates() {
+    /** What has brought a value to this row, which shows, that also rests on a held transaction. */
+    Stream<Unit> startersOfHeldValues() {
         return parts.stream()
-                .filter(part -> part.placement().is(Fact.REPLACING)
-                        && part.spell().end() == null
-                        && outlook.hasHeldSource(part.spell()))
-                .filter(part -> shown(part.column())
-                        .filter(best -> best.placement().isReal())
-                        .isEmpty())
+                .filter(part -> leavesGap(part)
+                        || (outlook.hasHeldOperand(part.spell())
+                                && (part.spell().end() == null
+                                        || outlook.isHeld(part.spell().end()))))
                 .map(Part::start)
                 .filter(start -> !outlook.isHeld(start) && start.part() != Unit.Part.DIRECT);
+    }
+
+    private boolean leavesGap(Part part) {
+        boolean isOfNewRow = part.spell().isFirm()
+                && parts(Relation.EXISTS)
+                        .anyMatch(existence -> existence
+                                .spell()
+                                .fact()
+                                .source()
+                                .equals(part.start().stamp()));
+        return (part.placement().is(Fact.REPLACING) || isOfNewRow)
+                && part.spell().end() == null
+                && outlook.hasHeldSource(part.spell())
+                && shown(part.column())
+                        .filter(best -> best.placement().isReal())
+                        .isEmpty();
     }
 
     /** The edits of this row, which does not show, that wait for its held insert. */

@@ -1,0 +1,27 @@
+# A computed value was trusted and held by one of its inputs alone
+
+**Found by** the tester of plain use. The value that arrives in a key was found by the tester who played a term on schemas that differ.
+
+**How it showed.**
+
+- South distrusts a laptop, and showed a total of which the laptop had entered 50. The laptop's enrolment let rows through, and its value arrived where a mapping put it in a key.
+- A regrade of `oral` was held at south. A later regrade of `written` showed a total with the held mark in it.
+- An import with the grade scale was held. A later result showed with NULL for its points, and was not listed.
+
+**Cause.** A fact knew one source. Distrust and holds went by that.
+
+**Fix.** A fact has `Contributors`: the transactions of its other operands, and the distrusted origins of all else that its rules have read. It is not sent to a peer that distrusts one of those origins.
+Its spell does not start while one of those transactions is held, and the transaction that would start it is held as `row_held`. So is one that inserts a row with a gap where a held transaction's value belongs.
+
+**Options.**
+
+| | |
+|---|---|
+| keep every source that was read | facts that differ in those are different facts, so a mesh in which each campus has its own scale would make one for each path |
+| add the row's insert to the sources of a joined value, to find the gap | ten thousand exams would each bring their own fact for the course's credits. Admission finds the gap from the row's existence instead |
+| hold with the rows of look-up tables too | one held import would stop every later grade. They count for distrust only |
+| blame only the start of a spell that lasts | after two later regrades the first was not held, and the total showed NULL |
+
+**Cost.** A stamp for each other operand, stored and sent. A change of any peer's `distrust` makes every peer with joins or filters run those again. A row that needs a distrusted peer's row does not come, even if that is only its parent.
+
+**Tests.** `4-distrust-follows-every-input`, `2-a-computed-value-is-held-with-each-input`.

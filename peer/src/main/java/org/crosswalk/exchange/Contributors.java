@@ -1,0 +1,51 @@
+package org.crosswalk.exchange;
+
+import com.google.common.collect.ImmutableSortedSet;
+import java.util.Set;
+import java.util.SortedSet;
+
+/**
+ * Who has had a part in a fact, besides its source.
+ *
+ * @param transactions the sources of the other cells that its value was computed from. It is held with each
+ * @param suspects the origins of whatever else its rules have read, as far as any peer distrusts them. It is distrusted with each
+ */
+public record Contributors(SortedSet<Stamp> transactions, SortedSet<Integer> suspects) {
+    public static final Contributors NONE = new Contributors(ImmutableSortedSet.of(), ImmutableSortedSet.of());
+
+    public static Contributors of(Set<Stamp> transactions, Set<Integer> suspects) {
+        return transactions.isEmpty() && suspects.isEmpty()
+                ? NONE
+                : new Contributors(ImmutableSortedSet.copyOf(transactions), ImmutableSortedSet.copyOf(suspects));
+    }
+
+    boolean isEmpty() {
+        return transactions.isEmpty() && suspects.isEmpty();
+    }
+
+    /** Makes a token tell them apart. */
+    long mixedInto(long hash) {
+        long mixed = hash;
+        for (Stamp transaction : transactions) {
+            mixed = Tokens.mix(mixed, transaction);
+        }
+        for (int suspect : suspects) {
+            mixed = Tokens.mix(mixed, suspect);
+        }
+        return mixed;
+    }
+
+    // Most are the one empty object.
+    @Override
+    public boolean equals(Object other) {
+        return this == other
+                || (other instanceof Contributors those
+                        && transactions.equals(those.transactions)
+                        && suspects.equals(those.suspects));
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * transactions.hashCode() + suspects.hashCode();
+    }
+}
