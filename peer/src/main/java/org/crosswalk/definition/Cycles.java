@@ -1,11 +1,11 @@
 package org.crosswalk.definition;
 
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +33,8 @@ public final class Cycles {
         }
     }
 
-    /** {@code makes} is null if the value is only copied. */
-    private record Flow(Column from, Column to, String mapping, Cycle.@Nullable Kind makes) {}
+    /** {@code makes} is null if the value is only copied, and {@code named} is the column that its cycle names. */
+    private record Flow(Column from, Column to, String mapping, Cycle.@Nullable Kind makes, String named) {}
 
     private final Map<String, Column> columns = new HashMap<>();
 
@@ -43,25 +43,21 @@ public final class Cycles {
     /** The shortest such cycle through each mapping that makes a value, the riskiest first and each only once. */
     public static List<Cycle> of(Network network) {
         Cycles graph = new Cycles();
-        Map<String, List<Flow>> flows = new LinkedHashMap<>();
-        network.mappings().forEach(mapping -> flows.put(mapping.name(), graph.add(mapping)));
-        for (Translation step : Translation.all(new Catalogue(network))) {
-            Flow flow = new Flow(
-                    graph.column(step.from()), graph.column(step.to()), step.mapping(), Cycle.Kind.COMPUTES_KEY);
-            flow.from().outgoing.add(flow);
-            flows.computeIfAbsent(step.mapping(), _ -> new ArrayList<>()).add(flow);
-        }
+        ListMultimap<String, Translation> translations = Translation.onCycles(new Catalogue(network));
+        List<List<Flow>> flows = network.mappings().stream()
+                .map(mapping -> graph.add(mapping, translations.get(mapping.name())))
+                .toList();
         Comparator<Cycle> riskiest = Comparator.comparing(Cycle::kind)
                 .thenComparingInt(cycle -> cycle.mappings().size());
         Set<Set<String>> named = new HashSet<>();
-        return flows.values().stream()
+        return flows.stream()
                 .flatMap(ofMapping -> cyclesThrough(ofMapping).stream().min(riskiest).stream())
                 .sorted(riskiest)
                 .filter(cycle -> named.add(Set.copyOf(cycle.mappings())))
                 .toList();
     }
 
-    private List<Flow> add(Mapping mapping) {
+    private List<Flow> add(Mapping mapping, List<Translation> translations) {
         Map<Integer, Set<Column>> sources = new HashMap<>();
         for (Mapping.Atom atom : mapping.body()) {
             for (Mapping.Term term : atom.terms()) {
@@ -85,9 +81,18 @@ public final class Cycles {
                 for (int slot :
                         makes == Cycle.Kind.INVENTS ? carried : term.value().slots()) {
                     sources.getOrDefault(slot, Set.of())
-                            .forEach(from -> flows.add(new Flow(from, to, mapping.name(), makes)));
+                            .forEach(from -> flows.add(new Flow(from, to, mapping.name(), makes, to.name)));
                 }
             }
+        }
+        for (Translation step : translations) {
+            String dropped = step.dropped();
+            flows.add(new Flow(
+                    column(step.from()),
+                    column(step.to()),
+                    mapping.name(),
+                    dropped == null ? Cycle.Kind.COMPUTES_KEY : Cycle.Kind.DROPS_KEY,
+                    dropped == null ? step.to() : dropped));
         }
         flows.forEach(flow -> flow.from().outgoing.add(flow));
         return flows;
@@ -125,7 +130,7 @@ public final class Cycles {
             }
             if (at.equals(flow.to())) {
                 backwards.add(flow.mapping());
-                cycles.add(new Cycle(flow.makes(), flow.to().name, List.copyOf(backwards.reversed())));
+                cycles.add(new Cycle(flow.makes(), flow.named(), List.copyOf(backwards.reversed())));
             }
         }
         return cycles;

@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,7 @@ import java.util.Set;
 import org.crosswalk.value.Type;
 
 /**
- * Which tables' rows stand for which. A row whose key was computed or translated on its way round a cycle cannot be recognised by
+ * Which tables' rows stand for which. A row whose key was computed, translated or shortened on its way round a cycle cannot be recognised by
  * that key when it comes back, so it is recognised by where it must have been.
  */
 final class Lineage {
@@ -28,29 +29,20 @@ final class Lineage {
 
     Lineage(Map<Body, List<Head>> mappings, Flows flows) {
         this.flows = flows;
-        List<Map.Entry<Relation, Relation>> translations = new ArrayList<>();
-        mappings.forEach((body, heads) -> heads.forEach(head -> {
-            Body.Atom driver = Rules.driver(body, head);
-            parents.put(head.relation(), driver.relation());
-            if (!translations(body, driver, head).isEmpty()) {
-                translations.add(Map.entry(driver.relation(), head.relation()));
-            }
-        }));
+        mappings.forEach((body, heads) -> heads.forEach(
+                head -> parents.put(head.relation(), Rules.driver(body, head).relation())));
         cycles = Cycles.of(
                 parents.keySet(),
                 parents::get,
                 Multimaps.invertFrom(parents, HashMultimap.<Relation, Relation>create())::get);
-        translations.stream()
-                .map(step -> cycleOf(step.getKey(), step.getValue()))
-                .filter(cycle -> cycle >= 0)
-                .forEach(translatingCycles::add);
+        mappings.forEach((body, heads) -> heads.stream()
+                .filter(head -> translatesOnCycle(body, head))
+                .forEach(head -> translatingCycles.add(cycleOf(head.relation(), head.relation()))));
     }
 
-    /** Whether a head is on a cycle, and gives its rows other keys in a way that no expression shows. */
     boolean translatesOnCycle(Body body, Head head) {
-        Body.Atom driver = Rules.driver(body, head);
-        return cycleOf(driver.relation(), head.relation()) >= 0
-                && !translations(body, driver, head).isEmpty();
+        return cycleOf(Rules.driver(body, head).relation(), head.relation()) >= 0
+                && !translations(body, head).isEmpty();
     }
 
     /** See {@link Rule#echoes}. A mapping within one peer is recursion that somebody has asked for, and makes no echo. */
@@ -70,22 +62,54 @@ final class Lineage {
         return cycle == cycles.getOrDefault(to, -1) ? cycle : -1;
     }
 
-    /** The columns of the driver and of the head's key between which the head translates. */
-    List<Map.Entry<Flows.Column, Flows.Column>> translations(Body body, Body.Atom driver, Head head) {
-        List<Map.Entry<Flows.Column, Flows.Column>> found = new ArrayList<>();
+    /** How a head gives its rows other keys, in a way that no expression shows. */
+    List<Translation> translations(Body body, Head head) {
+        Inputs inputs = new Inputs(body, head);
+        Body.Atom driver = body.atoms().get(inputs.driver);
+        List<Translation> found = new ArrayList<>();
         if (driver.relation().peer().equals(head.relation().peer())
                 || !head.ifPlaceholder().isEmpty()) {
             return found;
         }
+        List<Integer> answers = Term.slotsOf(head.key()).stream()
+                .filter(slot -> driver.columnOf(slot) < 0)
+                .toList();
+        if (!answers.isEmpty() && isRecursion(body, driver, answers)) {
+            return found;
+        }
         for (int column : head.relation().table().key()) {
             Term term = head.termsOf(List.of(column)).getFirst();
-            boolean isAnswer = term.slots().stream().anyMatch(slot -> driver.columnOf(slot) < 0);
+            boolean isAnswer = term.slots().stream().anyMatch(answers::contains);
             List<Integer> from = isAnswer ? askers(body, driver, head) : rounds(body, term) ? term.slots() : List.of();
-            from.forEach(slot -> found.add(Map.entry(
-                    new Flows.Column(driver.relation(), driver.columnOf(slot)),
-                    new Flows.Column(head.relation(), column))));
+            from.forEach(slot -> found.add(
+                    new Translation(nameOf(driver, slot), head.relation().name(column), null)));
+        }
+        if (found.isEmpty() && !inputs.isDetermined(inputs.driver)) {
+            BitSet kept = body.closure(Term.slotsOf(head.key()));
+            int dropped = driver.key().stream()
+                    .filter(slot -> !kept.get(slot))
+                    .findFirst()
+                    .orElseThrow();
+            head.terms()
+                    .forEach((column, term) -> term.slots().stream()
+                            .filter(slot -> driver.columnOf(slot) >= 0)
+                            .forEach(slot -> found.add(new Translation(
+                                    nameOf(driver, slot), head.relation().name(column), nameOf(driver, dropped)))));
         }
         return found;
+    }
+
+    /** A row that gives several, or that is joined with its like, is a step towards a closure and no row under another name. */
+    private static boolean isRecursion(Body body, Body.Atom driver, List<Integer> answers) {
+        return !answers.stream().allMatch(body.closure(driver.key())::get)
+                || body.atoms().stream()
+                                .filter(atom -> atom.relation().equals(driver.relation()))
+                                .count()
+                        > 1;
+    }
+
+    private static String nameOf(Body.Atom atom, int slot) {
+        return atom.relation().name(atom.columnOf(slot));
     }
 
     /**

@@ -1,25 +1,25 @@
 package org.crosswalk.plan;
 
-import java.util.ArrayList;
-import java.util.List;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import org.jspecify.annotations.Nullable;
 
-/** A mapping makes one key column from another by a look-up table, or by rounding. Columns are {@code peer.table.column}. */
-public record Translation(String mapping, String from, String to) {
-    public static List<Translation> all(Catalogue catalogue) {
+/**
+ * A mapping takes one column to another, in rows whose key it looks up, rounds or shortens. Columns are {@code peer.table.column}.
+ *
+ * @param dropped the key column that it leaves out, if that is what it does
+ */
+public record Translation(String from, String to, @Nullable String dropped) {
+    /** Those on cycles, by the name of their mapping. */
+    public static ListMultimap<String, Translation> onCycles(Catalogue catalogue) {
         Drafts drafts = catalogue.drafts();
         Lineage lineage = new Lineage(drafts.byBody, drafts.flows);
-        List<Translation> all = new ArrayList<>();
+        ListMultimap<String, Translation> all = ArrayListMultimap.create();
         for (Drafts.Draft draft : drafts.all) {
-            for (Head head : draft.heads()) {
-                lineage.translations(draft.body(), Rules.driver(draft.body(), head), head)
-                        .forEach(step -> all.add(
-                                new Translation(draft.mapping().name(), name(step.getKey()), name(step.getValue()))));
-            }
+            draft.heads().stream()
+                    .filter(head -> lineage.translatesOnCycle(draft.body(), head))
+                    .forEach(head -> all.putAll(draft.mapping().name(), lineage.translations(draft.body(), head)));
         }
         return all;
-    }
-
-    private static String name(Flows.Column column) {
-        return column.relation().name(column.column());
     }
 }
