@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.plan.Rule.Read;
 import org.crosswalk.value.Expression;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +45,10 @@ final class Inputs {
 
     /**
      * The cells that a term is computed from, the driver's first. The cell that asks a look-up table stands for the answer. A key
-     * column is no cell, so there may be none.
+     * column is no cell, so there may be none. A constant says what the filters have found, so it comes from the cells that those test.
      */
     List<Read> operands(Term term) {
-        return sources(term).stream()
+        return (term.slots().isEmpty() && term instanceof Term.Computed ? filtered() : sources(term.slots()).stream())
                 .map(this::askerOrItself)
                 .filter(read -> read.column() != EXISTS)
                 .distinct()
@@ -56,7 +57,7 @@ final class Inputs {
 
     /** For a term without operands, the row whose existence it comes with. */
     Read row(Term term) {
-        return sources(term).stream().findFirst().orElse(new Read(driver, EXISTS, -1));
+        return sources(term.slots()).stream().findFirst().orElse(new Read(driver, EXISTS, -1));
     }
 
     /** The cells that choose the parents which these operands are in, as a student's faculty does the faculty. */
@@ -129,8 +130,20 @@ final class Inputs {
                         .anyMatch(use -> carried.contains(use.slot()) && !keySlots.contains(use.slot()));
     }
 
-    private List<Read> sources(Term term) {
-        return term.slots().stream()
+    private Stream<Read> filtered() {
+        List<Integer> compared = body.conditions().stream()
+                .flatMap(condition -> condition.slots().stream())
+                .toList();
+        return sources(body.atoms().stream()
+                        .flatMap(atom -> atom.cells().stream())
+                        .map(Body.Use::slot)
+                        .filter(slot -> body.constants().get(slot) != null || compared.contains(slot))
+                        .toList())
+                .stream();
+    }
+
+    private List<Read> sources(List<Integer> slots) {
+        return slots.stream()
                 .map(this::source)
                 .sorted(Comparator.comparing((Read read) -> read.column() == EXISTS)
                         .thenComparing(read -> read.atom() != driver))

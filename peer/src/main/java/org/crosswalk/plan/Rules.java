@@ -143,14 +143,15 @@ final class Rules {
                 : inputs.isDetermined(carrier.atom()) ? Rule.Sharing.SAME_SOURCE : Rule.Sharing.ANY_SOURCE;
         boolean isLookedUp = carrier.slot() >= 0 && !term.slots().contains(carrier.slot());
         boolean changes = converts || isLookedUp || sharing != Rule.Sharing.NONE;
-        boolean needsWinner = inputs.operands(term).size() > 1
+        List<Read> operands = column == EXISTS ? List.of() : inputs.operands(term);
+        boolean needsWinner = operands.size() > 1
                 || (term instanceof Term.Computed computed && Distinctions.mentionsNull(computed.expression()));
         return new Rule.Cell(
                 column,
                 term,
                 reads(body, structural, carrier, term),
                 carriers,
-                term instanceof Term.Computed ? inputs.operands(term) : List.of(),
+                term instanceof Term.Computed ? operands : List.of(),
                 needsWinner,
                 false,
                 false,
