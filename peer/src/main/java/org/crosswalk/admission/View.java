@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.OriginRow;
+import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Names;
@@ -197,19 +198,18 @@ final class View {
 
     /** For a row that does not show: the transactions that are shown although they edit it after a hidden insert. */
     List<Unit> editsOfHiddenInsert() {
-        List<Unit> hidden = new ArrayList<>(0);
+        List<Spell> hidden = new ArrayList<>(0);
         for (Spell spell : spells) {
             if (spell.column() == EXISTS && !hasStarted(spell) && (spell.end() == null || isHeld.test(spell.end()))) {
-                hidden.add(spell.start());
+                hidden.add(spell);
             }
         }
         List<Unit> editors = new ArrayList<>(0);
         for (int i = 0; i < spells.size() && !hidden.isEmpty(); i++) {
             Spell spell = spells.get(i);
             Unit start = spell.start();
-            // An own edit has been acknowledged, so it waits for nothing but an own insert.
             boolean follows = hidden.stream()
-                    .anyMatch(insert -> insert.compareTo(start) < 0 && (insert.isDirect() || !start.isDirect()));
+                    .anyMatch(insert -> insert.start().compareTo(start) < 0 && mayWaitFor(start, insert));
             if (follows && start.stamp().equals(spell.fact().source()) && isOn(spell) && !existedAt(start.stamp())) {
                 editors.add(start);
             }
@@ -241,6 +241,17 @@ final class View {
                 && (best == null || !best.value().isReal())
                 && (spell.fact().is(Fact.REPLACING)
                         || (!spell.isStopgap() && isInsertedBy(spell.start().stamp())));
+    }
+
+    /** An own edit has been acknowledged, so neither it nor what comes of it waits for another peer's insert. */
+    private boolean mayWaitFor(Unit edit, Spell insert) {
+        if (edit.isDirect()) {
+            return insert.start().isDirect();
+        }
+        Policy policy = histories.policy;
+        return !policy.isOwn(edit.stamp())
+                || (policy.isOwn(insert.start().stamp())
+                        && policy.isOwn(insert.fact().source()));
     }
 
     private boolean isInsertedBy(Stamp transaction) {

@@ -207,13 +207,18 @@ final class View {
                 .filter(part -> part.spell().end() == null
                         || outlook.isHeld(part.spell().end()))
                 .filter(part -> !hasStarted(part))
-                .map(Part::start)
                 .flatMap(insert -> on.stream()
                         .filter(part ->
                                 part.start().stamp().equals(part.spell().fact().source()))
                         .map(Part::start)
-                        .filter(start -> Unit.BY_TIME.compare(start, insert) > 0 && !existedAt(start))
-                        .filter(start -> start.part() != Unit.Part.DIRECT || insert.part() == Unit.Part.DIRECT));
+                        .filter(start -> Unit.BY_TIME.compare(start, insert.start()) > 0 && !existedAt(start))
+                        .filter(start -> switch (start.part()) {
+                            case DIRECT -> insert.start().part() == Unit.Part.DIRECT;
+                            case DERIVED ->
+                                insert.start().part() != Unit.Part.REMOTE
+                                        && insert.spell().source().part() != Unit.Part.REMOTE;
+                            case REMOTE -> true;
+                        }));
     }
 
     /** The edits of a rival that would take this row's key while its delete is held. */
