@@ -151,6 +151,9 @@ public record Fact(
 
     @Override
     public int hashCode() {
-        return ((source.hashCode() * 31 + column) * 31 + flags) * 31 + conversions + 251 * value.hashCode();
+        return ((source.hashCode() * 31 + column) * 31 + flags) * 31
+                + conversions
+                + 251 * value.hashCode()
+                + (others.isEmpty() ? 0 : others.hashCode());
     }
 }
