@@ -44,7 +44,7 @@ final class Conclusions {
     Conclusions(Program program, Context context) {
         this.program = program;
         this.context = context;
-        contributions = new Contributions(context.policy());
+        contributions = new Contributions(context.policy(), program);
         head = program.heads[0];
         structural = new Premise[program.listCount() + program.constants.length];
         route = new int[] {program.mapping};
@@ -238,6 +238,7 @@ final class Conclusions {
         if (returnsErasure
                 || cell.rule.carriers().stopped().contains(source.origin())
                 || context.policy().distrusts(table, source, others)
+                || contributions.hasDistrustedGuard(table, chosen, reads, count)
                 || !isWanted(spelt)) {
             return null;
         }

@@ -2,48 +2,66 @@ package org.crosswalk.exchange;
 
 import java.util.HashSet;
 import java.util.Set;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule.Part;
 
-/** Works out the {@link Contributors} of a conclusion from its premises. */
-record Contributions(Policy policy) {
-    /** What one premise adds. */
-    Contributors of(Fact fact, Part part) {
-        boolean isSuspect = policy.isDistrustedSomewhere(fact.source().origin());
-        if (part == Part.NONE || fact.is(Fact.DEFAULT | Fact.STOPGAP)) {
-            return Contributors.NONE;
-        } else if (part == Part.CONDITION && !isSuspect && fact.others().isEmpty()) {
-            return Contributors.NONE;
+/** Works out the {@link Contributors} of a program's conclusions from their premises. */
+record Contributions(Policy policy, Program program) {
+    /** Whether two premises make the same difference to them. */
+    boolean areLevel(Fact one, Fact other, Part part) {
+        if (part != Part.GUARD) {
+            return of(one, part).equals(of(other, part));
         }
-        Set<Integer> suspects = new HashSet<>(fact.others().suspects());
-        if (isSuspect) {
-            suspects.add(fact.source().origin());
+        for (Program.Head head : program.heads) {
+            Relation table = head.rule.target();
+            if (table != null && isDistrusted(one, table) != isDistrusted(other, table)) {
+                return false;
+            }
         }
-        Set<Stamp> transactions = new HashSet<>();
-        if (part == Part.OPERAND && !fact.is(Fact.RESTATED)) {
-            transactions.addAll(fact.others().transactions());
-            transactions.add(fact.source());
+        return true;
+    }
+
+    boolean hasDistrustedGuard(Relation table, Premise[] chosen, Program.Read[] reads, int count) {
+        for (int i = 0; i < count; i++) {
+            if (reads[i].part() == Part.GUARD && isDistrusted(chosen[i].fact(), table)) {
+                return true;
+            }
         }
-        return Contributors.of(transactions, suspects);
+        return false;
     }
 
     /** A gathered value stands for many edits, so it is held with none of them. */
     Contributors of(Fact carrier, boolean isRestated, Premise[] chosen, Program.Read[] reads, int count) {
-        Set<Stamp> transactions = null;
-        Set<Integer> suspects = null;
-        for (int i = -1; i < count; i++) {
-            Contributors more = i < 0 ? carrier.others() : of(chosen[i].fact(), reads[i].part());
-            if (!more.isEmpty()) {
-                transactions = transactions == null ? new HashSet<>() : transactions;
-                suspects = suspects == null ? new HashSet<>() : suspects;
-                transactions.addAll(more.transactions());
-                suspects.addAll(more.suspects());
-            }
+        Contributors all = carrier.others();
+        for (int i = 0; i < count; i++) {
+            all = all.plus(of(chosen[i].fact(), reads[i].part()));
         }
-        if (transactions == null || suspects == null) {
-            return Contributors.NONE;
+        if (all.isEmpty()) {
+            return all;
         }
+        Set<Stamp> transactions = new HashSet<>(isRestated ? Set.of() : all.transactions());
+        Set<Integer> suspects = new HashSet<>(all.suspects());
         transactions.remove(carrier.source());
         suspects.remove(carrier.source().origin());
-        return Contributors.of(isRestated ? Set.of() : transactions, suspects);
+        return Contributors.of(transactions, suspects);
+    }
+
+    private Contributors of(Fact fact, Part part) {
+        if (part == Part.NONE || part == Part.GUARD || fact.is(Fact.DEFAULT | Fact.STOPGAP)) {
+            return Contributors.NONE;
+        }
+        int origin = fact.source().origin();
+        boolean holds = part == Part.OPERAND && !fact.is(Fact.RESTATED);
+        return Contributors.of(
+                        holds ? Set.of(fact.source()) : Set.of(),
+                        policy.isDistrustedSomewhere(origin) ? Set.of(origin) : Set.of())
+                .plus(
+                        holds
+                                ? fact.others()
+                                : Contributors.of(Set.of(), fact.others().suspects()));
+    }
+
+    private boolean isDistrusted(Fact fact, Relation table) {
+        return policy.distrusts(table, fact.source(), fact.others());
     }
 }

@@ -1,6 +1,7 @@
 package org.crosswalk.exchange;
 
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Sets;
 import java.util.Set;
 import java.util.SortedSet;
 
@@ -8,7 +9,7 @@ import java.util.SortedSet;
  * Who has had a part in a fact, besides its source.
  *
  * @param transactions the sources of the other cells that its value was computed from. It is held with each
- * @param suspects the origins of whatever else its rules have read, as far as any peer distrusts them. It is distrusted with each
+ * @param suspects the origins of all other cells that its rules have read, as far as any peer distrusts them. It is distrusted with each
  */
 public record Contributors(SortedSet<Stamp> transactions, SortedSet<Integer> suspects) {
     public static final Contributors NONE = new Contributors(ImmutableSortedSet.of(), ImmutableSortedSet.of());
@@ -21,6 +22,13 @@ public record Contributors(SortedSet<Stamp> transactions, SortedSet<Integer> sus
 
     boolean isEmpty() {
         return transactions.isEmpty() && suspects.isEmpty();
+    }
+
+    Contributors plus(Contributors more) {
+        if (isEmpty() || more.isEmpty()) {
+            return isEmpty() ? more : this;
+        }
+        return of(Sets.union(transactions, more.transactions), Sets.union(suspects, more.suspects));
     }
 
     /** Makes a token tell them apart. */

@@ -71,7 +71,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
         this.store = store;
         matcher = new Matcher(program, store, index, this);
         conclusions = new Conclusions(program, context);
-        contributions = new Contributions(context.policy());
+        contributions = new Contributions(context.policy(), program);
         isListed = new boolean[program.listCount()];
         for (int i = 0; i < isListed.length; i++) {
             lists.add(new ArrayList<>(2));

@@ -60,8 +60,7 @@ record Reading(Program.Read read, boolean carries, Contributions contributions) 
     }
 
     private boolean areLevel(Fact one, Fact other) {
-        return (read.input() < 0 || Precedence.areLevel(one, other))
-                && contributions.of(one, read.part()).equals(contributions.of(other, read.part()));
+        return (read.input() < 0 || Precedence.areLevel(one, other)) && contributions.areLevel(one, other, read.part());
     }
 
     private boolean hasValueOf(Premise one, Premise other) {

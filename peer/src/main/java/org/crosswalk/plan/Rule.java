@@ -79,14 +79,17 @@ public record Rule(
     public Part partOf(Cell cell, Read read) {
         // A value shows only with its row, which answers for itself.
         boolean isOwnRow = read.slot() < 0 && read.atom() == cell.carrier().atom() && !isJoinedIn(cell);
-        return isOwnRow || read.equals(cell.carrier())
-                ? Part.NONE
-                : cell.operands().contains(read) ? Part.OPERAND : Part.CONDITION;
+        if (isOwnRow || read.equals(cell.carrier())) {
+            return Part.NONE;
+        }
+        return read.slot() < 0 ? Part.GUARD : cell.operands().contains(read) ? Part.OPERAND : Part.CONDITION;
     }
 
     /** Whether a fact of its making can be distrusted for the sake of another origin than its own. */
     public boolean joinsOrigins() {
-        return cells.stream().anyMatch(cell -> cell.reads().stream().anyMatch(read -> partOf(cell, read) != Part.NONE));
+        return cells.stream()
+                .anyMatch(cell ->
+                        cell.reads().stream().anyMatch(read -> read.slot() >= 0 && partOf(cell, read) != Part.NONE));
     }
 
     /** The value of an entry that could not be computed. It names no data, since the mapping may not select any. */
@@ -123,7 +126,9 @@ public record Rule(
 
     public enum Part {
         NONE,
-        /** The fact is distrusted if this is. */
+        /** There is no fact if the rule's target distrusts this. Further on it is forgotten, or each path would give another fact. */
+        GUARD,
+        /** The fact is distrusted wherever this is. */
         CONDITION,
         /** It is also held if this is. */
         OPERAND

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.reference;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -151,7 +152,7 @@ final class Firing {
                 || cell.carriers().stopped().contains(origin)
                 || depth > Rule.MAX_DEPTH
                 || fact.conversions() > Fact.MAX_CONVERSIONS
-                || Stream.concat(Stream.of(origin), fact.others().suspects().stream())
+                || Streams.concat(Stream.of(origin), fact.others().suspects().stream(), match.suspectGuards())
                         .anyMatch(each -> catalogue
                                 .network()
                                 .peer(target.peer())

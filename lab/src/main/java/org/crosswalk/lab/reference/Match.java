@@ -1,6 +1,7 @@
 package org.crosswalk.lab.reference;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Contributors;
 import org.crosswalk.exchange.Entry;
@@ -75,16 +77,27 @@ record Match(
     Contributors contributors(boolean restates) {
         Set<Stamp> transactions = new HashSet<>(carrier().others().transactions());
         Set<Integer> origins = new HashSet<>(carrier().others().suspects());
-        for (int i = 0; i < met.size(); i++) {
-            Reading reading = met.get(i);
-            Contributors more =
-                    reading == null ? Contributors.NONE : adds(cell.reads().get(i), reading.fact());
+        added(part -> part != Rule.Part.GUARD).forEach(more -> {
             transactions.addAll(more.transactions());
             origins.addAll(more.suspects());
-        }
+        });
         transactions.remove(carrier().source());
         origins.remove(carrier().source().origin());
         return Contributors.of(restates ? Set.of() : transactions, origins);
+    }
+
+    /** The origins that any peer distrusts among those of the rows that let it through. */
+    Stream<Integer> suspectGuards() {
+        return added(part -> part == Rule.Part.GUARD).flatMap(more -> more.suspects().stream());
+    }
+
+    private Stream<Contributors> added(Predicate<Rule.Part> isMeant) {
+        return Streams.zip(
+                cell.reads().stream(),
+                met.stream(),
+                (read, reading) -> reading != null && isMeant.test(rule.partOf(cell, read))
+                        ? adds(read, reading.fact())
+                        : Contributors.NONE);
     }
 
     private Contributors adds(Rule.Read read, Fact fact) {
