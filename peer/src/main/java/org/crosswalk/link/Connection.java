@@ -54,6 +54,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private long theirRoster = -1;
 
     private boolean hasAsked;
+    private boolean hasSentRoster;
     private boolean isAsked;
     private boolean adopted;
     private boolean closed;
@@ -118,6 +119,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         } else if (kind == KEEP && neighbour != null && !isAsked && (neighbour.weChoose || hasAsked)) {
             isAsked = true;
             proceed();
+        } else if (kind == PING && !adopted && hasSentRoster) {
+            ticksInState = 0;
         } else if (kind != PING || !adopted) {
             throw new ProtocolException("it sent a message of kind " + kind + " out of turn");
         }
@@ -163,6 +166,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private void adopt(Neighbour other) {
         adopted = true;
         ticksInState = 0;
+        ticksSinceRead = 0;
         links.adopt(other, this);
     }
 
@@ -181,6 +185,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         Roster ours = keyring.roster();
         if (ours != null && theirRoster >= 0 && theirRoster < Roster.numberOf(ours)) {
             theirRoster = Roster.numberOf(ours);
+            hasSentRoster = true;
             write(ROSTER, Unpooled.wrappedBuffer(ours.bytes()));
             flush();
         }
@@ -196,15 +201,23 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     void tick(boolean onTime) {
         ticksInState++;
         if (!adopted) {
-            if (ticksInState > HANDSHAKE_TICKS) {
+            if (ticksSinceRead++ == 0 && neighbour != null && theirRoster > Roster.numberOf(keyring.roster())) {
+                // Its roster is coming, which takes long on a slow line. Neither end gives up while that goes on.
+                ticksInState = 0;
+                ping();
+            } else if (ticksInState > HANDSHAKE_TICKS) {
                 close("its handshake timed out");
             }
         } else if (onTime && ++ticksSinceRead >= SILENT_AFTER_TICKS) {
             close("it has gone silent");
         } else if (++ticksSinceWrite >= PING_AFTER_TICKS) {
-            write(PING, Unpooled.EMPTY_BUFFER);
-            flush();
+            ping();
         }
+    }
+
+    private void ping() {
+        write(PING, Unpooled.EMPTY_BUFFER);
+        flush();
     }
 
     void send(byte[] frame) {

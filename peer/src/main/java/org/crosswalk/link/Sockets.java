@@ -15,10 +15,13 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.crosswalk.network.Peer;
 
 /** The sockets of a peer's links and of its API, all on one event loop. */
@@ -63,26 +66,35 @@ public final class Sockets implements AutoCloseable {
     void dial(Peer.Address address, Consumer<Channel> connected, Runnable ended) {
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
         if (literal != null) {
-            connect(new InetSocketAddress(literal, address.port()), connected, ended);
+            connect(List.of(new InetSocketAddress(literal, address.port())), connected, ended);
             return;
         }
         resolver.execute(() -> {
-            InetSocketAddress remote = new InetSocketAddress(address.host(), address.port());
-            run(remote.isUnresolved() ? ended : () -> connect(remote, connected, ended));
+            try {
+                List<InetSocketAddress> all = Stream.of(InetAddress.getAllByName(address.host()))
+                        .map(each -> new InetSocketAddress(each, address.port()))
+                        .toList();
+                run(() -> connect(all, connected, ended));
+            } catch (UnknownHostException _) {
+                run(ended);
+            }
         });
     }
 
-    private void connect(InetSocketAddress remote, Consumer<Channel> connected, Runnable ended) {
+    /** Tries each address in turn, until one answers. */
+    void connect(List<InetSocketAddress> addresses, Consumer<Channel> connected, Runnable ended) {
         ChannelFuture attempt = new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .handler(initializer(_ -> {}))
-                .connect(remote);
+                .connect(addresses.getFirst());
         attempt.addListener(_ -> {
             if (attempt.isSuccess()) {
                 attempt.channel().closeFuture().addListener(_ -> ended.run());
                 connected.accept(attempt.channel());
+            } else if (addresses.size() > 1) {
+                connect(addresses.subList(1, addresses.size()), connected, ended);
             } else {
                 ended.run();
             }
