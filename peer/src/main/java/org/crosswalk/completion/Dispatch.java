@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
@@ -77,7 +80,7 @@ final class Dispatch {
                 && visibility.rowsAhead(carrier) >= limits.largeRows()) {
             board.add(Claim.whileAdmitting(carrier, self), null);
         }
-        for (Launcher.Letter letter : letters(carrier, depth, result.outgoing())) {
+        for (Launcher.Letter letter : letters(carrier, depth, withoutQueued(carrier, result.outgoing()))) {
             post(letter);
         }
     }
@@ -110,6 +113,30 @@ final class Dispatch {
         if (!result.reliances().isEmpty()) {
             new Reliances(board, parts, exchange.sightings()).publish(carrier, result.reliances());
         }
+    }
+
+    /**
+     * What needs an own transaction that has yet to be launched goes with that, since no reader can have it sooner. Else each echo of a
+     * backlog would take all its row's future along, and the neighbours would have the ends of that long before the replacements.
+     */
+    private Map<Integer, List<Delivery>> withoutQueued(Stamp carrier, Map<Integer, List<Delivery>> outgoing) {
+        if (launcher.queued() == 0 || carrier.isRepair()) {
+            return outgoing;
+        }
+        Map<Stamp, Map<Integer, List<Delivery>>> byCarrier = new TreeMap<>();
+        outgoing.forEach((neighbour, deliveries) -> deliveries.forEach(delivery -> delivery.split(
+                        needs -> needs.stream()
+                                .filter(launcher::isQueued)
+                                .max(Stamp::compareTo)
+                                .orElse(carrier),
+                        carrier)
+                .forEach((under, part) -> byCarrier
+                        .computeIfAbsent(under, _ -> new LinkedHashMap<>())
+                        .computeIfAbsent(neighbour, _ -> new ArrayList<>())
+                        .add(part))));
+        Map<Integer, List<Delivery>> now = Objects.requireNonNullElse(byCarrier.remove(carrier), Map.of());
+        byCarrier.forEach((queued, later) -> launcher.enclose(queued, letters(queued, 1, later)));
+        return now;
     }
 
     private List<Launcher.Letter> letters(Stamp carrier, int depth, Map<Integer, List<Delivery>> outgoing) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,7 @@ final class Launcher {
     private static final String COMMITTED = "committed";
     private static final String LAUNCHED = "launched";
     private static final String QUEUED = "queued";
+    private static final String ENCLOSED = "enclosed";
 
     private final Batch batch;
     private final int self;
@@ -131,12 +133,21 @@ final class Launcher {
                 pace = flights.isEmpty() ? new Pace(window) : pace;
             }
             liveRows += isConnected ? rowsOf(letters) : 0;
-            Encoder out = new Encoder();
-            batch.put(
-                    Space.LAUNCH.key().fixed64(transaction.clock()),
-                    out.list(letters, letter -> letter.message().write(out.fixed32(letter.neighbour()))));
+            put(Space.LAUNCH.key().fixed64(transaction.clock()), letters);
             batch.count(QUEUED, 1);
         }
+    }
+
+    /** Whether it is an own transaction with messages that wait to be launched. */
+    boolean isQueued(Stamp transaction) {
+        return transaction.origin() == self
+                && !isLaunched(transaction)
+                && batch.get(Space.LAUNCH.key().fixed64(transaction.clock())) != null;
+    }
+
+    /** Adds to the messages of a transaction that is queued. */
+    void enclose(Stamp transaction, List<Letter> letters) {
+        put(Space.LAUNCH.key().fixed64(transaction.clock()).fixed64(batch.count(ENCLOSED, 1)), letters);
     }
 
     /** Keeps a repair unsealed while its messages are made, or lets it be sealed. */
@@ -153,23 +164,37 @@ final class Launcher {
     }
 
     void launchQueued(long nowMs) {
-        if (dueAtMs(nowMs) <= nowMs) {
-            batch.scan(Space.LAUNCH.key(), Space.LAUNCH.key().fixed64(batch.counter(LAUNCHED) + 1), (key, value) -> {
+        while (dueAtMs(nowMs) <= nowMs) {
+            long clock = firstQueued();
+            List<Letter> letters = new ArrayList<>();
+            batch.forEach(Space.LAUNCH.key().fixed64(clock), (key, value) -> {
                 Decoder in = new Decoder(value);
-                long clock = Decoder.ofKey(key).fixed64();
-                List<Letter> letters = in.list(() -> new Letter(in.fixed32(), Message.read(in)));
-                launch(clock, letters, nowMs);
-                int size = rowsOf(letters);
-                if (liveRows > 0) {
-                    liveRows -= size;
-                } else {
-                    requireNonNull(flights.get(clock)).paced = pace.launch(size, nowMs);
-                }
+                letters.addAll(in.list(() -> new Letter(in.fixed32(), Message.read(in))));
                 batch.delete(key);
-                batch.count(QUEUED, -1);
-                return dueAtMs(nowMs) <= nowMs;
             });
+            launch(clock, letters, nowMs);
+            int size = rowsOf(letters);
+            if (liveRows > 0) {
+                liveRows -= size;
+            } else {
+                requireNonNull(flights.get(clock)).paced = pace.launch(size, nowMs);
+            }
+            batch.count(QUEUED, -1);
         }
+    }
+
+    private long firstQueued() {
+        List<Long> found = new ArrayList<>(1);
+        batch.scan(
+                Space.LAUNCH.key(),
+                Space.LAUNCH.key().fixed64(batch.counter(LAUNCHED) + 1),
+                (key, _) -> !found.add(Decoder.ofKey(key).fixed64()));
+        return found.getFirst();
+    }
+
+    private void put(Encoder key, List<Letter> letters) {
+        Encoder out = new Encoder();
+        batch.put(key, out.list(letters, letter -> letter.message().write(out.fixed32(letter.neighbour()))));
     }
 
     /** The stamp up to which all own transactions are now sealed. */

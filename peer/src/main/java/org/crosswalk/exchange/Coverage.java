@@ -164,7 +164,7 @@ final class Coverage {
 
     /** Leaves out the members that another outlasts, and relies on transactions until few are in doubt. Null if a lead has none left. */
     private @Nullable Worlds narrow() {
-        while (true) {
+        for (int round = 0; ; round++) {
             for (List<Premise> ofLead : members) {
                 if (ofLead.isEmpty()) {
                     return null;
@@ -188,7 +188,9 @@ final class Coverage {
                 return new Worlds(all(), doubts, from, until, run.since());
             }
             Stamp[] relied = work.reliedAmong(doubts);
-            relied = relied.length > 0 ? relied : new Stamp[] {doubts[0]};
+            // The first mostly settles it. In a crowd each round takes twice as many, since it compares all members.
+            int more = Math.clamp(1L << Math.clamp(round - 2, 0, Integer.SIZE), 1, doubts.length - most);
+            relied = relied.length > 0 ? relied : Arrays.copyOf(doubts, more);
             work.rely(relied, about);
             certain = Marks.joined(certain, relied);
         }

@@ -2,8 +2,11 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The items for one row. A child comes with the derivations of its gathered parents, which it keeps for them. */
@@ -41,6 +44,22 @@ public final class Delivery {
         copy.ends = ends;
         copy.parents = parents;
         return copy;
+    }
+
+    /** Sorts its items by what a function makes of their needs. One that has no items, as a scout, stays whole. */
+    public <T> Map<T, Delivery> split(Function<List<Stamp>, T> kind, T ofEmpty) {
+        Map<T, Delivery> parts = new LinkedHashMap<>();
+        for (Derivation next : derivations) {
+            parts.computeIfAbsent(kind.apply(next.needs()), _ -> new Delivery(row))
+                    .derivations
+                    .add(next);
+        }
+        for (End end : ends) {
+            Delivery part = parts.computeIfAbsent(kind.apply(end.needs()), _ -> new Delivery(row));
+            part.ends = Row.plus(part.ends, end);
+            part.parents = parents;
+        }
+        return parts.isEmpty() ? Map.of(ofEmpty, this) : parts;
     }
 
     /** Visits the transactions that its items need, some perhaps twice. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.crosswalk.plan.Relation;
@@ -26,7 +27,7 @@ final class Picker {
     private static final int SPARES = 3;
 
     /** A copy is cheap, and a transaction that relied on one which does not show yet would wait for as long as that does. */
-    private static final int SPARE_COPIES = 64;
+    private static final int SPARE_COPIES = 32;
 
     private final Rows rows;
     private final Index index;
@@ -266,6 +267,9 @@ final class Picker {
             work.rely(requireNonNull(killer).needs, subject);
             return false;
         }
+        if (next.is(Derivation.COPY) && reliesOnCrowd(row, next, next.born, work)) {
+            return false;
+        }
         int spares = next.is(Derivation.COPY) && !coverShows ? SPARE_COPIES : SPARES;
         if (fewestDoubts == null || picks < spares || work.avoidsReliance) {
             return true;
@@ -320,7 +324,7 @@ final class Picker {
         index.findHolders(row.id, Tokens.mix(end.token, 0), id -> {
             Row holder = rows.get(id);
             rows.thaw(holder, end.time.stamp());
-            boolean hasOffered = false;
+            int before = row.derivations.size();
             for (Derivation held : List.copyOf(holder.derivations)) {
                 if (held.is(Derivation.PICKED)
                         && row.id.equals(held.parent)
@@ -332,10 +336,9 @@ final class Picker {
                         continue;
                     }
                     offer(row, copyOf(held, work), ends, true, work);
-                    hasOffered = true;
                 }
             }
-            return !hasOffered || !isReplaced(row, ended, end.time, work);
+            return row.derivations.size() == before || !isReplaced(row, ended, end.time, work);
         });
     }
 
@@ -349,7 +352,38 @@ final class Picker {
                 return true;
             }
         }
-        return false;
+        return reliesOnCrowd(row, ended, from, work);
+    }
+
+    /**
+     * Whether the row has more picks of a fact than it should keep, and some of them cover it from a time on, one after another. The
+     * work then relies on those. Without that, a parent would grow with all of its children that are in flight.
+     */
+    private static boolean reliesOnCrowd(Row row, Derivation covered, Time from, Work work) {
+        if (work.avoidsReliance || row.derivations.size() <= SPARE_COPIES) {
+            return false;
+        }
+        List<Derivation> crowd = row.derivations.stream()
+                .filter(each -> each.is(Derivation.PICKED) && speaksFor(each, covered) && !each.restsOn(covered.token))
+                .filter(each -> !row.endsOf(each).hasRevisions())
+                .toList();
+        if (crowd.size() <= SPARE_COPIES) {
+            return false;
+        }
+        List<Derivation> chain = new ArrayList<>();
+        for (Time reached = from; reached.isBefore(Time.NEVER); reached = row.death(chain.getLast())) {
+            Time start = reached;
+            Derivation longest = crowd.stream()
+                    .filter(each -> !start.isBefore(each.born) && start.isBefore(row.death(each)))
+                    .max(Comparator.comparing(row::death).thenComparing(Derivation::isVisible))
+                    .orElse(null);
+            if (longest == null) {
+                return false;
+            }
+            chain.add(longest);
+        }
+        chain.forEach(each -> work.rely(each.needs, row.id, true));
+        return true;
     }
 
     /** A child's value is read with its parent's verdict on it, so the parent must have that very fact, and not just a better one. */
