@@ -39,6 +39,9 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
             Transaction amended;
             try {
                 amended = review.apply(transaction, run);
+                if (amended == null) {
+                    requireEarlierEditsToStay(run);
+                }
             } catch (RefusedException e) {
                 parts.batch().undo();
                 throw e;
@@ -49,6 +52,19 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
             }
             parts.batch().undo();
             transaction = amended;
+        }
+    }
+
+    /**
+     * An edit can break a constraint by what this peer's own mappings make of it, and the blame can then fall on an earlier one that
+     * was acknowledged. That is refused. It is not the edit's doing if it has lifted a hold, and so let in a more trusted value.
+     */
+    private void requireEarlierEditsToStay(Admission.Result run) {
+        for (Stamp other : run.lifted().isEmpty() ? run.newlyHeld() : List.<Stamp>of()) {
+            Outcome.Refused hold = admission.holdOnEdits(other);
+            if (hold != null) {
+                throw new RefusedException(hold.code(), hold.message());
+            }
         }
     }
 
