@@ -23,6 +23,9 @@ public final class Link {
     /** How long a connected neighbour has to take a message, or to say anything while it owes an acknowledgement. */
     private static final long PATIENCE_MS = 4_000;
 
+    /** How long a laptop with no other neighbour has to acknowledge a message. Every other peer waits as long for the seal. */
+    private static final long LAPTOP_PATIENCE_MS = 2_000;
+
     private static final long LEISURE_MS = 1_000;
 
     /** What lasts as long as one connection. */
@@ -231,7 +234,7 @@ public final class Link {
         return connection == null ? changedAtMs + GRACE_MS : Long.MAX_VALUE;
     }
 
-    /** When to stop waiting for its acknowledgements. One that takes messages and answers is waited for however long they queue. */
+    /** When to stop waiting for its acknowledgements. One that takes messages and answers is waited for however long they queue, unless it is a laptop. */
     long stuckAtMs(long strainMs) {
         if (!outbox.hasUnclaimed() && taken.isEmpty()) {
             return Long.MAX_VALUE;
@@ -244,9 +247,13 @@ public final class Link {
             return Math.min(absentAtMs(), flappingMs);
         }
         long silentSinceMs = Math.max(current.heardAtMs, oldestMs == Long.MAX_VALUE ? 0 : oldestMs);
+        long lateMs =
+                isLaptop && oldestMs != Long.MAX_VALUE ? oldestMs + LAPTOP_PATIENCE_MS + strainMs : Long.MAX_VALUE;
         return isGathering || isGivenUp
                 ? 0
-                : Math.min(flappingMs, Math.min(outbox.oldestUntakenMs(), silentSinceMs) + PATIENCE_MS + strainMs);
+                : Math.min(
+                        Math.min(flappingMs, lateMs),
+                        Math.min(outbox.oldestUntakenMs(), silentSinceMs) + PATIENCE_MS + strainMs);
     }
 
     void giveUp() {

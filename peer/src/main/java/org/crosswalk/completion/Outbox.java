@@ -43,6 +43,12 @@ final class Outbox {
         }
     }
 
+    /**
+     * After a connection has dropped with messages on their way, the window starts at this, and grows by what is taken. A frame counts
+     * only if it arrives whole, so a slow line that keeps dropping would never get a large first one through.
+     */
+    private static final int FIRST_WINDOW_BYTES = 16 * 1024;
+
     private final Batch batch;
     private final int neighbour;
     private final int window;
@@ -52,6 +58,7 @@ final class Outbox {
     private final Set<Lane> unclaimed = new LinkedHashSet<>();
     private final Queue<Sent> untaken = new ArrayDeque<>();
     private long untakenBytes;
+    private long allowedBytes;
     private long takenOnConnection;
     private long size;
 
@@ -59,6 +66,7 @@ final class Outbox {
         this.batch = batch;
         this.neighbour = neighbour;
         this.window = window;
+        allowedBytes = window;
         this.debts = debts;
         batch.forEach(Space.OUTBOX.key().fixed32(neighbour), (_, value) -> list(Message.read(new Decoder(value)), 0));
     }
@@ -102,7 +110,7 @@ final class Outbox {
     }
 
     boolean maySend() {
-        return hasUnsent() && untakenBytes < window;
+        return hasUnsent() && untakenBytes < allowedBytes;
     }
 
     boolean isUnclaimed(int origin, long number) {
@@ -199,13 +207,16 @@ final class Outbox {
     boolean taken(long count) {
         boolean isMore = count > takenOnConnection;
         for (; takenOnConnection < count && !untaken.isEmpty(); takenOnConnection++) {
-            untakenBytes -= untaken.remove().bytes();
+            int bytes = untaken.remove().bytes();
+            untakenBytes -= bytes;
+            allowedBytes = Math.min(window, allowedBytes + bytes);
         }
         return isMore;
     }
 
     /** Begins again for a new connection. */
     void rewind() {
+        allowedBytes = untaken.isEmpty() ? allowedBytes : Math.min(window, FIRST_WINDOW_BYTES);
         untaken.clear();
         untakenBytes = 0;
         takenOnConnection = 0;
