@@ -1,6 +1,7 @@
 package org.crosswalk.completion;
 
 import java.util.function.BooleanSupplier;
+import org.crosswalk.exchange.End;
 import org.crosswalk.exchange.Stamp;
 
 /** What recovery adds to the traffic. */
@@ -13,6 +14,9 @@ public interface Escort {
 
     /** A neighbour has sent something under an own transaction. Returns false if the log lacks that. */
     boolean cameHome(Stamp own);
+
+    /** A neighbour has sent this end. */
+    void arrived(End end);
 
     /** The stamp of a new repair. */
     Stamp drawRepair();

@@ -117,6 +117,7 @@ final class Intake {
         }
         for (Delivery delivery : deliveries) {
             delivery.derivations().removeIf(next -> customs.declines(link.id, delivery.row(), next));
+            delivery.ends().forEach(escort::arrived);
         }
         // Nobody has waited for a laptop that was away, so what comes of its work is a transaction of its own.
         boolean isDetached = link.isLaptop

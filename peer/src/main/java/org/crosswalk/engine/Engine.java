@@ -173,6 +173,9 @@ public final class Engine {
             edits += next.edits().size() + 1;
         }
         core.recovery.work(core::addStep);
+        if (core.recovery.mustStartOver()) {
+            startOver();
+        }
         core.completion.work();
         core.show(timeMs);
         if (core.recovery.isRecovering()) {

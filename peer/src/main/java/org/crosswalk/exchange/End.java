@@ -78,6 +78,11 @@ public final class End {
         return token;
     }
 
+    /** The transaction that has made it, if it is a cut. */
+    public @Nullable Stamp cutBy() {
+        return version == 0 ? time.stamp() : null;
+    }
+
     public long edit() {
         return edit;
     }

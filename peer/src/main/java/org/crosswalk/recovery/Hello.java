@@ -13,6 +13,7 @@ import org.crosswalk.store.Encoder;
  * @param sealed the latest seal of the receiver that the sender has heard of, by any route
  * @param clock the sender's, which is after every stamp that it has heard of
  * @param inventorySeen the latest inventory that the sender has had from the receiver
+ * @param logEnds the digest of those that it knows
  * @param wish if not 0, names the sender's wish for another
  */
 record Hello(
@@ -23,6 +24,7 @@ record Hello(
         long sealed,
         long clock,
         int inventorySeen,
+        long logEnds,
         long wish,
         Progress progress) {
     /**
@@ -48,6 +50,7 @@ record Hello(
                 in.number(),
                 in.number(),
                 in.integer(),
+                in.fixed64(),
                 in.number(),
                 new Progress(in.fixed64(), Stage.of(in.octet()), in.number()));
     }
@@ -58,6 +61,7 @@ record Hello(
                 .number(sealed)
                 .number(clock)
                 .number(inventorySeen)
+                .fixed64(logEnds)
                 .number(wish);
         return out.fixed64(progress.life())
                 .octet(progress.stage().code())

@@ -35,6 +35,7 @@ final class Rebuild {
     private final Memory memory;
     private final Depositor depositor;
     private final Reclaim reclaim;
+    private final LostCuts lostCuts;
     private final Collection<Neighbour> neighbours;
     private final int self;
     private RowWalk walk;
@@ -53,7 +54,9 @@ final class Rebuild {
             Memory memory,
             Depositor depositor,
             Reclaim reclaim,
+            LostCuts lostCuts,
             Collection<Neighbour> neighbours) {
+        this.lostCuts = lostCuts;
         this.reclaim = reclaim;
         this.depositor = depositor;
         this.parts = parts;
@@ -195,6 +198,7 @@ final class Rebuild {
                 completion.visibility().add(transaction.stamp(), result.arrivals(), List.of());
             }
             replayedUpTo = page.clock();
+            lostCuts.gathered(page.clock());
             rows[0] += transaction.writes().size() + 1;
             return rows[0] < ROWS_AT_A_TIME;
         });
@@ -202,6 +206,7 @@ final class Rebuild {
             depositor.gathered();
             batch.setCounter(RESENT, log.drawRepair(wallMs).clock());
             batch.setCounter(SWEPT, log.drawRepair(wallMs).clock());
+            lostCuts.publish(repair(RESENT), batch.counter(FIRST_NUMBER));
             // The lost disk may not have sent all of those that it had not sealed.
             log.scan(completion.sealed(self), page -> {
                 completion.order(new Stamp(page.clock(), self), repair(SWEPT));

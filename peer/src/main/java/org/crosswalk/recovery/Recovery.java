@@ -15,6 +15,7 @@ import java.util.function.ToLongFunction;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.completion.Completion;
 import org.crosswalk.completion.Escort;
+import org.crosswalk.exchange.End;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.Stamp;
@@ -62,6 +63,7 @@ public final class Recovery {
     private final Lineage lineage;
     private final Depositor depositor;
     private final Reclaim reclaim;
+    private final LostCuts lostCuts;
     private final Map<String, Fragments> fragments = new HashMap<>();
     private final Memory memory;
     private final Errands errands;
@@ -96,7 +98,8 @@ public final class Recovery {
         Pages pages = new Pages(parts, vault);
         reclaim = new Reclaim(parts, start.formers(), depositor, pages);
         memory = new Memory(parts, neighbours.values());
-        rebuild = new Rebuild(parts, memory, depositor, reclaim, neighbours.values());
+        lostCuts = new LostCuts(batch, parts.shared().catalogue());
+        rebuild = new Rebuild(parts, memory, depositor, reclaim, lostCuts, neighbours.values());
         revision = new Revision(parts, start.name(), neighbours.values(), definition, start.nonce());
         inheritance = new Inheritance(parts);
         errands = new Errands(parts, pages, depositor, rebuild, revision, () -> hasForgotten = true);
@@ -147,6 +150,15 @@ public final class Recovery {
             return _ -> true;
         }
         Decoder in = new Decoder(frame, 1);
+        if (frame[0] == LostCuts.KIND) {
+            LogEnd end = LogEnd.read(in);
+            return current -> {
+                if (current.lostCuts.take(end)) {
+                    current.changed();
+                }
+                return !current.mustStartOver();
+            };
+        }
         if (frame[0] == Hello.KIND) {
             Hello hello = Hello.read(in);
             return current -> current.hear(current.neighbour(name), hello);
@@ -160,8 +172,17 @@ public final class Recovery {
             if (envelope.session() == current.start.session()) {
                 take(neighbour(name), envelope, rest);
             }
-            return !current.hasForgotten;
+            return !current.mustStartOver();
         };
+    }
+
+    /** Whether its rows have turned out not to follow from the logs. It is not to be used again then. */
+    public boolean mustStartOver() {
+        if (lostCuts.isFound()) {
+            lostCuts.settle();
+            Reset.owe(batch);
+        }
+        return hasForgotten || lostCuts.isFound();
     }
 
     public boolean isRecovering() {
@@ -285,9 +306,11 @@ public final class Recovery {
             if (session != null) {
                 Consumer<byte[]> send = frame -> wire.send(neighbour.name, session.connection, frame);
                 greet(neighbour, session, send);
+                tellLogEnds(session, frame -> Fragments.cut(frame, send));
                 wrap(session, frame -> Fragments.cut(frame, send));
             }
         }
+        lostCuts.endTurn();
         reclaim.flush(wire);
         return syncs;
     }
@@ -370,6 +393,10 @@ public final class Recovery {
     private void greet(Neighbour neighbour, Session session, Consumer<byte[]> send) {
         Hello.Progress progress = rebuild.progress();
         if (!progress.equals(session.told)) {
+            if (progress.stage() == Stage.GATHERING) {
+                // The neighbour answers this greeting with its supply, which must have no lost cut.
+                lostCuts.tell(true, frame -> Fragments.cut(frame, send));
+            }
             session.told = progress;
             send.accept(new Hello(
                             start.session(),
@@ -379,9 +406,17 @@ public final class Recovery {
                             completion.sealed(neighbour.id),
                             log.clock(),
                             neighbour.link.inventorySeen(),
+                            lostCuts.digest(),
                             neighbour.get(Fact.WISH),
                             progress)
                     .toBytes());
+        }
+    }
+
+    private void tellLogEnds(Session session, Consumer<byte[]> send) {
+        if (session.heard != null) {
+            lostCuts.tell(!session.hasLogEnds && session.heard.logEnds() != lostCuts.digest(), send);
+            session.hasLogEnds = true;
         }
     }
 
@@ -453,6 +488,14 @@ public final class Recovery {
         @Override
         public boolean isRecovering() {
             return Recovery.this.isRecovering();
+        }
+
+        @Override
+        public void arrived(End end) {
+            Stamp cut = end.cutBy();
+            if (cut != null) {
+                lostCuts.note(cut);
+            }
         }
 
         @Override

@@ -33,7 +33,14 @@ public final class Reset {
     private static final String RESTORED = "restored";
 
     private static final Set<Space> KEPT_SPACES = Set.of(
-            Space.LOG, Space.REQUEST, Space.REPEAT, Space.ID_BLOCK, Space.DEPOSIT, Space.DEFINITION, Space.SIGHTING);
+            Space.LOG,
+            Space.REQUEST,
+            Space.REPEAT,
+            Space.LOG_END,
+            Space.ID_BLOCK,
+            Space.DEPOSIT,
+            Space.DEFINITION,
+            Space.SIGHTING);
 
     private Reset() {}
 
@@ -44,6 +51,7 @@ public final class Reset {
     public static void markRestored(Store store) {
         Batch batch = new Batch(store);
         batch.setCounter(RESTORED, 1);
+        batch.setCounter(LostCuts.BACKED_UP, Math.max(1, Log.lastIn(batch)));
         // The lost state has given the next numbers of this series to other steps.
         batch.setCounter(STEP_SERIES, 0);
         batch.commit();
@@ -62,6 +70,11 @@ public final class Reset {
             old.requireReadableBy(peer, defaults);
         }
         Upgrade.requireReadable(batch, peer.name());
+    }
+
+    /** Makes the next opening start over, even if that comes after a crash. */
+    static void owe(Batch batch) {
+        batch.setCounter(IS_UNDER_WAY, 1);
     }
 
     /**
@@ -86,7 +99,7 @@ public final class Reset {
                 || lacksItsLog
                 || (start.hasRunBefore() && Lineage.isBlank(batch))
                 || (isRevised && Rebuild.stage(batch) != Stage.READY)) {
-            batch.setCounter(IS_UNDER_WAY, 1);
+            owe(batch);
         }
         if (old == null || isRevised) {
             Definition.remember(batch, network);

@@ -21,6 +21,8 @@ final class Session {
 
     Hello.@Nullable Progress told;
     boolean isOpen;
+    /** The neighbour has, or has been sent, every {@link LogEnd} from before this turn. */
+    boolean hasLogEnds;
 
     /** Deposits that leave with this turn. */
     final List<Deposit> deposits = new ArrayList<>();

@@ -42,6 +42,10 @@ public enum Space {
     STEP('s'),
     /** neighbour, position: a piece of its encrypted log. */
     DEPOSIT('n'),
+    /** origin: how its log ended at its latest recovery. */
+    LOG_END('N'),
+    /** transaction: a neighbour has sent a cut of it. */
+    CUT('K'),
     /** transaction, peer: that one had shown it in spite of the board. */
     SHOWING('S'),
     /** The definition that the store was built with. */
