@@ -37,10 +37,11 @@ final class ApplyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
-        Network next = network.read();
-        Sources sources = Sources.of(network.folder);
         Applied applied = new Applied(network.folder);
-        if (applied.digest().isEmpty()) {
+        String replaced = applied.digest();
+        Sources sources = Sources.checked(network.folder);
+        Network next = sources.read();
+        if (replaced.isEmpty()) {
             out.println("No peer has run from " + network.folder + ", so there is nothing to change.");
             return 0;
         }
@@ -62,7 +63,7 @@ final class ApplyCommand implements Callable<Integer> {
             out.println("Renewed the certificates.");
             Delivery.toAll(issuer, change.before(), out);
         }
-        applied.update(sources);
+        applied.replace(replaced, sources);
         return Uptake.await(applied, change.staying(), out) ? 0 : 1;
     }
 }

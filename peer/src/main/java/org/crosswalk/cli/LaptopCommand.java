@@ -2,6 +2,7 @@ package org.crosswalk.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,10 +66,25 @@ final class LaptopCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Path folder = network.folder;
+        PrintWriter out = spec.commandLine().getOut();
+        Applied applied = new Applied(folder);
+        if (!Files.isDirectory(folder)) {
+            network.read();
+        }
+        boolean wasInForce = applied.exclusively(() -> add(applied, out));
+        boolean isTakenUp =
+                !wasInForce || Uptake.await(applied, network.read().peers().keySet(), out);
+        out.println("Start it with: crosswalk up %s --data DIR --only %s"
+                .formatted(bundle == null ? folder : bundle, name));
+        return isTakenUp ? 0 : 1;
+    }
+
+    /** Returns whether a definition was in force before. */
+    private boolean add(Applied applied, PrintWriter out) throws IOException {
+        Path folder = network.folder;
         Laptop laptop =
                 new Laptop(name, network.peer(campus), api == null ? unusedAddress() : api, filters(), mayDelete);
         Sources before = Sources.of(folder);
-        Applied applied = new Applied(folder);
         boolean isInForce = !applied.digest().isEmpty();
         if (isInForce && !applied.digest().equals(before.digest())) {
             throw new IllegalArgumentException(
@@ -85,18 +101,13 @@ final class LaptopCommand implements Callable<Integer> {
         }
         new Issuer(folder, next).ensure(List.of(name));
         Applied.writeFiles(folder, files);
-        PrintWriter out = spec.commandLine().getOut();
         out.println(
                 "Wrote " + String.join(", ", files.keySet().stream().sorted().toList()) + " and secrets/" + name + ".");
         applied.update(after);
-        boolean isTakenUp =
-                !isInForce || Uptake.await(applied, network.read().peers().keySet(), out);
         if (bundle != null) {
             Bundle.write(folder, name, bundle);
         }
-        out.println("Start it with: crosswalk up %s --data DIR --only %s"
-                .formatted(bundle == null ? folder : bundle, name));
-        return isTakenUp ? 0 : 1;
+        return isInForce;
     }
 
     /** A mistake is in the arguments, so naming a line of a file that is never written would not help. */

@@ -32,10 +32,17 @@ final class SalvageCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Logs.start();
         Applied applied = new Applied(peer.network.folder);
-        Salvage.run(applied, applied.inForce(peer.network::read), peer.name(), data, folder)
+        Salvage.Outcome outcome = Salvage.run(applied, applied.inForce(peer.network::read), peer.name(), data, folder);
+        outcome.rows()
                 .forEach((table, rows) -> spec.commandLine()
                         .getOut()
                         .println("Salvaged " + rows + (rows == 1 ? " row of " : " rows of ") + table + "."));
+        if (outcome.held() > 0) {
+            spec.commandLine()
+                    .getOut()
+                    .println("Some of its own transactions are held, and so in none of those. What they entered is in "
+                            + folder.resolve(Salvage.HELD_FILE) + ".");
+        }
         return 0;
     }
 }

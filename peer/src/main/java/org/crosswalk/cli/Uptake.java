@@ -18,19 +18,16 @@ final class Uptake {
     /** Returns whether none has failed to. */
     static boolean await(Applied applied, Collection<String> peers, PrintWriter out)
             throws IOException, InterruptedException {
-        String digest = applied.digest();
+
         long deadlineNs = System.nanoTime() + LIMIT.toNanos();
         Multimap<String, String> standings = TreeMultimap.create();
         boolean hasFailed = false;
         for (String peer : peers) {
-            Applied.Receipt receipt = applied.receipt(peer);
-            while (receipt != null
-                    && receipt.isOfLiveProcess()
-                    && !receipt.digest().equals(digest)
-                    && System.nanoTime() - deadlineNs < 0) {
+            while (applied.isAwaited(peer) && System.nanoTime() - deadlineNs < 0) {
                 Thread.sleep(POLL);
-                receipt = applied.receipt(peer);
             }
+            String digest = applied.digest();
+            Applied.Receipt receipt = applied.receipt(peer);
             if (receipt == null) {
                 standings.put(
                         "Not run from this folder; if from a bundle, copy peers/ and mappings/ into it and apply there",

@@ -30,8 +30,8 @@ public final class PrivateFiles {
         void fill(Path draft) throws IOException;
     }
 
-    /** Work on credentials. */
-    interface Change<T> {
+    /** Work under a lock. */
+    public interface Change<T> {
         T make() throws IOException, GeneralSecurityException;
     }
 
@@ -99,7 +99,7 @@ public final class PrivateFiles {
     }
 
     /** A file lock keeps other processes out, and the monitor this one's other threads. */
-    static synchronized <T> T underLock(Path folder, Change<T> change) throws IOException {
+    public static synchronized <T> T underLock(Path folder, Change<T> change) throws IOException {
         Path file = folder.resolve(".lock");
         try (FileChannel lock =
                 FileChannel.open(file, Set.of(CREATE, WRITE), asFileAttribute(fromString("rw-------")))) {

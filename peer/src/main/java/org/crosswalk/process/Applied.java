@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +82,41 @@ public record Applied(Path folder) {
     /** The definition that was last applied, or the folder's own if none has been. */
     public Network inForce(Supplier<Network> inFolder) throws IOException {
         return digest().isEmpty() ? inFolder.get() : sources().read();
+    }
+
+    /** Whoever changes what is in force does so under this lock, from the first look at it. */
+    public <T> T exclusively(PrivateFiles.Change<T> change) throws IOException {
+        return PrivateFiles.underLock(folder, change);
+    }
+
+    /** Puts files into force in place of those with this digest. If they are the same, peers that have failed to take them up try again. */
+    public void replace(String digest, Sources sources) throws IOException {
+        exclusively(() -> {
+            if (!digest().equals(digest)) {
+                throw new IOException(
+                        "nothing was changed, since another command has just changed the definition; try again");
+            }
+            if (digest.equals(sources.digest())) {
+                write(entries(), digest);
+            }
+            update(sources);
+            return true;
+        });
+    }
+
+    /** When it was last put into force. */
+    FileTime time() throws IOException {
+        return Files.getLastModifiedTime(file());
+    }
+
+    /** Whether a running peer has yet to say what has come of the last {@link #update} or {@link #replace}. */
+    public boolean isAwaited(String peer) throws IOException {
+        Receipt receipt = receipt(peer);
+        return receipt != null
+                && receipt.isOfLiveProcess()
+                && (!receipt.digest().equals(digest())
+                        || (!receipt.problem().isEmpty()
+                                && Files.getLastModifiedTime(receiptFile(peer)).compareTo(time()) < 0));
     }
 
     /** Puts the folder's files into force, unless they are already. They are synced first, lest a power cut leave them as an edit. */

@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.function.Function;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.definition.DefinitionException;
-import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
 import org.crosswalk.recovery.Change;
@@ -21,28 +20,51 @@ import org.crosswalk.recovery.Change;
  * @param isRefused whether {@code apply} would not take those either
  */
 public record Launch(Sources sources, Network network, String warning, boolean isRefused) {
-    /** {@code wanted} gives the peers that are to run under a definition. */
+    /** {@code wanted} gives the peers that are to run under a definition. A read-only folder prevents no start. */
     public static Launch of(Path folder, Function<Network, Collection<String>> wanted) throws IOException {
         Applied applied = new Applied(folder);
+        String digest = applied.digest();
+        Launch launch = choose(applied, wanted);
+        if (launch.sources().digest().equals(digest) || !Files.isWritable(folder)) {
+            return launch;
+        }
+        return applied.exclusively(() -> {
+            // Another command may have put something into force meanwhile.
+            Launch current = applied.digest().equals(digest) ? launch : choose(applied, wanted);
+            applied.update(current.sources());
+            return current;
+        });
+    }
+
+    private static Launch choose(Applied applied, Function<Network, Collection<String>> wanted) throws IOException {
+        Path folder = applied.folder();
         if (applied.digest().isEmpty() || (!applied.hasAnyRun() && Files.isWritable(folder))) {
-            return ofFolder(applied);
+            return of(Sources.checked(folder));
         }
         Sources inForce = applied.sources();
         Network before = inForce.read();
 
         boolean isAdding = false;
         try {
-            Change change = new Change(before, NetworkReader.read(folder));
+            Sources edited = Sources.checked(folder);
+            Change change = new Change(before, edited.equals(inForce) ? before : edited.read());
             if (change.after().equals(before)) {
                 return new Launch(inForce, before, "", false);
             }
             // Clients go by the folder's addresses, and the old ones may be no use on this machine.
             if (!change.bearsOnRows() && Files.isWritable(folder) && !isAnyRunning(applied, before)) {
-                return ofFolder(applied);
+                return of(edited);
             }
             isAdding = isAdding(applied, change, wanted.apply(change.after()));
             applied.requireSafe(change);
             Applied.requireNoneRetired(change);
+            return isAdding
+                    ? of(edited)
+                    : new Launch(
+                            inForce,
+                            before,
+                            folder + " has edits that are not in force; 'crosswalk apply' takes them up",
+                            false);
         } catch (DefinitionException | IllegalArgumentException refusal) {
             if (isAdding) {
                 throw refusal;
@@ -54,13 +76,6 @@ public record Launch(Sources sources, Network network, String warning, boolean i
                             .formatted(folder, refusal.getMessage()),
                     true);
         }
-        return isAdding
-                ? ofFolder(applied)
-                : new Launch(
-                        inForce,
-                        before,
-                        folder + " has edits that are not in force; 'crosswalk apply' takes them up",
-                        false);
     }
 
     private static boolean isAnyRunning(Applied applied, Network network) throws IOException {
@@ -84,14 +99,8 @@ public record Launch(Sources sources, Network network, String warning, boolean i
         return wanted.stream().anyMatch(change.peers().added()::contains) && Files.isWritable(applied.folder());
     }
 
-    /** A read-only folder must not prevent a start. */
-    private static Launch ofFolder(Applied applied) throws IOException {
-        Network network = NetworkReader.read(applied.folder());
-        Sources sources = Sources.of(applied.folder());
-        if (Files.isWritable(applied.folder())) {
-            applied.update(sources);
-        }
-        return new Launch(sources, network, "", false);
+    private static Launch of(Sources sources) {
+        return new Launch(sources, sources.read(), "", false);
     }
 
     /** Fails with a message for the user unless the peer belongs to this definition. */

@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.logging.Logger;
 import org.crosswalk.client.Addresses;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.driver.Keeper;
+import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Past;
 import org.crosswalk.http.Api;
 import org.crosswalk.link.Links;
@@ -88,6 +91,11 @@ public final class RunningPeer implements AutoCloseable {
             data.close();
             throw e;
         }
+    }
+
+    /** Asks its engine. It must not be paused. */
+    <T> T read(Function<Engine, T> question) {
+        return Objects.requireNonNull(shift).keeper().instance().read(question).join();
     }
 
     /** Closes its store. Clients stay connected, and their requests wait. */

@@ -18,14 +18,24 @@ import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.rocks.DataFolder;
+import org.crosswalk.sheet.SheetWriter;
 import org.crosswalk.sql.QueryException;
+import org.crosswalk.value.Value;
 
 /** Reads the rows out of a data folder whose keys are lost, by running a copy of it alone under throw-away keys. */
 public final class Salvage {
+    /** Without it, Excel does not read UTF-8. */
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
     private Salvage() {}
 
-    /** Writes each table as CSV into a new folder, and returns how many rows each has. */
-    public static SortedMap<String, Long> run(Applied applied, Network network, String name, Path data, Path to)
+    /** {@code held} counts the lines of {@link #HELD_FILE}, which is written only if there are any. */
+    public record Outcome(SortedMap<String, Long> rows, int held) {}
+
+    public static final String HELD_FILE = "held/edits.csv";
+
+    /** Writes each table as CSV into a new folder. */
+    public static Outcome run(Applied applied, Network network, String name, Path data, Path to)
             throws IOException, InterruptedException {
         if (!DataFolder.holdsData(data)) {
             throw new IOException(data + " holds no peer's data");
@@ -42,8 +52,10 @@ public final class Salvage {
             }
             new Issuer(work, alone).ensure(List.of(name));
             original.copyTo(work.resolve("data"), Credentials.of(work, name));
-            try (RunningPeer _ = RunningPeer.start(work, alone, name, work.resolve("data"))) {
-                return export(PeerClient.of(work, alone.peer(name)), alone.peer(name), to);
+            try (RunningPeer peer = RunningPeer.start(work, alone, name, work.resolve("data"))) {
+                return new Outcome(
+                        export(PeerClient.of(work, alone.peer(name)), alone.peer(name), to),
+                        exportHeld(peer.read(engine -> HeldEdits.of(engine, alone, name)), to));
             }
         } finally {
             PrivateFiles.deleteAll(work);
@@ -57,14 +69,24 @@ public final class Salvage {
             PrivateFiles.write(to.resolve(table.replace("%", "%25").replace("/", "%2F") + ".csv"), draft -> {
                 try (InputStream in = export.csv();
                         OutputStream out = Files.newOutputStream(draft)) {
-                    // Without a byte order mark, Excel does not read UTF-8.
-                    out.write("\uFEFF".getBytes(StandardCharsets.UTF_8));
+                    out.write(BYTE_ORDER_MARK.getBytes(StandardCharsets.UTF_8));
                     in.transferTo(out);
                 }
             });
             rows.put(table, export.rows());
         }
         return rows;
+    }
+
+    private static int exportHeld(List<List<Value>> lines, Path to) throws IOException {
+        if (!lines.isEmpty()) {
+            Path file = to.resolve(HELD_FILE);
+            PrivateFiles.createFolder(file.resolveSibling(""));
+            StringBuilder csv = new StringBuilder(BYTE_ORDER_MARK);
+            new SheetWriter(csv).write(HeldEdits.COLUMNS, lines);
+            PrivateFiles.write(file, csv.toString());
+        }
+        return lines.size();
     }
 
     /** The copy for SQL is made anew, which takes as long as the tables are large. */

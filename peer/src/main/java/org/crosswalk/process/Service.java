@@ -2,6 +2,7 @@ package org.crosswalk.process;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs one peer for the life of its process, and opens it anew whenever another definition is {@link Applied}. */
 public final class Service implements AutoCloseable {
     private static final Logger LOG = Logger.getLogger("peer");
+    private static final long RETRY_MS = 1_000;
 
     private final Applied applied;
     private final String name;
@@ -23,6 +25,9 @@ public final class Service implements AutoCloseable {
     private Network network;
     private RunningPeer peer;
     private String seen;
+    /** When the definition was put into force that this peer has failed to take up; null if it has not failed. */
+    private @Nullable FileTime failedFor;
+
     private boolean isClosed;
 
     /** See {@link Launch} for the definition that it starts with. */
@@ -56,12 +61,18 @@ public final class Service implements AutoCloseable {
 
     private synchronized void follow() throws IOException, InterruptedException {
         Network next;
+        FileTime time;
         try {
             String digest = applied.digest();
-            if (isClosed || digest.isEmpty() || digest.equals(seen)) {
+            if (isClosed || digest.isEmpty()) {
+                return;
+            }
+            time = applied.time();
+            if (digest.equals(seen) && (failedFor == null || failedFor.equals(time))) {
                 return;
             }
             seen = digest;
+            failedFor = null;
             next = applied.sources().read();
         } catch (IOException | RuntimeException e) {
             if (!e.toString().equals(seen)) {
@@ -74,7 +85,9 @@ public final class Service implements AutoCloseable {
             LOG.info(name + " is retired, and stops");
             close();
         } else {
-            applied.report(name, seen, next.equals(network) ? "" : reopen(next));
+            String problem = next.equals(network) ? "" : reopen(next);
+            failedFor = problem.isEmpty() ? null : time;
+            applied.report(name, seen, problem);
         }
     }
 
@@ -87,13 +100,32 @@ public final class Service implements AutoCloseable {
         } else {
             peer.pause();
         }
+        for (boolean isFirst = true; !isClosed; isFirst = false) {
+            String problem = tryToOpen(next, moves);
+            if (problem.isEmpty()) {
+                network = next;
+                return "";
+            }
+            if (tryToOpen(network, moves).isEmpty()) {
+                LOG.severe("keeping the old definition: " + problem);
+                return problem;
+            }
+            // So it is not the definition, but the disk.
+            if (isFirst) {
+                LOG.severe("cannot open its data, and goes on trying: " + problem);
+                applied.report(name, seen, problem + "; it goes on trying");
+            }
+            wait(RETRY_MS);
+        }
+        return "";
+    }
+
+    /** Returns why it could not, or nothing. */
+    private String tryToOpen(Network definition, boolean wasClosed) throws InterruptedException {
         try {
-            open(next, moves);
-            network = next;
+            open(definition, wasClosed);
             return "";
         } catch (IOException | RuntimeException e) {
-            LOG.severe("keeping the old definition: " + e.getMessage());
-            open(network, moves);
             return String.valueOf(e.getMessage());
         }
     }

@@ -31,7 +31,10 @@ public final class Stopper {
         running.values().forEach(ProcessHandle::destroyForcibly);
         awaitEnd(running);
         for (Background peer : peers) {
-            if (!running.containsKey(peer) && DataFolder.isOne(folder.resolve(peer.name()))) {
+            // An `up` may have started it again meanwhile.
+            if (!running.containsKey(peer)
+                    && peer.process().isEmpty()
+                    && DataFolder.isOne(folder.resolve(peer.name()))) {
                 Files.deleteIfExists(peer.pidFile());
             }
         }

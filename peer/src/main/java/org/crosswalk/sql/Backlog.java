@@ -1,12 +1,15 @@
 package org.crosswalk.sql;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.crosswalk.protocol.Step;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the engine, the queries and the {@link Follower} meet: the steps that the copy lacks, and the decision when to
@@ -34,6 +37,10 @@ final class Backlog {
 
     private List<Step> steps = new ArrayList<>();
     private int rows;
+    /** The latest steps that the copy does not show, whether or not the follower has taken them. */
+    private final Deque<Step> unread = new ArrayDeque<>();
+
+    private int unreadRows;
     private long published;
     private long readable = Copy.UNFINISHED;
     private boolean wanted;
@@ -59,6 +66,11 @@ final class Backlog {
                 steps.add(step);
                 rows += Math.max(1, step.changes().size());
                 published = step.number();
+                unread.add(step);
+                unreadRows += Math.max(1, step.changes().size());
+            }
+            while (unreadRows > MAX_ROWS && unread.size() > 1) {
+                dropUnread();
             }
             planSync();
             if (rows >= GROUP_ROWS || (readable == Copy.UNFINISHED && lock.hasWaiters(advanced))) {
@@ -114,6 +126,9 @@ final class Backlog {
     void reached(long step) {
         locked(() -> {
             readable = step;
+            while (!unread.isEmpty() && unread.element().number() <= step) {
+                dropUnread();
+            }
             advanced.signalAll();
         });
     }
@@ -153,6 +168,35 @@ final class Backlog {
             advanced.signalAll();
             want();
         });
+    }
+
+    /** All steps from the last that the copy shows up to the last that is published, or null if they are not at hand. */
+    @Nullable
+    List<Step> unread() {
+        lock.lock();
+        try {
+            return !closed
+                            && readable != Copy.UNFINISHED
+                            && !unread.isEmpty()
+                            && unread.element().number() <= readable + 1
+                    ? List.copyOf(unread)
+                    : null;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    long published() {
+        lock.lock();
+        try {
+            return published;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void dropUnread() {
+        unreadRows -= Math.max(1, unread.remove().changes().size());
     }
 
     private void want() {

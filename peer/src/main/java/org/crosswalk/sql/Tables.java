@@ -11,10 +11,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
+import org.jspecify.annotations.Nullable;
 
 /** A peer's visible tables, for SQL. It is opened and closed with the engine, and any thread may call it. */
 public final class Tables implements AutoCloseable {
@@ -72,12 +77,19 @@ public final class Tables implements AutoCloseable {
      * @throws QueryException if there is no answer
      */
     public void query(List<String> statements, List<Step.Change> pending, Results results) throws IOException {
-        read((reader, deadline) -> reader.query(statements, pending, deadline, results));
+        read(
+                (reader, deadline) -> reader.query(statements, pending, deadline, results),
+                unread -> (reader, deadline) -> {
+                    Map<List<Object>, Step.Change> latest = new LinkedHashMap<>();
+                    Stream.concat(unread.stream().flatMap(step -> step.changes().stream()), pending.stream())
+                            .forEach(change -> latest.put(List.of(change.table().name(), change.key()), change));
+                    reader.query(statements, List.copyOf(latest.values()), deadline, results);
+                });
     }
 
     /** As {@link #query}, for all rows of a table in the order of their key, however many they are. */
     public void scan(Table table, Results results) throws IOException {
-        read((reader, _) -> reader.scan(table, results));
+        read((reader, _) -> reader.scan(table, results), null);
     }
 
     /** Makes the attempt anew if its query or scan gives way, which it does at most once for each time the log fills. */
@@ -98,9 +110,25 @@ public final class Tables implements AutoCloseable {
         return FileChannel.open(Files.createTempFile(folder, "answer", null), READ, WRITE, DELETE_ON_CLOSE);
     }
 
-    private void read(Readers.Request request) throws IOException {
+    /** {@code overlaid} makes the same request on a copy that lacks some steps, for when those cannot be written, as on a full disk. */
+    private void read(Readers.Request request, @Nullable Function<List<Step>, Readers.Request> overlaid)
+            throws IOException {
         try {
-            long step = backlog.awaitCurrent(Deadline.after(timeLimit));
+            long step;
+            try {
+                step = backlog.awaitCurrent(Deadline.after(timeLimit));
+            } catch (QueryException unwritten) {
+                List<Step> unread = backlog.unread();
+                if (overlaid == null || unread == null) {
+                    throw unwritten;
+                }
+                readers.run(unread.getFirst().number() - 1, Deadline.after(timeLimit), overlaid.apply(unread));
+                if (backlog.published() != unread.getLast().number()) {
+                    // The copy may have shown a later step, and the overlay hidden part of that.
+                    throw unwritten;
+                }
+                return;
+            }
             readers.run(step, Deadline.after(timeLimit), request);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
