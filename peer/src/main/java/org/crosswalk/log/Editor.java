@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
+import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -87,7 +88,7 @@ final class Editor {
     /** The row as the edits so far have left it. */
     @Nullable
     List<Value> get(Relation relation, List<Value> key) {
-        return get(row(relation, key));
+        return get(owner(row(relation, key)));
     }
 
     /** Under RESTRICT a child may go after its parent, but cannot pass to another. If there is none, that is for {@link Checks}. */
@@ -143,8 +144,8 @@ final class Editor {
 
     private RowId claim(Relation relation, List<Value> key) {
         RowId row = RowId.of(relation, key);
-        if (get(row(relation, key)) != null) {
-            throw new RefusedException("duplicate_key", describe(row) + " already exists");
+        if (get(relation, key) != null) {
+            throw new RefusedException("duplicate_key", describe(owner(row)) + " already exists");
         }
         fills.free(relation, row);
         return row;
@@ -152,11 +153,19 @@ final class Editor {
 
     private void upsert(Relation relation, Map<Integer, Value> cells) {
         RowId row = named(relation, relation.keyOf(withDefaults(relation, cells)));
-        if (get(row) == null) {
+        RowId owner = owner(row);
+        if (get(owner) == null) {
             insert(relation, cells);
         } else {
-            update(row, cells);
+            update(
+                    owner,
+                    owner.equals(row) ? cells : Maps.filterKeys(cells, column -> relation.keyPosition(column) < 0));
         }
+    }
+
+    /** The row that has this key, or has taken it over from a placeholder. What is entered under it would go there. */
+    private RowId owner(RowId row) {
+        return get(row) == null && !row.key().stream().allMatch(Value::isReal) ? fills.resolve(row) : row;
     }
 
     private void update(RowId row, Map<Integer, Value> cells) {

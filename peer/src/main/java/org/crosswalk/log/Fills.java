@@ -46,6 +46,11 @@ final class Fills {
         return admission.inspect(row).isBound(column);
     }
 
+    /** The key with the ids that earlier transactions have given to its placeholders. */
+    RowId resolve(RowId row) {
+        return admission.resolve(row);
+    }
+
     /** Its echoes do not make it another peer's. */
     boolean isEnteredHere(RowId row) {
         return admission.inspect(row).seen().stream()
