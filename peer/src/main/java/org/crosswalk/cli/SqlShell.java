@@ -1,5 +1,6 @@
 package org.crosswalk.cli;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -11,6 +12,7 @@ import org.crosswalk.sql.syntax.Script;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
 import org.jline.reader.LineReaderBuilder;
+import org.jline.reader.Reference;
 import org.jline.reader.UserInterruptException;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
@@ -26,11 +28,7 @@ record SqlShell(Peer peer, Session session, Runner runner) {
 
     void run() throws IOException {
         try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
-            LineReader reader = LineReaderBuilder.builder()
-                    .terminal(terminal)
-                    // JLine would otherwise give ! and \ the meanings that they have in a Unix shell.
-                    .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
-                    .build();
+            LineReader reader = reader(terminal);
             // At the prompt JLine takes Ctrl-C itself. During a statement it gives up on that, and not on the session.
             Thread shell = Thread.currentThread();
             terminal.handle(Terminal.Signal.INT, _ -> shell.interrupt());
@@ -49,6 +47,16 @@ record SqlShell(Peer peer, Session session, Runner runner) {
             }
             out.flush();
         }
+    }
+
+    /** It gives what was typed. JLine would treat !, \ and the tab as a Unix shell does. */
+    static LineReader reader(Terminal terminal) {
+        LineReader reader = LineReaderBuilder.builder()
+                .terminal(terminal)
+                .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
+                .build();
+        requireNonNull(reader.getKeyMaps().get(LineReader.MAIN)).bind(new Reference(LineReader.SELF_INSERT), "\t");
+        return reader;
     }
 
     /** A command, or lines up to a closing semicolon. */

@@ -144,11 +144,11 @@ final class Actions {
                 return;
             }
             if (parent == null && key.onDelete() == Table.Action.CASCADE) {
-                changes.add(new Pending.Change(new Edit.Delete(child, oldKey), oldKey, old, key.columns(), null));
+                changes.add(new Pending.Change(new Edit.Delete(child, oldKey), oldKey, old, null));
             } else {
                 Map<Integer, Value> cells = key.cellsOfChild(child, parent);
                 changes.add(new Pending.Change(
-                        new Edit.Update(child, oldKey, cells), oldKey, old, key.columns(), Writes.changed(row, cells)));
+                        new Edit.Update(child, oldKey, cells), oldKey, old, Writes.changed(row, cells)));
             }
         }
         for (Pending.Change change : changes) {

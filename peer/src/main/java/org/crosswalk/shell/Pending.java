@@ -45,13 +45,11 @@ final class Pending {
      * One edit, and the row that it leaves, if any.
      *
      * @param old the cells that its row had, as far as they matter
-     * @param read the columns of those that the edit was worked out from
      */
     record Change(
             Edit edit,
             List<Value> oldKey,
             Map<Integer, Value> old,
-            List<Integer> read,
             @Nullable List<Value> row) {
         List<Value> oldValues(List<Integer> columns) {
             return columns.stream()
@@ -78,20 +76,24 @@ final class Pending {
                 + " is not known before the commit, because " + reason + "; put this statement in a later transaction");
     }
 
-    /** Takes the changes of one statement. */
-    void add(Table table, List<Change> changes) {
+    /** Takes the changes of one statement, which may rest on the rows that it has read, or that any query before it has. */
+    void add(ParseTree statement, Table table, List<Change> changes) {
         if (edits.size() + changes.size() > RemoteTables.MAX_EDITS) {
             throw tooMany();
         }
         show(table, changes);
         changes.forEach(change -> edits.add(change.edit()));
-        reads.add(table, changes, queried.columns(table), true);
+        reads.add(table, changes, false);
+        queried.forEach(reads::note);
+        rows.keySet().stream()
+                .filter(edited -> Syntax.mentions(statement, edited.name()) > 0)
+                .forEach(edited -> reads.note(edited.name(), Queried.named(statement, edited)));
     }
 
     /** Takes what one foreign key's action does. That is not sent, since the peer does it by itself. */
     void addActions(Table table, List<Change> changes) {
         show(table, changes);
-        reads.add(table, changes, queried.columns(table), queried.has(table));
+        reads.add(table, changes, true);
     }
 
     /** Rows go before any comes, since one may take the key of another. */

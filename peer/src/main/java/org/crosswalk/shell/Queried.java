@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 import org.crosswalk.network.Table;
@@ -52,8 +53,8 @@ final class Queried {
         return columns.isEmpty();
     }
 
-    boolean has(Table table) {
-        return columns.containsKey(table.name());
+    void forEach(BiConsumer<String, Set<Integer>> action) {
+        columns.forEach(action);
     }
 
     Set<Integer> columns(Table table) {

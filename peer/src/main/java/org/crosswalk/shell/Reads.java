@@ -1,16 +1,19 @@
 package org.crosswalk.shell;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a transaction has read of the rows that it updates or deletes. The peer checks that against its tables as they are
@@ -19,46 +22,38 @@ import org.jspecify.annotations.Nullable;
 final class Reads {
     private record Name(String table, List<Value> key) {}
 
+    /** {@code cells} are as it was first read. */
     private static final class Row {
-        /** The content of its expect. */
-        final Map<Integer, Value> seen = new TreeMap<>();
+        final Table table;
+        final List<Value> firstKey;
+        final Map<Integer, Value> cells;
+        boolean isReachedByAction;
 
-        final Set<Integer> written = new HashSet<>();
-
-        /** Null once it has an expect, and for a row that the transaction has inserted. */
-        @Nullable
-        List<Value> firstKey;
+        Row(Table table, List<Value> firstKey, Map<Integer, Value> cells) {
+            this.table = table;
+            this.firstKey = firstKey;
+            this.cells = cells;
+        }
     }
 
-    private final List<Edit> expects = new ArrayList<>();
+    private final List<Row> changed = new ArrayList<>();
 
-    /** By the keys that the statements so far have left them. */
-    private final Map<Name, Row> rows = new HashMap<>();
+    /** By the keys that the statements so far have left them. An inserted row is empty. */
+    private final Map<Name, Optional<Row>> rows = new HashMap<>();
 
-    /**
-     * Takes the changes of one statement, or of one of its actions.
-     *
-     * @param queried the columns that earlier statements may have read of these rows
-     * @param areExpected false if it does not matter yet what the rows were
-     */
-    void add(Table table, List<Pending.Change> changes, Set<Integer> queried, boolean areExpected) {
-        Map<Name, Row> coming = new HashMap<>();
+    /** By the table's name: the columns that may have gone into an edit, of whichever row. */
+    private final Map<String, Set<Integer>> read = new HashMap<>();
+
+    void note(String table, Collection<Integer> columns) {
+        read.computeIfAbsent(table, _ -> new HashSet<>()).addAll(columns);
+    }
+
+    /** Takes the changes of one statement, or of one of its actions. */
+    void add(Table table, List<Pending.Change> changes, boolean isAction) {
+        Map<Name, Optional<Row>> coming = new HashMap<>();
         for (Pending.Change change : changes) {
-            Row row = change.edit() instanceof Edit.Insert ? new Row() : take(table, change.oldKey());
-            change.old().forEach((column, value) -> {
-                if ((change.read().contains(column) || queried.contains(column))
-                        && !table.key().contains(column)
-                        && !row.written.contains(column)) {
-                    row.seen.putIfAbsent(column, value);
-                }
-            });
-            if (areExpected && row.firstKey != null) {
-                expects.add(new Edit.Expect(table, row.firstKey, row.seen));
-                row.firstKey = null;
-            }
-            if (change.edit() instanceof Edit.Update update) {
-                row.written.addAll(update.cells().keySet());
-            }
+            Optional<Row> row = change.edit() instanceof Edit.Insert ? Optional.empty() : take(table, change);
+            row.ifPresent(old -> old.isReachedByAction |= isAction);
             if (change.row() != null) {
                 coming.put(new Name(table.name(), Pending.key(table, change.row())), row);
             }
@@ -67,15 +62,30 @@ final class Reads {
     }
 
     List<Edit> expects() {
+        List<Edit> expects = new ArrayList<>();
+        for (Row row : changed) {
+            if (read.containsKey(row.table.name())) {
+                Map<Integer, Value> seen = new TreeMap<>(row.cells);
+                Set<Integer> columns = new HashSet<>(read.get(row.table.name()));
+                // Whether an action reaches a row depends on its references.
+                row.table.foreignKeys().stream()
+                        .filter(_ -> row.isReachedByAction)
+                        .forEach(key -> columns.addAll(key.columns()));
+                seen.keySet()
+                        .removeIf(column ->
+                                !columns.contains(column) || row.table.key().contains(column));
+                expects.add(new Edit.Expect(row.table, row.firstKey, seen));
+            }
+        }
         return expects;
     }
 
-    private Row take(Table table, List<Value> key) {
-        Row row = rows.remove(new Name(table.name(), key));
-        if (row == null) {
-            row = new Row();
-            row.firstKey = key;
+    private Optional<Row> take(Table table, Pending.Change change) {
+        Name name = new Name(table.name(), change.oldKey());
+        if (!rows.containsKey(name)) {
+            changed.add(new Row(table, change.oldKey(), change.old()));
+            return Optional.of(changed.getLast());
         }
-        return row;
+        return requireNonNull(rows.remove(name));
     }
 }

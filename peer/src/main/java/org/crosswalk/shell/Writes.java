@@ -66,8 +66,8 @@ final class Writes {
         }
     }
 
-    private void add(Table table, List<Pending.Change> changes) {
-        pending.add(table, changes);
+    private void add(ParseTree statement, Table table, List<Pending.Change> changes) {
+        pending.add(statement, table, changes);
         actions.add(table, changes);
         fills.add(table, changes);
     }
@@ -87,11 +87,10 @@ final class Writes {
         for (Map<Integer, Value> cells : rows) {
             List<Value> row = changed(defaults, cells);
             whole.add(row);
-            changes.add(new Pending.Change(
-                    new Edit.Insert(table, cells), Pending.key(table, row), Map.of(), List.of(), row));
+            changes.add(new Pending.Change(new Edit.Insert(table, cells), Pending.key(table, row), Map.of(), row));
         }
         Answer returned = insert.returning() == null ? null : returned(table, insert.returning(), whole);
-        add(table, changes);
+        add(insert, table, changes);
         String named = made.isEmpty() ? "" : " as " + table.describe(made, pick(whole.getFirst(), made));
         return Effect.ofEdit(rows.size(), "inserted" + named, returned);
     }
@@ -114,22 +113,35 @@ final class Writes {
             }
         }
         int width = table.columns().size();
-        List<Integer> read = Queried.named(update, table);
         List<Pending.Change> changes = new ArrayList<>();
         List<List<Value>> rows = query(select(results.toString(), update.table(), update.expr()), update);
         for (List<Value> found : rows) {
             Map<Integer, Value> seen = cells(table, all(table), found.subList(0, width));
             List<Value> old = List.copyOf(seen.values());
             Map<Integer, Value> cells = cells(table, columns, found.subList(width, found.size()));
+            refuseOverriddenIds(table, old, cells, renumbered);
             for (int column : renumbered) {
                 cells.put(column, ids.get(table, column, changes.size(), rows.size()));
             }
             List<Value> key = Pending.key(table, old);
-            changes.add(new Pending.Change(new Edit.Update(table, key, cells), key, seen, read, changed(old, cells)));
+            changes.add(new Pending.Change(new Edit.Update(table, key, cells), key, seen, changed(old, cells)));
         }
         Actions.refuseMixed(table, columns, changes);
-        add(table, changes);
+        add(update, table, changes);
         return Effect.ofEdit(changes.size(), "updated", null);
+    }
+
+    /** A placeholder may still be given its id. */
+    private static void refuseOverriddenIds(
+            Table table, List<Value> old, Map<Integer, Value> cells, List<Integer> renumbered) {
+        for (int column : cells.keySet()) {
+            if (table.generators().get(column) == Table.Generator.IDENTITY_ALWAYS
+                    && !renumbered.contains(column)
+                    && !(old.get(column) instanceof Value.Placeholder)) {
+                throw new StatementException(table.name() + "."
+                        + table.columns().get(column).name() + " is GENERATED ALWAYS, and can only be set to DEFAULT");
+            }
+        }
     }
 
     private Effect delete(SqlParser.DeleteContext delete) throws IOException {
@@ -145,9 +157,9 @@ final class Writes {
                 query(select(SqlText.columns(table, columns), delete.table(), delete.expr()), delete)) {
             Map<Integer, Value> seen = cells(table, columns, found);
             List<Value> key = table.key().stream().map(seen::get).toList();
-            changes.add(new Pending.Change(new Edit.Delete(table, key), key, seen, read, null));
+            changes.add(new Pending.Change(new Edit.Delete(table, key), key, seen, null));
         }
-        add(table, changes);
+        add(delete, table, changes);
         return Effect.ofEdit(changes.size(), "deleted", null);
     }
 

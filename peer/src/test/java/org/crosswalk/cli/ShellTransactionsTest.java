@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -13,6 +15,8 @@ import org.crosswalk.client.PeerClient;
 import org.crosswalk.client.RemoteTables;
 import org.crosswalk.shell.Session;
 import org.crosswalk.sql.syntax.Script;
+import org.jline.terminal.Terminal;
+import org.jline.terminal.impl.DumbTerminal;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -141,6 +145,36 @@ class ShellTransactionsTest extends WithRegistry {
         run("BEGIN", read, "SELECT CURRENT_TIMESTAMP", write);
         sql("UPDATE exam SET grade = 8 WHERE student = 2");
         run("COMMIT");
+    }
+
+    @Test
+    void nothingIsMadeOfAnOldCopyOfAnEditedRow() throws IOException {
+        for (String edit : List.of("UPDATE exam SET token = NULL", "UPDATE student SET id = id + 10")) {
+            run("BEGIN", edit);
+            sql("DELETE FROM archive; UPDATE exam SET grade = grade + 1");
+            run("INSERT INTO archive SELECT student, course, grade FROM exam", "COMMIT");
+            assertThat(rows("SELECT * FROM archive ORDER BY 1, 2"))
+                    .isEqualTo(rows("SELECT student, course, grade FROM exam ORDER BY 1, 2"));
+        }
+        run("BEGIN", "UPDATE exam SET token = NULL");
+        sql("UPDATE exam SET grade = 0");
+        assertThatThrownBy(() -> run("DELETE FROM exam WHERE grade = 0", "COMMIT"))
+                .hasMessageContaining("nothing was committed");
+    }
+
+    @Test
+    void anIdThatIsAlwaysGeneratedCannotBeSet() {
+        sql("INSERT INTO serial DEFAULT VALUES; UPDATE serial SET id = DEFAULT");
+        assertThat(registry.failure("sql", "north", "UPDATE serial SET id = 5")).contains("GENERATED ALWAYS");
+    }
+
+    @Test
+    void thePromptGivesWhatWasTyped() throws IOException {
+        String typed = "\tSELECT 'a\tb!! \\ c';";
+        try (Terminal terminal = new DumbTerminal(
+                new ByteArrayInputStream((typed + "\n").getBytes(UTF_8)), OutputStream.nullOutputStream())) {
+            assertThat(SqlShell.reader(terminal).readLine()).isEqualTo(typed);
+        }
     }
 
     @Test
