@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.io.IOUtils;
 import org.crosswalk.network.Table;
 import org.crosswalk.sql.syntax.SqlText;
 import org.crosswalk.value.Value;
@@ -30,6 +31,7 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
 
     private static final int MAX_TITLE_LINES = 50;
     private static final int MAX_HEADER_LINES = 20;
+    private static final int LOOK_AHEAD_CHARS = 1 << 16;
     private static final Pattern GAPS = Pattern.compile("[\\h\\v_\\-\\uFEFF]+");
     private static final List<CSVFormat> FORMATS = List.of(format(','), format(';'), format('\t'), format('|'));
 
@@ -37,27 +39,57 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
     static Header find(BufferedReader in, Table table, SheetOptions options) throws IOException {
         Header best = new Header(1, FORMATS.getFirst(), List.of(), List.of());
         List<String> lines = new ArrayList<>();
-        for (int line = 1; line <= MAX_TITLE_LINES; line++) {
+        while (lines.size() < MAX_TITLE_LINES && !(best.isEnough(table) && !mayBeTitle(best, in, table, options))) {
             String text = in.readLine();
             if (text == null) {
                 break;
             }
-            SheetText.checkEncoding(text, line, options);
             lines.add(text);
-            // A heading may be wrapped, and then the header starts some lines above.
-            for (int first = Math.max(0, line - MAX_HEADER_LINES); first < line; first++) {
-                for (CSVFormat format : FORMATS) {
-                    List<String> headings = cells(String.join("\n", lines.subList(first, line)), format);
-                    Header candidate = new Header(line, format, headings, columns(headings, table, options));
-                    best = candidate.known() > best.known() ? candidate : best;
-                }
-            }
-            if (best.known() > 0 && best.missing(table).isEmpty()) {
-                break;
-            }
+            SheetText.checkEncoding(text, lines.size(), options);
+            best = better(best, lines, table, options);
         }
         best.check(table);
         return best;
+    }
+
+    /** The header that ends with the last of these lines, if it names more columns. */
+    private static Header better(Header other, List<String> lines, Table table, SheetOptions options)
+            throws IOException {
+        Header best = other;
+        int line = lines.size();
+        // A heading may be wrapped, and then the header starts some lines above.
+        for (int first = Math.max(0, line - MAX_HEADER_LINES); first < line; first++) {
+            for (CSVFormat format : FORMATS) {
+                List<String> headings = cells(String.join("\n", lines.subList(first, line)), format);
+                Header candidate = new Header(line, format, headings, columns(headings, table, options));
+                best = candidate.known() > best.known() ? candidate : best;
+            }
+        }
+        return best;
+    }
+
+    /** One name may be a title, and does not tell the separator. It is no header if one with more follows. */
+    private static boolean mayBeTitle(Header header, BufferedReader in, Table table, SheetOptions options)
+            throws IOException {
+        if (header.known() > 1) {
+            return false;
+        }
+        char[] ahead = new char[LOOK_AHEAD_CHARS];
+        in.mark(ahead.length + 1);
+        int length = IOUtils.read(in, ahead);
+        in.reset();
+        List<String> lines = new ArrayList<>();
+        Header best = header;
+        for (String text :
+                new String(ahead, 0, length).lines().limit(MAX_TITLE_LINES).toList()) {
+            lines.add(text);
+            best = better(best, lines, table, options);
+        }
+        return best.known() > 1 && best.isEnough(table);
+    }
+
+    private boolean isEnough(Table table) {
+        return known() > 0 && missing(table).isEmpty();
     }
 
     private void check(Table table) {

@@ -4,16 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.client.RemoteTables;
@@ -24,6 +27,7 @@ import org.crosswalk.sheet.Progress;
 import org.crosswalk.sheet.SheetOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class ImportChecksTest extends WithRegistry {
@@ -60,11 +64,20 @@ class ImportChecksTest extends WithRegistry {
 
     @Test
     void referencesThatNoTransactionCanSpanAreRefusedFirst() throws IOException {
-        Path file = sheet(IntStream.rangeClosed(0, 102_000)
+        assertThat(registry.failure("import", "north", "unit", farReference()))
+                .contains("line 1501: it refers to line 102001", "Nothing was committed.");
+    }
+
+    @Test
+    @ExpectedToFail("a file whose references to later lines span over 100,000 rows is refused")
+    void anExportOfAnySizeImportsWhateverItsRowsReferTo() throws IOException {
+        registry.ok("import", "north", "unit", farReference());
+    }
+
+    private Path farReference() throws IOException {
+        return sheet(IntStream.rangeClosed(0, 102_000)
                 .mapToObj(id -> id == 0 ? "id,parent" : id + (id == 1500 ? ",102000" : ","))
                 .toArray(String[]::new));
-        assertThat(registry.failure("import", "north", "unit", file))
-                .contains("line 1501: it refers to line 102001", "Nothing was committed.");
     }
 
     @Test
@@ -77,6 +90,31 @@ class ImportChecksTest extends WithRegistry {
             assertThat(advice(remote, "unit", sheet("id,parent", "1,", "2,1"))).endsWith(" Go on with --from-line 2.");
             assertThat(advice(remote, "ticket", sheet("id,text", "1,a", ",b")))
                     .contains("the row of line 3: if it is there", "--from-line 4", "--from-line 2");
+        }
+    }
+
+    @Test
+    void aRefusedTokenAfterALostAnswerDoesNotMeanThatNothingWasCommitted() throws IOException {
+        Peer north = registry.network.peer("north");
+        RemoteTables remote = new RemoteTables(north, PeerClient.of(registry.folder, north), Duration.ofSeconds(2));
+        registry.stop("north");
+        HttpServer api = HttpServer.create(
+                new InetSocketAddress(
+                        InetAddress.getLoopbackAddress(), north.api().port()),
+                0);
+        AtomicInteger tries = new AtomicInteger();
+        api.createContext("/", exchange -> {
+            try (exchange) {
+                if (tries.incrementAndGet() > 1) {
+                    exchange.sendResponseHeaders(401, -1);
+                }
+            }
+        });
+        api.start();
+        try {
+            assertThat(advice(remote, "ticket", sheet("id,text", ",a"))).contains("Look for the row of line 2");
+        } finally {
+            api.stop(0);
         }
     }
 

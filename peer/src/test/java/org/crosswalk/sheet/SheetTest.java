@@ -63,6 +63,8 @@ class SheetTest {
                 CLEAN.replace("2025-06-30", "30-Jun-2025").replace("2025-02-01", "\"February 1, 2025\""),
                 CLEAN.replace("2025-06-30", "2025/6/30").replace("2025-02-01", "1.2.2025"),
                 CLEAN.replace("2025-06-30", "Monday 30th June 2025").replace("2025-02-01", "\"Sat, Feb 1st, 2025\""),
+                "Student ID\n\n" + CLEAN.replace(',', ';'),
+                "Student ID,,,\nSummer\n" + CLEAN,
                 "Grades\n" + CLEAN.replace("student_id", "\"Student\nID\""),
                 CLEAN.replace("\n1002", "\n\uFEFFstudent_id,name,mark,day\n\u200B1002") + "\u001A",
                 CLEAN.replace("1001", "'1001"),
