@@ -1,6 +1,6 @@
 // One column's field in the editor.
 import {count, html} from './dom.js';
-import {isPlaceholder, parse, show, splitAtBlanks, text} from './values.js';
+import {isPlaceholder, isRounded, parse, scaleOf, show, splitAtBlanks, text} from './values.js';
 
 const HINTS = {DATE: '2025-06-30', TIMESTAMP: '2025-06-30T14:05:00'};
 
@@ -87,8 +87,7 @@ function blanksIn(typed) {
 }
 
 /** How the value would be stored otherwise than it is typed. */
-function changesOf(typed, {type}) {
-  const scale = type.match(/^DECIMAL\(\d+,(\d+)\)/)?.[1];
-  if (scale && new RegExp(String.raw`\.\d{${scale},}[1-9]`).test(typed)) return [`It will be rounded to ${count(Number(scale), 'decimal')}.`];
-  return type === 'TIMESTAMP' && /:\d\d[\d.]* ?[+-]\d\d/.test(typed) ? ['It will be moved to UTC.'] : [];
+function changesOf(typed, column) {
+  if (isRounded(typed, column)) return [`It will be rounded to ${count(scaleOf(column), 'decimal')}.`];
+  return column.type === 'TIMESTAMP' && /:\d\d[\d.]* ?[+-]\d\d/.test(typed) ? ['It will be moved to UTC.'] : [];
 }

@@ -62,6 +62,10 @@ export const tableLink = table => address('table', table);
 export const rowLink = ({table, key}, site = '') =>
   html('a', {href: site + whyLink(table, key), target: site ? '_blank' : null}, `${table}: `, showCells(key));
 
+export const scaleOf = column => Number(column.type.match(/^DECIMAL\(\d+,(\d\d?)\)/)?.[1]);
+
+export const isRounded = (typed, column) => typed.match(/\.(\d*?)0*$/)?.[1].length > scaleOf(column);
+
 /** What was typed for a column that is not a text, as the API takes it. */
 export function parse(typed, column) {
   if (column.type === 'BOOLEAN') return typed === 'true';
@@ -72,5 +76,8 @@ export function parse(typed, column) {
   }
   // 7.000 may be seven thousand.
   if (column.type === 'INTEGER' && digits.includes('.')) throw new Error(`${column.name} takes a whole number, not ${digits}.`);
-  return JSON.rawJSON(digits);
+  const scale = scaleOf(column);
+  return JSON.rawJSON(isRounded(digits, column)
+    ? new Intl.NumberFormat('en', {useGrouping: false, maximumFractionDigits: scale}).format(digits)
+    : digits);
 }

@@ -16,12 +16,18 @@ final class Requests {
     static final int MAX_OPEN = 10_000;
     static final int MAX_OPEN_EDITS = 200_000;
 
+    /** Commits of fewer edits have an allowance of their own, which large ones cannot use up. */
+    static final int SMALL = 1000;
+
     private record Commit(int edits, CompletableFuture<Outcome> outcome) {}
 
     private final Map<Long, Commit> commits = new HashMap<>();
     private final Map<Long, CompletableFuture<?>> reads = new HashMap<>();
     private long lastRequest;
-    private int openEdits;
+
+    /** Of small commits, and of large ones. */
+    private final int[] openEdits = new int[2];
+
     private @Nullable UnavailableException failure;
 
     /** Calls {@code submit} with the request's number, unless the commit is turned away. */
@@ -29,15 +35,19 @@ final class Requests {
         if (failure != null) {
             return CompletableFuture.failedFuture(failure);
         }
-        if (commits.size() >= MAX_OPEN || openEdits + edits > MAX_OPEN_EDITS) {
+        if (commits.size() >= MAX_OPEN || openEdits[size(edits)] + edits > MAX_OPEN_EDITS) {
             return CompletableFuture.failedFuture(new UnavailableException(
                     "overloaded", "too many edits are waiting to be committed; nothing changed, so try again"));
         }
         Commit commit = new Commit(edits, new CompletableFuture<>());
         commits.put(++lastRequest, commit);
-        openEdits += edits;
+        openEdits[size(edits)] += edits;
         submit.accept(lastRequest);
         return commit.outcome();
+    }
+
+    private static int size(int edits) {
+        return edits < SMALL ? 0 : 1;
     }
 
     void answer(Ready.Answer answer) {
@@ -47,7 +57,7 @@ final class Requests {
             if (commit == null) {
                 return;
             }
-            openEdits -= commit.edits();
+            openEdits[size(commit.edits())] -= commit.edits();
         }
         commit.outcome().complete(answer.outcome());
     }

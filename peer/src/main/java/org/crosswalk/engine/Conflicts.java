@@ -43,6 +43,11 @@ public record Conflicts(
     /** Nothing can have lost in a row without a marker and with one value for each cell, and most rows are such. */
     static boolean isPlain(Row row) {
         Map<Integer, Value> values = new HashMap<>();
+        List<Value> shown = row.shown();
+        // What shows may have ended, and be archived, while that end is held.
+        for (int column = 0; shown != null && column < shown.size(); column++) {
+            values.put(column, shown.get(column));
+        }
         for (Derivation next : row.derivations()) {
             Value value = next.fact().value();
             // A patch's marker may be archived, and so may its row's existence.

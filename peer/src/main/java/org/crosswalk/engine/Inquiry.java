@@ -45,23 +45,47 @@ public final class Inquiry {
         return core.admission.affectedBy(core.admission.rowsOf(transaction));
     }
 
-    /** The hold on another transaction that keeps one of its values in these rows from showing, since they need both. */
-    public @Nullable Hold heldWith(List<RowId> rows) {
-        for (RowId row : core.holds.count() == 0 ? List.<RowId>of() : rows) {
+    /** What it comes to if another transaction keeps one of its values in these rows from showing, or keeps their row from it. */
+    public @Nullable Receipt keptBack(List<RowId> rows) {
+        for (RowId row : rows) {
+            if (core.holds.count() == 0 && core.rows.get(row).shown() != null) {
+                continue;
+            }
             Explanation explanation = core.admission.explain(row, Set.of());
-            String holder = Stream.concat(
-                            Stream.of(explanation.existence()),
-                            explanation.cells().stream().map(Explanation.Cell::sources))
-                    .flatMap(this::withheld)
-                    .map(source -> source.fate().by())
+            Explanation.Source cause = Stream.concat(
+                            Stream.concat(
+                                            Stream.of(explanation.existence()),
+                                            explanation.cells().stream().map(Explanation.Cell::sources))
+                                    .flatMap(this::withheld),
+                            awaited(explanation))
                     .findFirst()
                     .orElse(null);
-            Stamp stamp = holder == null ? null : Stamp.named(holder, network);
-            if (stamp != null) {
-                return core.holds.find(stamp);
+            if (cause != null) {
+                String holder = cause.fate().by();
+                Stamp stamp = holder == null ? null : Stamp.named(holder, network);
+                Hold hold = stamp == null ? null : core.holds.find(stamp);
+                return new Receipt(hold == null ? Receipt.State.NOT_YET : Receipt.State.HELD, hold);
             }
         }
         return null;
+    }
+
+    /** What is yet to bring a row in which it has a value. */
+    private Stream<Explanation.Source> awaited(Explanation row) {
+        String stamp = transaction.toString();
+        boolean isHidden = row.cells().stream()
+                .flatMap(cell -> cell.sources().stream())
+                .anyMatch(source -> source.fate().state() == Explanation.State.HIDDEN
+                        && source.stamp().equals(stamp));
+        return row.existence().stream()
+                .filter(source -> isHidden
+                        && (source.fate().state() == Explanation.State.HELD
+                                || source.fate().state() == Explanation.State.ARRIVING));
+    }
+
+    /** Whether it has brought anything to these rows that no change of definition has taken back. */
+    public boolean hasBrought(List<RowId> rows) {
+        return isOwn || rows.stream().anyMatch(row -> !core.exchange.tracer().isWithdrawn(transaction, row));
     }
 
     /** The explanations of those of these rows in which a value may have lost. */
@@ -81,6 +105,13 @@ public final class Inquiry {
                 .filter(held -> cell.stream()
                         .noneMatch(other -> other.fate().state() == Explanation.State.SHOWN
                                 && other.value().equals(held.value())));
+    }
+
+    /** The placeholders whose ids it has given or taken back. */
+    public List<RowId> aliases() {
+        return core.admission.rowsOf(transaction).stream()
+                .filter(row -> row.kind() == RowId.Kind.ALIAS)
+                .toList();
     }
 
     /** Adds the peers that the mappings carry it to from these rows. */

@@ -22,6 +22,9 @@ public final class Tracer {
 
     /** Adds the peers for which a transaction's change of this row has changed what a rule gives. */
     public void addRecipients(Stamp transaction, RowId id, Set<String> peers) {
+        if (id.kind() == RowId.Kind.ALIAS) {
+            addFollowers(transaction, parts.rows().get(id), peers);
+        }
         if (!id.isOfTable()) {
             return;
         }
@@ -33,6 +36,40 @@ public final class Tracer {
                 peers.add(parts.catalogue().peer(target));
             }
         });
+    }
+
+    /** A binding follows its placeholder to the neighbours that have had that, but does not go back. */
+    private void addFollowers(Stamp transaction, Row alias, Set<String> peers) {
+        parts.rows().thaw(alias, transaction);
+        for (Derivation binding : alias.derivations) {
+            if (binding.fact.column() != Fact.BINDING
+                    || !binding.value.isReal()
+                    || !(binding.bornIn().equals(transaction)
+                            || alias.death(binding).stamp().equals(transaction))) {
+                continue;
+            }
+            for (Row.Introduction introduction : alias.introductions) {
+                int neighbour = introduction.neighbour();
+                if (parts.catalogue().hasPeer(neighbour)
+                        && !(binding.echo != 0 && binding.sender == neighbour)
+                        && !parts.policy().distrusts(parts.catalogue().peer(neighbour), binding.fact.source())) {
+                    peers.add(parts.catalogue().peer(neighbour));
+                }
+            }
+        }
+    }
+
+    /** Whether a change of definition has taken back all that a transaction has brought to this row. */
+    public boolean isWithdrawn(Stamp transaction, RowId id) {
+        Row row = parts.rows().get(id);
+        parts.rows().thaw(row);
+        List<Derivation> brought = row.derivations.stream()
+                .filter(next -> next.bornIn().equals(transaction))
+                .toList();
+        return !brought.isEmpty()
+                && brought.stream()
+                        .allMatch(next -> row.ends.stream()
+                                .anyMatch(end -> end.isWithdrawal && next.restsOn(end.token) && !row.isLiving(next)));
     }
 
     /**
@@ -72,8 +109,16 @@ public final class Tracer {
                                 && witness.contains(next.token)));
     }
 
+    /** A birth or an end changes nothing if an earlier transaction has ended that derivation. */
     private static boolean isChangedBy(Delivery delivery, Stamp transaction) {
-        return delivery.derivations.stream().anyMatch(next -> next.born.stamp().equals(transaction))
-                || delivery.ends.stream().anyMatch(end -> end.time.stamp().equals(transaction));
+        List<Derivation> living = delivery.derivations.stream()
+                .filter(next -> delivery.ends.stream()
+                        .noneMatch(end -> end.time.stamp().isBefore(transaction) && next.restsOn(end.token)))
+                .toList();
+        return living.stream().anyMatch(next -> next.born.stamp().equals(transaction))
+                || delivery.ends.stream()
+                        .filter(end -> end.time.stamp().equals(transaction))
+                        .anyMatch(end -> living.stream().anyMatch(next -> next.restsOn(end.token))
+                                || delivery.derivations.stream().noneMatch(next -> next.restsOn(end.token)));
     }
 }

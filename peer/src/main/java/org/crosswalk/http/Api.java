@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class Api {
     private static final int IDLE_SECONDS = 600;
     private static final Duration LAST_ANSWERS = Duration.ofSeconds(5);
+
+    /** Nothing more is read while a request waits, so it takes only as many as one read can bring. */
+    private static final int MAX_PIPELINED = 1 << 16;
+
     private static final HttpDecoderConfig LIMITS = new HttpDecoderConfig()
             .setMaxInitialLineLength(64 << 10)
             .setMaxHeaderSize(64 << 10)
@@ -125,7 +129,7 @@ public final class Api {
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
-                        new HttpServerCodec(LIMITS),
+                        new HttpServerCodec(LIMITS, MAX_PIPELINED),
                         new TokenWatch(keyring, !plain),
                         new ClientConnection(ready, budget));
     }

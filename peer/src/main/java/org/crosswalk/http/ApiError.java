@@ -3,6 +3,7 @@ package org.crosswalk.http;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import io.netty.buffer.Unpooled;
+import java.io.CharConversionException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -72,6 +73,7 @@ final class ApiError extends RuntimeException {
             case MalformedException _ -> malformed(message);
             case StreamConstraintsException limit -> tooLarge(limit.getOriginalMessage());
             case JsonProcessingException json -> malformed("the request is not valid JSON: " + describe(json));
+            case CharConversionException _ -> malformed("the request is not valid JSON: " + message);
             case ValueException _ -> new ApiError(409, "type", message);
             case QueryException query -> new ApiError(query.reason().status, query.reason().code, message);
             case RejectedExecutionException _ -> overloaded();

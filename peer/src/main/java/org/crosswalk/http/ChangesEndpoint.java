@@ -24,7 +24,7 @@ record ChangesEndpoint(Peer peer, Keeper keeper) implements Route.Endpoint {
                 : Stream.of(names.split(",", -1))
                         .map(name -> RowReader.table(peer, name).name())
                         .collect(Collectors.toSet());
-        Instance instance = keeper.instance();
+        Instance instance = Readiness.instance(keeper);
         UnavailableException failure = keeper.failure();
         if (failure != null) {
             throw failure;

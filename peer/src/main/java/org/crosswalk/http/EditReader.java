@@ -14,6 +14,7 @@ import org.crosswalk.json.MalformedException;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ final class EditReader {
         boolean isOverriding = false;
         boolean hasNullRow = false;
         Map<String, Map<Integer, Value>> parts = new HashMap<>();
-        Map<String, TokenBuffer> beforeTable = new HashMap<>();
+        Map<String, TokenBuffer> early = new HashMap<>();
         for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
             in.nextToken();
             switch (field) {
@@ -46,10 +47,10 @@ final class EditReader {
                     if (field.equals("row") && in.hasToken(JsonToken.VALUE_NULL)) {
                         hasNullRow = true;
                         parts.put(field, Map.of());
-                    } else if (table == null) {
-                        beforeTable.put(field, TokenBuffer.asCopyOfValue(in));
+                    } else if (table == null || op == null) {
+                        early.put(field, TokenBuffer.asCopyOfValue(in));
                     } else {
-                        parts.put(field, RowReader.cells(in, table));
+                        parts.put(field, cells(in, table, op, field));
                     }
                 }
                 default -> throw new MalformedException("unknown field '" + field + "'");
@@ -58,15 +59,15 @@ final class EditReader {
         if ("undo".equals(op) != (transaction != null)) {
             throw new MalformedException("'transaction' and the op undo go together");
         }
-        if (transaction != null && table == null && beforeTable.isEmpty() && parts.isEmpty()) {
+        if (transaction != null && table == null && early.isEmpty() && parts.isEmpty()) {
             return new Edit.Undo(transaction, null, List.of());
         }
         if (op == null || table == null) {
             throw new MalformedException(op == null ? "'op' is missing; it is " + OPS : "'table' is missing");
         }
-        for (Map.Entry<String, TokenBuffer> part : beforeTable.entrySet()) {
+        for (Map.Entry<String, TokenBuffer> part : early.entrySet()) {
             try (JsonParser again = part.getValue().asParserOnFirstToken()) {
-                parts.put(part.getKey(), RowReader.cells(again, table));
+                parts.put(part.getKey(), cells(again, table, op, part.getKey()));
             }
         }
         if (hasNullRow && !op.equals("expect")) {
@@ -77,6 +78,10 @@ final class EditReader {
             refuseOverriddenIds(insert);
         }
         return hasNullRow && edit instanceof Edit.Expect expect ? new Edit.Expect(table, expect.key(), null) : edit;
+    }
+
+    private static Map<Integer, Value> cells(JsonParser in, Table table, String op, String part) throws IOException {
+        return RowReader.cells(in, table, part.equals("key") || op.equals("expect") ? RowReader::unrounded : Type::fit);
     }
 
     private static void refuseOverriddenIds(Edit.Insert insert) {

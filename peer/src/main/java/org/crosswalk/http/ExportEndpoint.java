@@ -58,7 +58,7 @@ final class ExportEndpoint implements Route.Endpoint {
     }
 
     private Reply write(Table table) throws IOException {
-        Tables tables = keeper.instance().tables();
+        Tables tables = Readiness.instance(keeper).tables();
         FileChannel file = tables.temporaryFile();
         try {
             Csv csv = new Csv(new BufferedWriter(Channels.newWriter(file, UTF_8), CHUNK_BYTES));

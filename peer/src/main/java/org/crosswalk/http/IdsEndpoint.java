@@ -21,7 +21,7 @@ record IdsEndpoint(Peer peer, Keeper keeper) implements Route.Endpoint {
     @Override
     public CompletableFuture<Reply> answer(Request request) throws IOException {
         Order order = read(request.body());
-        return keeper.instance()
+        return Readiness.instance(keeper)
                 .read(engine -> engine.reserveIds(order.table(), order.column(), order.count()))
                 .thenApply(ids -> Reply.json(200, out -> {
                     out.writeStartObject();

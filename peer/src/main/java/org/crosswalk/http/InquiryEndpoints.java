@@ -4,20 +4,23 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.crosswalk.driver.Keeper;
 import org.crosswalk.engine.Inquiry;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Explanation;
-import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Loss;
 import org.crosswalk.protocol.Receipt;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +37,13 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
         request.allowParameters("transaction");
         String id = request.requiredParameter("transaction");
         Stamp transaction = RowReader.transaction(network, id);
-        return keeper.instance()
+        return Readiness.instance(keeper)
                 .read(engine -> engine.inquire(transaction).receipt())
                 .thenCompose(receipt -> {
                     if (receipt == null) {
                         throw new ApiError(404, "not_found", peer + " has committed no transaction " + id);
                     }
-                    return withSharedHold(transaction, receipt)
+                    return byItsRows(transaction, receipt)
                             .thenCompose(whole -> loss(transaction, id, whole)
                                     .thenCompose(loss -> withRecipients(transaction, id, whole, loss)));
                 });
@@ -63,16 +66,21 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
     }
 
     /** A row that needs two transactions is held with the later one, and the earlier one has then not arrived either. */
-    private CompletableFuture<Receipt> withSharedHold(Stamp transaction, Receipt receipt) {
+    private CompletableFuture<Receipt> byItsRows(Stamp transaction, Receipt receipt) {
         if (receipt.state() != Receipt.State.SHOWN) {
             return completedFuture(receipt);
         }
-        AtomicReference<@Nullable Hold> found = new AtomicReference<>();
+        AtomicReference<@Nullable Receipt> keptBack = new AtomicReference<>();
+        AtomicBoolean isWithdrawn = new AtomicBoolean();
+        AtomicBoolean hasBrought = new AtomicBoolean();
         return search(transaction, (inquiry, rows) -> {
-                    found.set(inquiry.heldWith(rows));
-                    return found.get() != null;
+                    keptBack.set(inquiry.keptBack(rows));
+                    hasBrought.set(hasBrought.get() || inquiry.hasBrought(rows));
+                    isWithdrawn.set(!hasBrought.get());
+                    return keptBack.get() != null;
                 })
-                .thenApply(_ -> found.get() == null ? receipt : new Receipt(Receipt.State.HELD, found.get()));
+                .thenApply(_ -> Objects.requireNonNullElse(
+                        keptBack.get(), isWithdrawn.get() ? new Receipt(Receipt.State.UNAFFECTED, null) : receipt));
     }
 
     /** A value of its own that has lost, or else one that its insert has displaced. */
@@ -105,7 +113,10 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
                 .filter(mapping -> mapping.source().equals(peer))
                 .map(mapping -> mapping.target())
                 .toList();
-        return search(transaction, (inquiry, rows) -> {
+        Function<Inquiry, List<RowId>> sources =
+                inquiry -> Stream.concat(inquiry.aliases().stream(), inquiry.rows().stream())
+                        .toList();
+        return search(transaction, sources, (inquiry, rows) -> {
                     inquiry.addRecipients(rows, peers);
                     return peers.containsAll(targets);
                 })
@@ -118,8 +129,13 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
 
     /** Visits a transaction's rows until the visitor is done, with a turn of the engine after every few. */
     private CompletableFuture<Void> search(Stamp transaction, BiPredicate<Inquiry, List<RowId>> isDone) {
-        return keeper.instance()
-                .read(engine -> engine.inquire(transaction).rows())
+        return search(transaction, Inquiry::rows, isDone);
+    }
+
+    private CompletableFuture<Void> search(
+            Stamp transaction, Function<Inquiry, List<RowId>> which, BiPredicate<Inquiry, List<RowId>> isDone) {
+        return Readiness.instance(keeper)
+                .read(engine -> which.apply(engine.inquire(transaction)))
                 .thenCompose(rows -> search(transaction, rows, 0, isDone));
     }
 
@@ -128,7 +144,7 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
         if (from >= rows.size()) {
             return completedFuture(null);
         }
-        return keeper.instance()
+        return Readiness.instance(keeper)
                 .read(engine -> visit(engine.inquire(transaction), rows, from, isDone))
                 .thenCompose(next -> search(transaction, rows, next, isDone));
     }

@@ -44,7 +44,9 @@ final class QueryEndpoint implements Route.Endpoint {
         try (JsonGenerator out = Json.FACTORY.createGenerator((OutputStream) new ByteBufOutputStream(answer))) {
             out.writeStartObject();
             out.writeArrayFieldStart("results");
-            keeper.instance().tables().query(query.statements(), query.pending(), new JsonResults(out, answer));
+            Readiness.instance(keeper)
+                    .tables()
+                    .query(query.statements(), query.pending(), new JsonResults(out, answer));
             out.writeEndArray();
             out.writeEndObject();
         }

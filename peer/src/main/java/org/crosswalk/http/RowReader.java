@@ -8,14 +8,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.json.MalformedException;
 import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
+import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.ValueException;
+import org.crosswalk.value.Values;
 
 /** Reads the JSON objects that give a row's cells by column name. Names ignore letter case. */
 final class RowReader {
@@ -40,6 +43,17 @@ final class RowReader {
 
     /** The parser stands on the start of the object, and ends on its end. */
     static Map<Integer, Value> cells(JsonParser in, Table table) throws IOException {
+        return cells(in, table, Type::fit);
+    }
+
+    /** For values that are looked for: 7.96 does not name the 8.0 that it would be stored as. */
+    static Value unrounded(Type type, Value value) {
+        Value fitted = type.fit(value);
+        return type.kind() == Type.Kind.DECIMAL && Values.compare(fitted, value) != 0 ? value : fitted;
+    }
+
+    static Map<Integer, Value> cells(JsonParser in, Table table, BiFunction<Type, Value, Value> fit)
+            throws IOException {
         if (!in.hasToken(JsonToken.START_OBJECT)) {
             throw new MalformedException("expected an object with columns of " + table.name());
         }
@@ -53,7 +67,7 @@ final class RowReader {
                                 table.columns().stream().map(Table.Column::name).toList()));
             }
             in.nextToken();
-            if (cells.put(position, value(in, table, position)) != null) {
+            if (cells.put(position, value(in, table, position, fit)) != null) {
                 throw new MalformedException(name(table, position) + " is given twice");
             }
         }
@@ -82,9 +96,10 @@ final class RowReader {
         return table.name() + "." + table.columns().get(position).name();
     }
 
-    private static Value value(JsonParser in, Table table, int position) throws IOException {
+    private static Value value(JsonParser in, Table table, int position, BiFunction<Type, Value, Value> fit)
+            throws IOException {
         try {
-            return ValueJson.read(in, table.columns().get(position).type());
+            return ValueJson.read(in, table.columns().get(position).type(), fit);
         } catch (MalformedException e) {
             throw new MalformedException(name(table, position) + ": " + e.getMessage());
         } catch (ValueException e) {

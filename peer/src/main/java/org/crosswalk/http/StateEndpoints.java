@@ -12,7 +12,7 @@ import org.crosswalk.json.Json;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Status;
+import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.ValueException;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +31,7 @@ record StateEndpoints(Peer peer, Keeper keeper) {
     }
 
     private void requireReady() {
-        Status status = keeper.instance().lastStatus();
-        if (status.state().equals("recovering")) {
-            String waits =
-                    status.waitingFor().isEmpty() ? "" : ", and waits for " + String.join(", ", status.waitingFor());
-            throw new UnavailableException("recovering", peer.name() + " is recovering its data" + waits);
-        }
+        var _ = Readiness.instance(keeper);
     }
 
     CompletableFuture<Reply> status() {
@@ -71,7 +66,7 @@ record StateEndpoints(Peer peer, Keeper keeper) {
             throw ApiError.malformed("'limit' must be a positive whole number");
         }
         int limit = asked == null ? DEFAULT_PAGE : (int) Math.min(MAX_PAGE, Long.parseLong(asked));
-        return keeper.instance()
+        return Readiness.instance(keeper)
                 .read(engine -> page(engine, after, limit + 1))
                 .thenApply(holds -> Reply.json(
                         200,
@@ -91,7 +86,7 @@ record StateEndpoints(Peer peer, Keeper keeper) {
         request.allowParameters("table", "key");
         Table table = RowReader.table(peer, request.requiredParameter("table"));
         List<Value> key = key(table, request.requiredParameter("key"));
-        return keeper.instance()
+        return Readiness.instance(keeper)
                 .read(engine -> engine.why(table, key))
                 .thenApply(explanation -> Reply.json(200, out -> Explanations.why(out, explanation)));
     }
@@ -101,15 +96,16 @@ record StateEndpoints(Peer peer, Keeper keeper) {
         Table table = RowReader.table(peer, request.requiredParameter("table"));
         String after = request.parameter("after");
         List<Value> key = after == null ? null : key(table, after);
-        return keeper.instance()
+        return Readiness.instance(keeper)
                 .read(engine -> engine.conflicts(table, key))
                 .thenApply(found -> Reply.json(200, out -> Explanations.conflicts(out, table, found)));
     }
 
+    /** A held row may have a key that does not fit its columns. */
     private static List<Value> key(Table table, String json) throws IOException {
         try (JsonParser in = Json.FACTORY.createParser(json)) {
             in.nextToken();
-            List<Value> key = RowReader.key(table, RowReader.cells(in, table));
+            List<Value> key = RowReader.key(table, RowReader.cells(in, table, Type::fitOrKeep));
             if (in.nextToken() != null) {
                 throw ApiError.malformed("there is more after the key's closing brace");
             }

@@ -1,5 +1,7 @@
 package org.crosswalk.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
@@ -46,8 +48,12 @@ record Transaction(@Nullable String id, List<Edit> edits) {
 
     private static String id(JsonParser in) throws IOException {
         String id = EditReader.text(in, "id");
-        if (id.isEmpty() || id.length() > MAX_ID_CHARS) {
+        if (id.isEmpty() || id.codePointCount(0, id.length()) > MAX_ID_CHARS) {
             throw new MalformedException("'id' must have 1 to " + MAX_ID_CHARS + " characters");
+        }
+        // It is stored as UTF-8, in which all such halves would be the same.
+        if (!UTF_8.newEncoder().canEncode(id)) {
+            throw new MalformedException("'id' has half of a surrogate pair");
         }
         return id;
     }

@@ -8,6 +8,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.crosswalk.network.Table;
 import org.crosswalk.value.Type;
@@ -69,6 +70,11 @@ public final class ValueJson {
      * @throws ValueException if it is of the right kind and does not fit
      */
     public static Value read(JsonParser in, Type type) throws IOException {
+        return read(in, type, Type::fit);
+    }
+
+    /** The same, with another way of fitting it. */
+    public static Value read(JsonParser in, Type type, BiFunction<Type, Value, Value> fit) throws IOException {
         JsonToken token = in.currentToken();
         if (token == JsonToken.VALUE_NULL) {
             return Value.NULL;
@@ -76,7 +82,8 @@ public final class ValueJson {
         if (token == JsonToken.START_OBJECT) {
             return placeholder(in);
         }
-        return type.fit(
+        return fit.apply(
+                type,
                 switch (type.kind()) {
                     case INTEGER, REAL, DECIMAL -> number(in);
                     case BOOLEAN -> {

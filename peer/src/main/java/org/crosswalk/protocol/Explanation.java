@@ -44,7 +44,11 @@ public record Explanation(
             List<String> route,
             List<Long> witness,
             Fate fate,
-            boolean isUsed) {}
+            boolean isUsed) {
+        Source with(Fate other) {
+            return new Source(value, origin, transaction, stamp, time, route, witness, other, isUsed);
+        }
+    }
 
     /**
      * What has become of a value.

@@ -3,6 +3,7 @@ package org.crosswalk.protocol;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Explanation.Source;
@@ -12,9 +13,9 @@ import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A value that does not show, because another transaction's has won its cell, or has taken its row to another key.
+ * A value that does not show, because another transaction's has won its cell, has taken its row to another key, or has deleted it here.
  *
- * @param winner null for an orphan
+ * @param winner null unless another value shows in its place
  * @param isCollision whether two origins, or two copies of this peer, have inserted rows under this key, and the winner is still the one that was inserted.
  *     Nobody has then chosen between them, and they may well be about different things.
  */
@@ -29,11 +30,20 @@ public record Loss(
     public static List<Loss> in(Explanation row) {
         List<Loss> losses = new ArrayList<>();
         List<Source> inserts = row.existence().stream().filter(Loss::shows).toList();
+        Explanation.Fate deleted = row.existence().stream()
+                .map(Source::fate)
+                .filter(fate -> fate.state() == State.OVERRIDDEN)
+                .findFirst()
+                .orElse(null);
         for (Explanation.Cell cell : row.cells()) {
             List<Source> shown = cell.sources().stream().filter(Loss::shows).toList();
             for (Source loser : cell.sources()) {
                 if (loser.fate().state() == State.ORPHANED) {
                     losses.add(new Loss(row.table(), row.key(), cell.column(), loser, null, false));
+                }
+                if (loser.fate().state() == State.HIDDEN && deleted != null) {
+                    Explanation.Fate hidden = new Explanation.Fate(State.HIDDEN, deleted.by(), deleted.because());
+                    losses.add(new Loss(row.table(), row.key(), cell.column(), loser.with(hidden), null, false));
                 }
                 // What a transaction has given twice, as when its mark comes home rounded, has not lost.
                 if (loser.fate().state() == State.LOST
@@ -67,12 +77,13 @@ public record Loss(
     public String message() {
         String row = table.describe(table.key(), key);
         if (winner == null) {
-            return "in %s, %s = %s of %s is orphaned: %s"
+            return "in %s, %s = %s of %s is %s: %s"
                     .formatted(
                             row,
                             column,
                             Values.text(loser.value()),
                             loser.transaction(),
+                            loser.fate().state().name().toLowerCase(Locale.ROOT),
                             loser.fate().because());
         }
         String loss = "%s = %s of %s lost to %s of %s"

@@ -8,6 +8,7 @@ import java.util.List;
 import org.crosswalk.credentials.Credentials;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
@@ -134,6 +135,20 @@ class ConsoleKeepsEditsTest extends AtTheOffice {
         assertThat(question.getText()).contains("Other rows have changed", "This also deletes 1 row of exam.");
         question.dismiss();
         assertThat(fee()).isEqualTo("12.50");
+    }
+
+    @Test
+    @ExpectedToFail("a commit cannot expect that a row has no further child")
+    void aChildThatComesAfterTheLastCountIsNotDeletedUnasked() {
+        browser.intercept(COMMITS, "await new Promise(go => window.go = go);");
+        browser.click("Edit");
+        browser.click("Delete");
+        browser.awaitQuestion().accept();
+        browser.driver.executeAsyncScript("const wait = () => window.go ? arguments[0]() : setTimeout(wait); wait()");
+        registry.commit("office", "INSERT INTO course VALUES (1, 'LAW1'); INSERT INTO exam VALUES (1, 1, 7)");
+        browser.driver.executeScript("go()");
+        browser.awaitMatch("main [role=status], dialog .problem", ".");
+        assertThat(registry.rows("office", "SELECT count(*) FROM exam")).containsExactly("1");
     }
 
     @Test

@@ -16,13 +16,14 @@ class RequestsTest {
     @Test
     void pushesBackPastItsLimitUntilACommitIsAnswered() {
         var first = requests.openCommit(Requests.MAX_OPEN_EDITS, submitted::add);
-        assertThat(code(requests.openCommit(1, submitted::add))).isEqualTo("overloaded");
+        assertThat(code(requests.openCommit(Requests.SMALL, submitted::add))).isEqualTo("overloaded");
         assertThat(submitted).hasSize(1);
+        assertThat(requests.openCommit(1, submitted::add)).isNotDone();
 
         Outcome committed = new Outcome.Committed("north:1", "1");
         requests.answer(new Ready.Answer(submitted.getFirst(), committed));
         assertThat(first).isCompletedWithValue(committed);
-        assertThat(requests.openCommit(1, submitted::add)).isNotDone();
+        assertThat(requests.openCommit(Requests.SMALL, submitted::add)).isNotDone();
     }
 
     @Test

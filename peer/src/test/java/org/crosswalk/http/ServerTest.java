@@ -100,6 +100,13 @@ class ServerTest {
     }
 
     @Test
+    void thousandsOfRequestsBehindASlowOneAreAllAnswered() throws IOException {
+        String answers = exchange(head("GET /slow", credentials.token(), "")
+                + "GET /open/ HTTP/1.1\r\n\r\n".repeat(2000) + "GET /open/ HTTP/1.1\r\n" + CLOSE + "\r\n");
+        assertThat(answers.split("HTTP/1.1 200", -1)).hasSize(2003);
+    }
+
+    @Test
     void whatIsTooLargeOrNotHttpIsRefusedAtOnce() throws IOException {
         String token = credentials.token();
         String tooLong = "Content-Length: " + (Upload.MAX_BYTES + 1) + "\r\n";
