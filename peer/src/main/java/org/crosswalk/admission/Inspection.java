@@ -37,6 +37,11 @@ public final class Inspection {
         return seen;
     }
 
+    /** Null if the row does not show. */
+    public @Nullable List<Value> values() {
+        return view.values();
+    }
+
     public boolean isOn(Spell spell) {
         return view.isOn(spell);
     }

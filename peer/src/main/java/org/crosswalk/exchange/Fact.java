@@ -91,7 +91,7 @@ public record Fact(
         }
         return !reference.isBefore(existence.source)
                 && !OriginRow.areRivals(row, existence.row)
-                && !(existence.row == OriginRow.MENTIONED && OriginRow.isKnown(row));
+                && !(OriginRow.isKnown(row) && (existence.row == OriginRow.MENTIONED || existence.is(RESTATED)));
     }
 
     public boolean isOfFamily(Fact other) {

@@ -1,9 +1,12 @@
 package org.crosswalk.log;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.admission.Inspection;
 import org.crosswalk.admission.Spell;
 import org.crosswalk.exchange.Entry;
@@ -109,48 +112,56 @@ final class Draft {
         RowId home = isInserted || existence == null ? id : existence.spelt();
         boolean isPatch = !isInserted && !isOwnRow;
         long patched = isInserted || existence == null ? OriginRow.NONE : originRow(existence, seen, visible);
-        for (int column = isInserted ? Relation.EXISTS : 0; column < row.size(); column++) {
+        List<Integer> valued = IntStream.range(isInserted ? Relation.EXISTS : 0, row.size())
+                .filter(column -> column == Relation.EXISTS
+                        || ((isInserted || written.get(column)) && relation.keyPosition(column) < 0 && !clears(column)))
+                .boxed()
+                .toList();
+        // An update that changes nothing can only be meant to have the last word.
+        boolean isRepeated = !isInserted && row.equals(before);
+        Map<Integer, Stamp> since = isPatch
+                ? Map.of()
+                : runs.since(relation, id, row, valued, column -> isRepeated || overridden.get(column + 1), stamp);
+        for (int column : valued) {
             boolean isExistence = column == Relation.EXISTS;
-            boolean isGiven = isExistence || written.get(column);
-            if (isGiven && !isInserted && clears(column)) {
-                add(entries, home, Entry.clearing(column, patched, stamp));
-                if (policy.mayErase() && before != null && !(before.get(column) instanceof Value.Null)) {
-                    // Their origins still have the values that an earlier edit has replaced only here.
-                    visible.forEachOverridden(
-                            column, stamp, (spelt, fact) -> add(entries, spelt, Entry.ending(fact, true)));
-                }
-            } else if (isExistence
-                    || ((isGiven || isInserted) && relation.keyPosition(column) < 0 && !clears(column))) {
-                Stamp reference =
-                        isPatch ? latest : runs.since(relation, column, id, row, overridden.get(column + 1), stamp);
-                boolean replaces =
-                        !isInserted && before != null && before.get(column).isReal();
-                Entry.Kind kind = isGiven ? Entry.Kind.VALUE : Entry.Kind.DEFAULT;
-                add(
-                        entries,
-                        home,
-                        new Entry(
-                                column,
-                                kind,
-                                isExistence ? Entry.TRUE : row.get(column),
-                                reference,
-                                isPatch,
-                                replaces,
-                                patched));
+            Entry entry = new Entry(
+                    column,
+                    isExistence || written.get(column) ? Entry.Kind.VALUE : Entry.Kind.DEFAULT,
+                    isExistence ? Entry.TRUE : row.get(column),
+                    isPatch ? latest : since.getOrDefault(column, stamp),
+                    isPatch,
+                    !isInserted && before != null && before.get(column).isReal(),
+                    patched);
+            add(entries, home, entry);
+        }
+        for (int column :
+                isInserted ? new int[0] : written.stream().filter(this::clears).toArray()) {
+            add(entries, home, Entry.clearing(column, patched, stamp));
+            if (policy.mayErase() && before != null && !(before.get(column) instanceof Value.Null)) {
+                // Their origins still have the values that an earlier edit has replaced only here.
+                visible.forEachOverridden(
+                        column, stamp, (spelt, fact) -> add(entries, spelt, Entry.ending(fact, true)));
             }
         }
     }
 
-    /** The row that an update is made in. A derived row that two rows of one table support is neither's alone. */
+    /**
+     * The row that an update is made in. A derived row that two rows of one table support is neither's alone, and one that is
+     * only gathered is its key.
+     */
     private static long originRow(Spell existence, List<Spell> seen, Inspection visible) {
-        long row = existence.fact().row();
         if (existence.isEnteredHere()) {
-            return visible.isOn(existence) ? row : OriginRow.NONE;
+            return visible.isOn(existence) ? existence.fact().row() : OriginRow.NONE;
         }
-        boolean isShared = seen.stream()
-                .anyMatch(spell -> spell.column() == Relation.EXISTS
-                        && OriginRow.areRivals(row, spell.fact().row()));
-        return isShared ? OriginRow.NONE : row;
+        long[] named = Stream.concat(Stream.of(existence), seen.stream())
+                .filter(spell -> spell.column() == Relation.EXISTS)
+                .mapToLong(spell -> spell.fact().row())
+                .filter(OriginRow::isKnown)
+                .toArray();
+        if (named.length == 0) {
+            return existence.fact().row();
+        }
+        return Arrays.stream(named).anyMatch(other -> OriginRow.areRivals(named[0], other)) ? OriginRow.NONE : named[0];
     }
 
     /** What is logged under a placeholder leaves the row if the edit takes away what binds that. */

@@ -2,19 +2,23 @@ package org.crosswalk.log;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Inspection;
-import org.crosswalk.admission.Spell;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.CellFlows;
+import org.crosswalk.plan.Gatherings;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
@@ -26,17 +30,72 @@ import org.jspecify.annotations.Nullable;
 /**
  * Says since when this peer has stated a value that mappings gather. Ten thousand exams that each state their course's credits are
  * then one source where the course is a row, and not ten thousand that would each be joined with all the others.
+ *
+ * <p>A group's run lasts while any of its rows states the value. An entry has one date, which is the latest of its groups'. So that
+ * each new student is no new source for his courses, a group that is stated for the first time takes the date of a common run.
  */
 public final class Runs {
-    /** The first and the last row that have stated a value. The run goes on while one of them still shows it. */
-    private record Run(Value value, Stamp since, RowId first, RowId last) {}
+    /** {@code first} and {@code last} are two of the rows that have stated it, and are asked before the others. */
+    private record Run(Value value, Stamp since, RowId first, RowId last) {
+        Run by(RowId row) {
+            return new Run(value, since, first, row);
+        }
+    }
 
-    private record Group(int table, int column, List<Value> values) {}
+    /** The rows that have these values in these columns. {@code common} are their values in the common columns of the cell. */
+    private record Group(int table, int column, List<Value> common, List<Integer> columns, List<Value> values) {
+        Encoder key() {
+            Encoder key = Space.RUN.key().fixed32(table).number(column + 1).tuple(common);
+            return values.size() == common.size()
+                    ? key
+                    : key.octet(NARROWER)
+                            .list(columns, each -> key.number(each))
+                            .tuple(values);
+        }
+
+        Encoder members() {
+            return key().octet(MEMBER);
+        }
+    }
+
+    private record Member(Group group, RowId row) {
+        Encoder key() {
+            return row.write(group.members());
+        }
+    }
+
+    /** One cell of a row, as a transaction writes it. */
+    private record Statement(RowId row, int column, List<Value> values, Gatherings gatherings, Stamp transaction) {
+        Value value() {
+            return column == Relation.EXISTS ? Entry.TRUE : values.get(column);
+        }
+
+        Group group(List<Integer> columns) {
+            return new Group(
+                    row.owner(),
+                    column,
+                    Relation.project(values, gatherings.common()),
+                    columns,
+                    Relation.project(values, columns));
+        }
+
+        Run begin(Stamp since) {
+            return new Run(value(), since, row, row);
+        }
+    }
+
+    // What follows the common values in a key. No value starts with these bytes.
+    private static final int MEMBER = 0xFE;
+    private static final int NARROWER = 0xFF;
+
+    private static final int MEMBERS_AT_ONCE = 16;
 
     private final Batch batch;
     private final Admission admission;
-    private final Supplier<Map<CellFlows.Cell, Set<Integer>>> gatherings;
+    private final Supplier<Map<CellFlows.Cell, Gatherings>> gatherings;
     private final Map<Group, Run> stated = new LinkedHashMap<>();
+    private final List<Member> joined = new ArrayList<>();
+    private final List<Member> left = new ArrayList<>();
 
     /** The groups for which this transaction states several values. None of those runs goes on, so a later one settles it. */
     private final Set<Group> contradicted = new HashSet<>();
@@ -51,61 +110,137 @@ public final class Runs {
     void begin() {
         stated.clear();
         contradicted.clear();
+        joined.clear();
+        left.clear();
     }
 
-    /** Since when the value that a transaction writes in a cell of this row has been said. */
-    Stamp since(Relation table, int column, RowId row, List<Value> values, boolean overrides, Stamp transaction) {
-        Set<Integer> columns = gatherings.get().get(new CellFlows.Cell(table, column));
-        if (columns == null) {
-            return transaction;
+    /**
+     * Since when each gathered cell has been said, among those that a transaction writes in a row.
+     *
+     * @param columns with the existence, if that is among them, first
+     * @param isNew the columns whose value is a new edit even if it repeats the last
+     */
+    Map<Integer, Stamp> since(
+            Relation table, RowId row, List<Value> values, List<Integer> columns, IntPredicate isNew, Stamp stamp) {
+        Map<Integer, Stamp> dates = new HashMap<>();
+        // A row that says something new of a group, as a resit does, also says anew that the group is there.
+        Set<List<Integer>> renewed = new HashSet<>();
+        for (int column : columns.reversed()) {
+            Gatherings ways = gatherings.get().get(new CellFlows.Cell(table, column));
+            if (ways != null) {
+                dates.put(column, since(new Statement(row, column, values, ways, stamp), isNew.test(column), renewed));
+            }
         }
-        Group group = new Group(table.id(), column, Relation.project(values, List.copyOf(columns)));
-        Value value = column == Relation.EXISTS ? Entry.TRUE : values.get(column);
-        Run run = stated.get(group);
-        if (run != null && !run.value().equals(value)) {
-            contradicted.add(group);
-        }
-        run = run == null ? standing(group) : run;
-        run = run == null || overrides || !run.value().equals(value)
-                ? new Run(value, transaction, row, row)
-                : new Run(value, run.since(), run.first(), row);
-        stated.put(group, run);
-        return run.since();
+        return dates;
     }
 
     /** Keeps what the transaction has stated. */
     void keep() {
-        stated.forEach((group, run) -> batch.put(
-                key(group), run.last().write(run.first().write(run.since().write(new Encoder().value(run.value()))))));
-        contradicted.forEach(group -> batch.delete(key(group)));
+        stated.forEach((group, run) -> {
+            Encoder out = new Encoder().value(contradicted.contains(group) ? Value.NULL : run.value());
+            batch.put(
+                    group.key(), run.last().write(run.first().write(run.since().write(out))));
+        });
+        left.forEach(member -> batch.delete(member.key()));
+        joined.forEach(member -> batch.put(member.key(), new Encoder().octet(0)));
     }
 
-    private @Nullable Run standing(Group group) {
-        byte[] bytes = batch.get(key(group));
+    private Stamp since(Statement statement, boolean isNew, Set<List<Integer>> renewed) {
+        boolean isExistence = statement.column() == Relation.EXISTS;
+        Gatherings ways = statement.gatherings();
+        Stamp latest = Stamp.FIRST;
+        Stamp common = null;
+        for (List<Integer> columns : ways.each()) {
+            Group group = statement.group(columns);
+            Run known = known(group);
+            Run run = isNew || (isExistence && renewed.contains(columns)) ? null : continued(group, known, statement);
+            if (run == null) {
+                boolean isFirst = known == null && !isNew && !columns.equals(ways.common());
+                common = isFirst && common == null ? common(statement) : common;
+                run = statement.begin(isFirst && common != null ? common : statement.transaction());
+                if (!isExistence) {
+                    renewed.add(columns);
+                }
+            }
+            state(group, run);
+            joined.add(new Member(group, statement.row()));
+            latest = latest.max(run.since());
+        }
+        return latest;
+    }
+
+    /** The date for a group that is stated for the first time. */
+    private Stamp common(Statement statement) {
+        Group group = statement.group(statement.gatherings().common());
+        Run known = known(group);
+        boolean isGathering = statement.gatherings().each().contains(group.columns());
+        // Unless it is a gathering itself, no row has that age, and a new date would only age the other groups' rows.
+        Run run = statement.column() == Relation.EXISTS && !isGathering ? known : continued(group, known, statement);
+        run = run == null ? statement.begin(statement.transaction()) : run;
+        if (!isGathering) {
+            state(group, run);
+        }
+        return run.since();
+    }
+
+    private void state(Group group, Run run) {
+        Run before = stated.put(group, run);
+        if (before != null && !before.value().equals(run.value())) {
+            contradicted.add(group);
+        }
+    }
+
+    private @Nullable Run known(Group group) {
+        byte[] bytes = stated.containsKey(group) ? null : batch.get(group.key());
         if (bytes == null) {
-            return null;
+            return stated.get(group);
         }
         Decoder in = new Decoder(bytes);
-        Run run = new Run(in.value(), Stamp.read(in), RowId.read(in), RowId.read(in));
-        return shows(run.first(), group.column(), run)
-                ? run
-                : shows(run.last(), group.column(), run)
-                        ? new Run(run.value(), run.since(), run.last(), run.last())
-                        : null;
+        return new Run(in.value(), Stamp.read(in), RowId.read(in), RowId.read(in));
     }
 
-    private boolean shows(RowId row, int column, Run run) {
+    /** Null if the run was of another value, or no row states it any more. */
+    private @Nullable Run continued(Group group, @Nullable Run run, Statement statement) {
+        if (run == null || !run.value().equals(statement.value())) {
+            return null;
+        }
+        if (stated.containsKey(group) || states(run.first(), group, run)) {
+            return run.by(statement.row());
+        }
+        RowId other = states(run.last(), group, run) ? run.last() : anyMember(group, run);
+        return other == null ? null : new Run(run.value(), run.since(), other, statement.row());
+    }
+
+    private @Nullable RowId anyMember(Group group, Run run) {
+        for (Encoder from = group.members(); ; ) {
+            List<RowId> rows = new ArrayList<>();
+            int prefix = group.members().toBytes().length;
+            batch.scan(
+                    group.members(),
+                    from,
+                    (key, _) -> rows.add(RowId.read(new Decoder(Arrays.copyOfRange(key, prefix, key.length))))
+                            && rows.size() < MEMBERS_AT_ONCE);
+            for (RowId row : rows) {
+                if (states(row, group, run)) {
+                    return row;
+                }
+                left.add(new Member(group, row));
+            }
+            if (rows.size() < MEMBERS_AT_ONCE) {
+                return null;
+            }
+            from = new Member(group, rows.getLast()).key().octet(0);
+        }
+    }
+
+    private boolean states(RowId row, Group group, Run run) {
         Inspection inspection = admission.inspect(row);
-        Spell shown = inspection.shown(column);
-        return shown != null
-                && shown.value().equals(run.value())
+        List<Value> values = inspection.values();
+        return values != null
+                && Relation.project(values, group.columns()).equals(group.values())
+                && (group.column() == Relation.EXISTS
+                        || values.get(group.column()).equals(run.value()))
                 && inspection.seen().stream()
-                        .anyMatch(spell -> spell.column() == column
-                                && spell.isEnteredHere()
-                                && spell.fact().reference().equals(run.since()));
-    }
-
-    private static Encoder key(Group group) {
-        return Space.RUN.key().fixed32(group.table()).number(group.column() + 1).tuple(group.values());
+                        .anyMatch(spell -> spell.column() == group.column() && spell.isEnteredHere());
     }
 }

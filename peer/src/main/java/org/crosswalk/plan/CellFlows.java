@@ -1,7 +1,8 @@
 package org.crosswalk.plan;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -10,9 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,23 +55,22 @@ public final class CellFlows {
                         }));
     }
 
-    /**
-     * The cells whose values some chain of mappings gathers, as many exams state one course's credits. With each come the columns
-     * of its table in which all the rows of a gathering agree.
-     */
-    public Map<Cell, Set<Integer>> gatherings() {
-        Map<Cell, Set<Integer>> groups = new HashMap<>();
-        Deque<Cell> changed = new ArrayDeque<>();
+    /** The cells whose values some chain of mappings gathers, as many exams state one course's credits. */
+    public Map<Cell, Gatherings> gatherings() {
+        SetMultimap<Cell, List<Integer>> found = LinkedHashMultimap.create();
+        Deque<Map.Entry<Cell, List<Integer>>> open = new ArrayDeque<>();
         makings.values().stream()
                 .flatMap(List::stream)
                 .filter(making -> making.cell().sharing() == Rule.Sharing.ANY_SOURCE)
-                .forEach(making ->
-                        narrow(making, making.head().relation().table().key(), groups, changed));
-        for (Cell cell = changed.poll(); cell != null; cell = changed.poll()) {
-            List<Integer> group = List.copyOf(requireNonNull(groups.get(cell)));
-            makingsOf(cell).forEach(making -> narrow(making, group, groups, changed));
+                .forEach(making -> open.add(
+                        gathering(making, making.head().relation().table().key())));
+        while (!open.isEmpty()) {
+            Map.Entry<Cell, List<Integer>> next = open.remove();
+            if (found.put(next.getKey(), next.getValue())) {
+                makingsOf(next.getKey()).forEach(making -> open.add(gathering(making, next.getValue())));
+            }
         }
-        return groups;
+        return Map.copyOf(Maps.transformValues(found.asMap(), Gatherings::of));
     }
 
     /** Whether a chain of mappings carries the values of one cell into another. */
@@ -102,22 +99,22 @@ public final class CellFlows {
                 .mapToObj(column -> new Cell(table, column));
     }
 
-    private void narrow(Making making, List<Integer> headColumns, Map<Cell, Set<Integer>> groups, Deque<Cell> changed) {
+    /** The carrier's cell, and the columns in which its rows agree if they give rows that agree in these. */
+    private static Map.Entry<Cell, List<Integer>> gathering(Making making, List<Integer> headColumns) {
         Body body = making.rule().body();
         BitSet known = body.closure(headColumns.stream()
                 .flatMap(column -> recoverable(making.head().terms().get(column)))
                 .toList());
         Body.Atom atom = body.atoms().get(making.cell().carrier().atom());
         Cell carrier = making.read(making.cell().carrier());
-        Set<Integer> group = atom.slots()
+        List<Integer> group = atom.slots()
                 .filter(known::get)
                 .map(atom::columnOf)
                 .filter(column -> column != carrier.column())
-                .collect(Collectors.toCollection(TreeSet::new));
-        Set<Integer> before = groups.putIfAbsent(carrier, group);
-        if (before == null || before.retainAll(group)) {
-            changed.add(carrier);
-        }
+                .distinct()
+                .sorted()
+                .toList();
+        return Map.entry(carrier, group);
     }
 
     /** The slots that are equal wherever the term's values are. */

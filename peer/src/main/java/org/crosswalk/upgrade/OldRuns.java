@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.CellFlows;
+import org.crosswalk.plan.Gatherings;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ final class OldRuns {
     }
 
     private final Catalogue catalogue;
-    private final Map<CellFlows.Cell, Set<Integer>> gatherings;
+    private final Map<CellFlows.Cell, Gatherings> gatherings;
     private final Map<Group, Run> runs = new HashMap<>();
     private final Map<Statement, Run> supported = new HashMap<>();
 
@@ -91,10 +91,11 @@ final class OldRuns {
     private @Nullable Group group(Transaction.Write write, int column) {
         Relation table = catalogue.relation(write.row().owner());
         CellFlows.Cell cell = new CellFlows.Cell(table, column);
-        Set<Integer> columns = gatherings.get(cell);
-        if (columns == null) {
+        Gatherings ways = gatherings.get(cell);
+        if (ways == null) {
             return null;
         }
+        List<Integer> columns = ways.common();
         Map<Integer, Value> known = new HashMap<>();
         table.table().key().forEach(key -> known.put(key, write.row().key().get(table.keyPosition(key))));
         write.entries().stream()

@@ -125,7 +125,8 @@ record Winners(Site site) {
         }
         return existence.source().compareTo(patch.reference()) <= 0
                 && !OriginRow.areRivals(patch.row(), existence.row())
-                && (existence.row() != OriginRow.MENTIONED || !OriginRow.isKnown(patch.row()));
+                && (!OriginRow.isKnown(patch.row())
+                        || (existence.row() != OriginRow.MENTIONED && !existence.is(Fact.RESTATED)));
     }
 
     private static Tier tier(Placement placement) {
