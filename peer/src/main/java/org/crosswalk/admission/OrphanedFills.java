@@ -11,8 +11,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.crosswalk.exchange.Derivation;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.Policy;
+import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Stamp;
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the ids that were filled in here for a row that has left them behind: its placeholder is no longer made, as after a
- * rename of the row or of a mapping, or it has passed to a later row with the same key at the origin.
+ * rename of the row or of a mapping, or a later row with the same key at the origin has it.
  */
 record OrphanedFills(Trial.Court court, Listing listing, Orphans orphans) {
     /** These are rows whose histories have changed. */
@@ -55,9 +58,12 @@ record OrphanedFills(Trial.Court court, Listing listing, Orphans orphans) {
 
     /** Null unless its fill is an orphan. */
     private @Nullable String inWords(Value placeholder, Histories histories) {
-        for (Spell fill : histories.of(RowId.alias(placeholder)).fills()) {
-            Stamp source = fill.fact().source();
-            if (isOrphan(placeholder, source)) {
+        Row alias = histories.of(RowId.alias(placeholder)).row;
+        // One that has ended because another row has taken over may have no spell.
+        for (Derivation next : List.copyOf(alias.derivations())) {
+            Fact fill = next.fact();
+            Stamp source = fill.source();
+            if (next.isLogged() && alias.cutters(fill, false).isEmpty() && isOrphan(placeholder, fill)) {
                 return "a key (%s filled in %s)"
                         .formatted(source.name(court.parts().catalogue()), Values.text(fill.value()));
             }
@@ -65,7 +71,7 @@ record OrphanedFills(Trial.Court court, Listing listing, Orphans orphans) {
         return null;
     }
 
-    private boolean isOrphan(Value placeholder, Stamp fill) {
+    private boolean isOrphan(Value placeholder, Fact fill) {
         List<Spell> existences = new ArrayList<>();
         addExistences(placeholder, new HashSet<>(), existences);
         List<Spell> lasting =
@@ -75,7 +81,11 @@ record OrphanedFills(Trial.Court court, Listing listing, Orphans orphans) {
             return Policy.isLinked(placeholder)
                     && lasting.stream()
                             .allMatch(spell -> OriginRow.isKnown(spell.fact().row())
-                                    && fill.isBefore(spell.fact().source()));
+                                    && (OriginRow.isKnown(fill.row())
+                                            ? OriginRow.areRivals(
+                                                    fill.row(), spell.fact().row())
+                                            : fill.source()
+                                                    .isBefore(spell.fact().source())));
         }
         return existences.stream()
                 .max(Comparator.comparing(spell -> Objects.requireNonNull(spell.end())))

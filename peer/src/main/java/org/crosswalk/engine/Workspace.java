@@ -91,7 +91,7 @@ final class Workspace {
                 tables,
                 admission,
                 new Runs(batch, admission, setup.flows(), self),
-                setup.plan().identifiers(),
+                setup.plan(),
                 setup.names());
         ids = new IdMaker(setup.idBlocks(), peerKey, nonce);
     }

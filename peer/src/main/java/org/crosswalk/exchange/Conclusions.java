@@ -269,7 +269,7 @@ final class Conclusions {
             }
             return null;
         }
-        int flags = (carrier.flags() & ~(Fact.STOPGAP | Fact.FAILED | Fact.OWN_UPDATE))
+        int flags = (carrier.flags() & ~(Fact.STOPGAP | Fact.FAILED | Fact.OWN_UPDATE | Fact.UNDER_DERIVED_PARENT))
                 | cell.flags
                 | (failure != null ? Fact.FAILED : 0);
         // The head's existence says nothing of a joined row, so the firing has seen to it that the patch is not stale.

@@ -15,8 +15,17 @@ import org.crosswalk.value.Value;
  * @param replacing whether the cell showed a real value before. For a marker, this and {@code patch} give its reach
  * @param row for a marker, the {@link OriginRow} of what it is aimed at; for an update, that of the existence that its author
  *     saw
+ * @param isUnderDerivedParent see {@link Fact#UNDER_DERIVED_PARENT}
  */
-public record Entry(int column, Kind kind, Value value, Stamp reference, boolean patch, boolean replacing, long row) {
+public record Entry(
+        int column,
+        Kind kind,
+        Value value,
+        Stamp reference,
+        boolean patch,
+        boolean replacing,
+        long row,
+        boolean isUnderDerivedParent) {
     public static final Value TRUE = new Value.Bool(true);
 
     private static final Kind[] KINDS = Kind.values();
@@ -33,6 +42,10 @@ public record Entry(int column, Kind kind, Value value, Stamp reference, boolean
         UNDO,
         /** The default of a column that was added later. Reading the log adds it, so it is never stored. */
         LATE_DEFAULT
+    }
+
+    public Entry(int column, Kind kind, Value value, Stamp reference, boolean patch, boolean replacing, long row) {
+        this(column, kind, value, reference, patch, replacing, row, false);
     }
 
     /** One that names no row. */
@@ -89,6 +102,7 @@ public record Entry(int column, Kind kind, Value value, Stamp reference, boolean
                 | (kind == Kind.ERASE ? Fact.ERASURE | Fact.PATCH : 0)
                 | (patch ? Fact.PATCH : 0)
                 | (kind == Kind.VALUE && !patch && row != OriginRow.NONE ? Fact.OWN_UPDATE : 0)
+                | (isUnderDerivedParent ? Fact.UNDER_DERIVED_PARENT : 0)
                 | (replacing ? Fact.REPLACING : 0);
         long origin = (flags & Fact.TIED) != 0 ? row : OriginRow.of(transaction, write);
         return new Fact(column, value, transaction.stamp(), reference, flags, isDefault() ? 1 : 0, 0, origin);
@@ -103,14 +117,20 @@ public record Entry(int column, Kind kind, Value value, Stamp reference, boolean
                 (head & 32) != 0 ? Stamp.read(in) : transaction,
                 (head & 8) != 0,
                 (head & 16) != 0,
-                (head & 64) != 0 ? in.fixed64() : OriginRow.NONE);
+                (head & 64) != 0 ? in.fixed64() : OriginRow.NONE,
+                (head & 128) != 0);
     }
 
     @SuppressWarnings("EnumOrdinal")
     public void write(Encoder out, Stamp transaction) {
         boolean refers = !reference.equals(transaction);
         boolean namesRow = row != OriginRow.NONE;
-        out.octet(kind.ordinal() | (patch ? 8 : 0) | (replacing ? 16 : 0) | (refers ? 32 : 0) | (namesRow ? 64 : 0))
+        out.octet(kind.ordinal()
+                        | (patch ? 8 : 0)
+                        | (replacing ? 16 : 0)
+                        | (refers ? 32 : 0)
+                        | (namesRow ? 64 : 0)
+                        | (isUnderDerivedParent ? 128 : 0))
                 .number(column + 1)
                 .value(value);
         if (refers) {

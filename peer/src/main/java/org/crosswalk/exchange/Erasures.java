@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.plan.Relation;
 
-/** Says when the erasures that this peer accepts end its own facts. */
+/** Says when the erasures that this peer accepts end its own facts, and when a fill ends because another row has its placeholder. */
 record Erasures(Exchange.Parts parts) {
     List<Amendment> judge(Row row, Work work) {
+        if (!row.id.isOfTable()) {
+            return judgeFills(row, work);
+        }
         List<Derivation> erasures = row.derivations.stream()
                 .filter(next -> next.isPickedFor(next.fact.column()) && next.fact.is(Fact.ERASURE))
                 .filter(next -> parts.policy().acceptsDeletes(row.id.owner(), next.fact.source()))
@@ -21,7 +24,6 @@ record Erasures(Exchange.Parts parts) {
                 .toList();
         List<Amendment> amendments = new ArrayList<>();
         for (Derivation erased : own) {
-            Ends ends = row.endsOf(erased.token).only(end -> end.version != 0);
             boolean isOutdated = NewColumns.isOutdated(parts.catalogue(), row.id, erased);
             Time stop = isOutdated ? erased.born : Time.NEVER;
             for (Derivation erasure : erasures) {
@@ -34,13 +36,56 @@ record Erasures(Exchange.Parts parts) {
                     stop = erasure.born.isBefore(row.death(erasure)) ? stop.min(erasure.born.next()) : stop;
                 }
             }
-            ends.forEach(end -> work.rely(end.needs, row.id));
-            Time stated = ends.death();
-            if (!stop.equals(stated) && row.archived.horizon().isBefore(stated.stamp())) {
-                amendments.add(new Amendment(stop.min(stated), erased.token, null, stop, stated));
-            }
+            amend(row, erased, stop, work, amendments);
         }
         return amendments;
+    }
+
+    /** Whether it is an id that was filled in here for one row of an origin, and not for whatever has that row's key. */
+    static boolean isFillOfRow(Derivation binding) {
+        return binding.isLogged() && binding.fact.is(Fact.OWN_UPDATE);
+    }
+
+    private List<Amendment> judgeFills(Row alias, Work work) {
+        List<Amendment> amendments = new ArrayList<>();
+        for (Derivation fill :
+                alias.derivations.stream().filter(Erasures::isFillOfRow).toList()) {
+            Time stop = Time.NEVER;
+            for (RowId id : parts.index().naming(alias.id.key().getFirst())) {
+                if (id.isOfTable() && id.key().equals(alias.id.key())) {
+                    stop = stop.min(takenOver(parts.rows().get(id), fill.fact, alias, work));
+                }
+            }
+            amend(alias, fill, stop, work, amendments);
+        }
+        return amendments;
+    }
+
+    /** The phase after the first in which a rival of a fill's row has its placeholder. */
+    private Time takenOver(Row row, Fact fill, Row alias, Work work) {
+        parts.rows().thaw(row, fill.source());
+        Time stop = Time.NEVER;
+        for (Derivation rival : row.derivations) {
+            if (rival.isPickedFor(Relation.EXISTS)
+                    && rival.spelt == null
+                    && !rival.fact.is(Fact.ERASURE)
+                    && OriginRow.areRivals(rival.fact.row(), fill.row())) {
+                work.rely(rival.needs, alias.id);
+                row.endsOf(rival).forEach(end -> work.rely(end.needs, alias.id));
+                Time met = rival.born.max(Time.of(fill.source()));
+                stop = met.isBefore(row.death(rival)) ? stop.min(met.next()) : stop;
+            }
+        }
+        return stop;
+    }
+
+    private static void amend(Row row, Derivation own, Time stop, Work work, List<Amendment> amendments) {
+        Ends ends = row.endsOf(own.token).only(end -> end.version != 0);
+        ends.forEach(end -> work.rely(end.needs, row.id));
+        Time stated = ends.death();
+        if (!stop.equals(stated) && row.archived.horizon().isBefore(stated.stamp())) {
+            amendments.add(new Amendment(stop.min(stated), own.token, null, stop, stated));
+        }
     }
 
     private static boolean isAimedAt(Derivation erasure, Derivation own) {

@@ -44,6 +44,9 @@ public record Fact(
     /** It was logged here as an update of a row that was entered here. What rules make of it is a plain value. */
     public static final int OWN_UPDATE = 1024;
 
+    /** It was logged here in an own row whose parent was not. Rules do not pass that on. */
+    public static final int UNDER_DERIVED_PARENT = 2048;
+
     /** The kinds that count only with an existence that they {@linkplain #belongsTo belong to}. */
     public static final int TIED = PATCH | OWN_UPDATE;
 
@@ -77,6 +80,14 @@ public record Fact(
     /** Whether it has any of these flags. */
     public boolean is(int any) {
         return (flags & any) != 0;
+    }
+
+    /**
+     * Whether rules carry it without the parents that its row's foreign keys imply. A patch goes on counting when they have gone,
+     * and while an own row shows, any delete of them is held.
+     */
+    public boolean travelsWithoutParents() {
+        return is(PATCH | UNDER_DERIVED_PARENT) && !is(ERASURE);
     }
 
     /** Whether it is a real value that somebody has entered in a column. */

@@ -40,6 +40,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
     private Program.Cell cell;
     private Mode mode = Mode.PLAIN;
     private int carrier;
+    private boolean lacksParents;
 
     /** While own updates, or the patches of a joined row, are carried, one of the family whose turn it is. */
     private @Nullable Fact joinedPatch;
@@ -167,15 +168,15 @@ final class Firing implements Matcher.Sink, Choice.Step {
     }
 
     private void fire(Program.Head head) {
-        if (head.rule.isForPatches()) {
-            choose(Mode.PATCH);
-            return;
-        }
+        lacksParents = head.rule.isForPatches();
         int kinds = 0;
         boolean isPlain = false;
         List<Premise> carriers = premises(cell.reads[cell.carrier]);
         for (int i = 0; i < carriers.size(); i++) {
             Fact fact = carriers.get(i).fact();
+            if (lacksParents && !fact.travelsWithoutParents()) {
+                continue;
+            }
             isPlain |= !fact.is(Fact.TIED);
             kinds |= fact.is(Fact.ERASURE) ? Fact.ERASURE : fact.flags() & Fact.TIED;
         }
@@ -282,7 +283,9 @@ final class Firing implements Matcher.Sink, Choice.Step {
             return false;
         }
         if (isCarrier) {
-            return mode == modeOf(fact) && (joinedPatch == null || joinedPatch.isOfFamily(fact));
+            return mode == modeOf(fact)
+                    && (!lacksParents || fact.travelsWithoutParents())
+                    && (joinedPatch == null || joinedPatch.isOfFamily(fact));
         }
         return !fact.is(Fact.ERASURE) || (mode == Mode.ERASURE && read.slot() < 0);
     }

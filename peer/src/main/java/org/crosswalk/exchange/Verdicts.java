@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import org.crosswalk.plan.Distinctions;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
 
 /**
  * Keeps the passes of tested facts, and the ends of erased ones, in line with what has come. These are the only results that a
@@ -72,6 +73,9 @@ public final class Verdicts {
             if (column == Fact.BINDING) {
                 dirty.merge(new Cell(row.id, column), since, Stamp::min);
             }
+            if (Erasures.isFillOfRow(derivation)) {
+                dirty.merge(new Cell(row.id, ERASURES), since, Stamp::min);
+            }
         } else if (derivation.fact.is(Fact.ERASURE)) {
             if (parts.policy().acceptsDeletes(row.id.owner(), derivation.fact.source())) {
                 dirty.merge(new Cell(row.id, ERASURES), since, Stamp::min);
@@ -83,10 +87,22 @@ public final class Verdicts {
                     dirty.merge(new Cell(row.id, ERASURES), since, Stamp::min);
                 }
             }
+            if (column == Relation.EXISTS && OriginRow.isKnown(derivation.fact.row())) {
+                noteFills(row.id.key(), since);
+            }
             if (row.derivations.size() > FEW) {
                 changed.merge(new Cell(row.id, column), since, Stamp::min);
             } else {
                 noteChange(row, column, since);
+            }
+        }
+    }
+
+    private void noteFills(List<Value> key, Stamp since) {
+        if (key.size() == 1 && Policy.isLinked(key.getFirst())) {
+            Row alias = rows.get(RowId.alias(key.getFirst()));
+            if (alias.archived.segments() > 0 || alias.derivations.stream().anyMatch(Erasures::isFillOfRow)) {
+                dirty.merge(new Cell(alias.id, ERASURES), since, Stamp::min);
             }
         }
     }

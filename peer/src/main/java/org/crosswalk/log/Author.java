@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Tables;
 import org.crosswalk.exchange.Entry;
@@ -14,6 +15,7 @@ import org.crosswalk.exchange.Transaction;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Identifier;
 import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.request.Intake;
@@ -26,7 +28,13 @@ public record Author(
         Admission admission,
         Runs runs,
         List<Identifier> identifiers,
+        Set<Relation> sentWithoutParents,
         Names names) {
+    public Author(
+            String self, Exchange.Parts parts, Tables tables, Admission admission, Runs runs, Plan plan, Names names) {
+        this(self, parts, tables, admission, runs, plan.identifiers(), DerivedParents.childrenIn(plan), names);
+    }
+
     /** Runs a transaction at this peer. It may change nothing but the rows and the batch. */
     public interface Stage {
         Admission.Result run(Transaction transaction);
@@ -53,6 +61,8 @@ public record Author(
         editor.checkRestrictions();
         editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor));
         Map<RowId, List<Entry>> entries = new LinkedHashMap<>();
+        DerivedParents parents = new DerivedParents(sentWithoutParents, tables, parts.rows(), editor);
+        editor.drafts.values().forEach(draft -> draft.isUnderDerivedParent = parents.hasOne(draft));
         runs.begin();
         editor.drafts.forEach(
                 (row, draft) -> draft.addEntries(row, stamp, admission.inspect(row), parts.policy(), runs, entries));

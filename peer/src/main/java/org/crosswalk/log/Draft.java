@@ -36,6 +36,9 @@ final class Draft {
     /** An edit has named the row, and not just a foreign key's action. */
     boolean isNamed;
 
+    /** See {@link DerivedParents}. */
+    boolean isUnderDerivedParent;
+
     Draft(Relation relation, @Nullable List<Value> before) {
         this.relation = relation;
         this.before = before;
@@ -131,7 +134,8 @@ final class Draft {
                     isPatch ? latest : since.getOrDefault(column, stamp),
                     isPatch,
                     !isInserted && before != null && before.get(column).isReal(),
-                    patched);
+                    patched,
+                    isUnderDerivedParent && !isPatch);
             add(entries, home, entry);
         }
         for (int column :

@@ -13,6 +13,8 @@ import org.crosswalk.admission.Spell;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.OriginRow;
+import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Homes;
@@ -23,9 +25,12 @@ import org.crosswalk.value.Value;
 
 /** The real ids that one local transaction gives to placeholders, for the first time or in place of wrong ones. */
 final class Fills {
+    /** {@code row} is the {@link OriginRow} that it is meant for, if it is not for whatever has the placeholder. */
+    private record Fill(Value id, long row) {}
+
     private final Exchange.Parts parts;
     private final Admission admission;
-    private final Map<Value, Value> bindings = new LinkedHashMap<>();
+    private final Map<Value, Fill> bindings = new LinkedHashMap<>();
     private final List<Spell> overridden = new ArrayList<>(0);
     private final Set<Value> corrected = new HashSet<>();
 
@@ -62,14 +67,30 @@ final class Fills {
     void fill(Relation relation, RowId row, int column, Value id) {
         Value old = row.key().get(relation.keyPosition(column));
         if (!old.isReal()) {
-            bindings.put(old, id);
+            bindings.put(old, new Fill(id, originRow(row, old)));
             return;
         }
         corrected.add(old);
         for (Spell wrong : admission.inspect(row).bindings(column)) {
             overridden.add(wrong);
-            bindings.put(wrong.spelt().key().getFirst(), id);
+            Value placeholder = wrong.spelt().key().getFirst();
+            bindings.put(placeholder, new Fill(id, originRow(row, placeholder)));
         }
+    }
+
+    /** A linked placeholder is named by a key at the origin, which another row may take. */
+    private long originRow(RowId row, Value placeholder) {
+        if (!Policy.isLinked(placeholder)) {
+            return OriginRow.NONE;
+        }
+        long[] rows = admission.inspect(row).seen().stream()
+                .filter(spell ->
+                        spell.column() == Relation.EXISTS && spell.spelt().key().equals(List.of(placeholder)))
+                .mapToLong(spell -> spell.fact().row())
+                .filter(OriginRow::isKnown)
+                .distinct()
+                .toArray();
+        return rows.length == 1 ? rows[0] : OriginRow.NONE;
     }
 
     /** A key that was filled in for a row which has gone since is free. That row must not come back into its next owner. */
@@ -111,7 +132,9 @@ final class Fills {
 
     void addEntries(Stamp stamp, Map<RowId, List<Entry>> entries) {
         overridden.forEach(spell -> Draft.add(entries, spell.spelt(), Entry.ending(spell.fact(), false)));
-        bindings.forEach((placeholder, value) ->
-                Draft.add(entries, RowId.alias(placeholder), Entry.of(Fact.BINDING, Entry.Kind.VALUE, value, stamp)));
+        bindings.forEach((placeholder, fill) -> Draft.add(
+                entries,
+                RowId.alias(placeholder),
+                new Entry(Fact.BINDING, Entry.Kind.VALUE, fill.id(), stamp, false, false, fill.row())));
     }
 }

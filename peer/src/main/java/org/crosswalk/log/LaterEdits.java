@@ -38,6 +38,8 @@ record LaterEdits(Exchange.Parts parts, Admission admission, Stamp now) {
                 return null;
             }
             records = row.records();
+        } else if (hasLapsed(logged, transaction) && !hidesAnything(logged, transaction, now)) {
+            return null;
         }
         return records.stream()
                 .flatMap(LaterEdits::standing)
@@ -56,6 +58,16 @@ record LaterEdits(Exchange.Parts parts, Admission admission, Stamp now) {
                 .filter(spell -> spell.isEnteredHere() && spell.fact().source().equals(transaction))
                 .toList();
         return !values.isEmpty() && values.stream().allMatch(row::isStale);
+    }
+
+    /** Whether its fill has ended because another row has taken the placeholder. */
+    private static boolean hasLapsed(Row alias, Stamp transaction) {
+        return alias.derivations().stream()
+                .anyMatch(fill -> fill.isLogged()
+                        && fill.fact().source().equals(transaction)
+                        && !alias.isLiving(fill)
+                        && alias.markers().stream()
+                                .noneMatch(marker -> marker.target().equals(transaction)));
     }
 
     private static boolean hidesAnything(Row row, Stamp transaction, Stamp now) {

@@ -12,6 +12,7 @@ import org.crosswalk.plan.Rule.Read;
 /**
  * Makes the rules by which a patch travels without the parents that give it nothing. A foreign key says that its row had them, so
  * joining them chooses nothing. It would only take the patch back when they go, as a visitor's record does with the enrolment.
+ * A row that was entered under a derived parent travels by them too: it keeps that parent in the tables, where rules do not look.
  */
 final class PatchRules {
     private PatchRules() {}
@@ -22,11 +23,13 @@ final class PatchRules {
         }
         Map<List<Integer>, List<Rule.Cell>> byAtoms = new LinkedHashMap<>();
         for (Rule.Cell cell : rule.cells()) {
-            if (cell.carrier().slot() >= 0 && !rule.isJoinedIn(cell)) {
-                byAtoms.computeIfAbsent(
-                                needed(rule, cell),
-                                _ -> new ArrayList<>(List.of(rule.cells().getFirst())))
-                        .add(cell);
+            if (!rule.isJoinedIn(cell)) {
+                List<Rule.Cell> cells = byAtoms.computeIfAbsent(
+                        needed(rule, cell),
+                        _ -> new ArrayList<>(List.of(rule.cells().getFirst())));
+                if (cell.column() != Relation.EXISTS) {
+                    cells.add(cell);
+                }
             }
         }
         byAtoms.keySet().removeIf(atoms -> atoms.size() == rule.body().atoms().size());

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param ifPlaceholder if not empty, the rule fires only when one of these gives a placeholder
  * @param group if many matches can give one row, the slots that those share; else null
  * @param erases whether one head row stands for one body row, which is no mere part of it, so that a delete can travel
- * @param isForPatches whether it repeats another rule with fewer atoms, and carries only patches that are no erasures
+ * @param isForPatches whether it repeats another rule with fewer atoms, and carries only what travels without its parents
  * @param echoes if it closes a cycle that computes or translates keys, the origins whose rows can reach it only by way of its target
  */
 public record Rule(

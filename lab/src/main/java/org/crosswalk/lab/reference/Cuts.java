@@ -50,6 +50,9 @@ final class Cuts {
     /** For each row whose own existence was erased, the stamp before which all its own facts are cut. */
     private final Map<RowId, Stamp> erasedRows = new HashMap<>();
 
+    /** The own fills whose placeholder has been the key of a rival of their row. */
+    private final Set<Statement> takenOver = new HashSet<>();
+
     private final Set<Statement> logged = new HashSet<>();
 
     Cuts(Site site) {
@@ -60,6 +63,7 @@ final class Cuts {
         site = earlier.site;
         markers.putAll(earlier.markers);
         clearings.putAll(earlier.clearings);
+        takenOver.addAll(earlier.takenOver);
         logged.addAll(earlier.logged);
         accepted.putAll(earlier.accepted);
         existences.addAll(earlier.existences);
@@ -100,11 +104,16 @@ final class Cuts {
                 cutsMore |= raise(erasedRows, erasure.getKey().aim().row(), erasure.getValue());
             }
         }
+        for (Statement fill : logged) {
+            if (!fill.row().isOfTable() && facts.statements().stream().anyMatch(other -> takesOver(other, fill))) {
+                cutsMore |= takenOver.add(fill);
+            }
+        }
         return cutsMore;
     }
 
     boolean cuts(Statement statement) {
-        return !markersThatCut(statement).isEmpty() || isErased(statement);
+        return !markersThatCut(statement).isEmpty() || isErased(statement) || takenOver.contains(statement);
     }
 
     /** The transactions whose markers cut a fact. */
@@ -128,6 +137,12 @@ final class Cuts {
             }
         }
         return cutting;
+    }
+
+    private static boolean takesOver(Statement other, Statement fill) {
+        return other.isExistence()
+                && other.row().key().equals(fill.row().key())
+                && OriginRow.areRivals(other.fact().row(), fill.fact().row());
     }
 
     private boolean isUndone(Aim aim) {

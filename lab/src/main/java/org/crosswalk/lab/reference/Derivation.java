@@ -232,7 +232,7 @@ final class Derivation {
                 .general()
                 .distrust()
                 .contains(site.origin(binding.fact().source()))) {
-            links.accept(new Chase.Shipment(site.name(), neighbour, binding, 0));
+            links.accept(new Chase.Shipment(site.name(), neighbour, binding.asFollowed(), 0));
             if (Names.isBindable(binding.fact().value())) {
                 introduce(binding.fact().value(), neighbour);
             }

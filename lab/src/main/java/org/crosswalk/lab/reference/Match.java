@@ -222,7 +222,9 @@ record Match(
         Fact fact = reading.fact();
         boolean isCarrier = met.isEmpty();
         boolean isOfExistence = read.column() == Relation.EXISTS;
-        if (isCarrier && rule.isForPatches() && (!fact.is(Fact.PATCH) || fact.is(Fact.ERASURE))) {
+        if (isCarrier
+                && rule.isForPatches()
+                && (!fact.is(Fact.PATCH | Fact.UNDER_DERIVED_PARENT) || fact.is(Fact.ERASURE))) {
             return false;
         } else if (fact.is(Fact.ERASURE)) {
             return isCarrier

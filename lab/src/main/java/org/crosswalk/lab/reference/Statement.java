@@ -32,6 +32,11 @@ final class Statement {
         return fact.flags() & KIND;
     }
 
+    /** Of a binding: only where it was filled in does it name a row. */
+    Statement asFollowed() {
+        return new Statement(row, Fact.binding(fact.value(), fact.source()));
+    }
+
     RowId row() {
         return row;
     }
