@@ -24,7 +24,6 @@ import org.crosswalk.store.Space;
  */
 final class Depositor {
     private static final int WINDOW_BYTES = 512 * 1024;
-    private static final int FIRST_WINDOW_BYTES = 16 * 1024;
     /** All transactions up to this clock are on another disk. */
     private static final String SAFE = Reset.KEPT + "safe";
 
@@ -97,14 +96,14 @@ final class Depositor {
     boolean offer(Neighbour neighbour, Session session) {
         long after = Math.max(
                 session.sent, neighbour.is(Fact.IS_REFILLING) ? neighbour.get(Fact.REFILLED) : batch.counter(SAFE));
-        if (after < log.last() && hasRoom(session)) {
+        if (after < log.last() && session.unconfirmedBytes < WINDOW_BYTES) {
             session.sentAfter = after > session.sent ? after : session.sentAfter;
             log.scan(after, page -> {
                 add(page, session);
                 session.sent = page.clock();
                 session.unconfirmed.add(new Session.InFlight(session.deposited, page.clock(), page.bytes().length));
                 session.unconfirmedBytes += page.bytes().length;
-                return hasRoom(session);
+                return session.unconfirmedBytes < WINDOW_BYTES;
             });
         }
         return Math.max(after, session.sent) >= log.last();
@@ -143,7 +142,6 @@ final class Depositor {
         while (!session.unconfirmed.isEmpty() && session.unconfirmed.element().number() <= upTo) {
             Session.InFlight deposit = session.unconfirmed.remove();
             session.unconfirmedBytes -= deposit.bytes();
-            session.confirmedBytes += deposit.bytes();
             if (deposit.clock() > batch.counter(SAFE)) {
                 batch.setCounter(SAFE, deposit.clock());
                 batch.count(SAFE_COUNT, 1);
@@ -203,11 +201,6 @@ final class Depositor {
                     return bytes[0] < WINDOW_BYTES / 8;
                 });
         return found;
-    }
-
-    /** The window starts small, so that a slow line which soon drops still confirms some. */
-    private static boolean hasRoom(Session session) {
-        return session.unconfirmedBytes < Math.min(WINDOW_BYTES, FIRST_WINDOW_BYTES + session.confirmedBytes);
     }
 
     private void add(Log.Page page, Session session) {

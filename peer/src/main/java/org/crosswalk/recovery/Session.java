@@ -29,7 +29,6 @@ final class Session {
 
     final Queue<InFlight> unconfirmed = new ArrayDeque<>();
     long unconfirmedBytes;
-    long confirmedBytes;
     /** All own transactions after the first of these clocks and up to the second have been sent. */
     long sentAfter;
 
