@@ -53,6 +53,8 @@ public final class Recovery {
         boolean takeInto(Recovery current);
     }
 
+    private static final int DEPOSIT_BYTES = 16 * 1024;
+
     private final Start start;
     private final int self;
     private final long definition;
@@ -420,16 +422,36 @@ public final class Recovery {
         }
     }
 
+    /** Deposits go ahead in small envelopes, so that a slow line which soon drops still confirms some. */
+    private void wrapDeposits(Session session, Consumer<byte[]> send) {
+        int from = 0;
+        long bytes = 0;
+        for (int i = 0; i < session.deposits.size() - 1; i++) {
+            bytes += session.deposits.get(i).sealed().length;
+            if (bytes >= DEPOSIT_BYTES) {
+                send.accept(envelope(session, session.deposits.subList(from, i + 1), List.of())
+                        .wrap(Batch.NOTHING));
+                from = i + 1;
+                bytes = 0;
+            }
+        }
+        session.deposits.subList(0, from).clear();
+    }
+
+    private Envelope envelope(Session session, List<Deposit> deposits, List<Stamp> showings) {
+        return new Envelope(
+                requireNonNull(session.heard).session(), lineage.current().turn(), session.kept, deposits, showings);
+    }
+
     private void wrap(Session session, Consumer<byte[]> send) {
+        wrapDeposits(session, send);
         boolean hasNews =
                 !session.deposits.isEmpty() || !session.showings.isEmpty() || session.kept != session.keptTold;
         if (session.isOpen && session.frames.isEmpty() && hasNews) {
             session.frames.add(Batch.NOTHING);
         }
         for (byte[] frame : session.frames) {
-            long theirs = requireNonNull(session.heard).session();
-            send.accept(new Envelope(theirs, lineage.current().turn(), session.kept, session.deposits, session.showings)
-                    .wrap(frame));
+            send.accept(envelope(session, session.deposits, session.showings).wrap(frame));
             session.deposits.clear();
             session.showings.clear();
             session.keptTold = session.kept;
