@@ -20,6 +20,7 @@ import org.crosswalk.store.Store.Write;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -123,6 +124,19 @@ class BatchLogTest {
             RocksStoreTest.flipByte(segments().getLast(), offset);
         }
         assertThat(batchesKept()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail("the mark is not synced, and without it damage to the last record looks like a torn tail")
+    void damageToTheLastSyncedRecordShowsWhenAPowerCutHasTakenTheMark() throws IOException {
+        try (RocksStore store = RocksStore.open(folder)) {
+            write(store, 0, 1, 10);
+            store.sync();
+        }
+        Files.delete(folder.resolve("synced-v2"));
+        RocksStoreTest.flipByte(segments().getLast(), 30);
+
+        assertRefused();
     }
 
     @Test
