@@ -109,6 +109,15 @@ public final class Visibility implements Opening.Shown {
                 && (found == null || found.state != Pending.State.WAITING);
     }
 
+    /** Whether it is another origin's transaction that has neither had its turn here nor waits for a peer, and so soon will. */
+    public boolean isOnItsWay(Stamp transaction) {
+        Board.Page page = board.page(transaction.origin());
+        return page != null
+                && transaction.clock() > page.decided
+                && !transaction.isRepair()
+                && !parts.policy().isOwn(transaction);
+    }
+
     /** Where more may come of the transactions that show. It takes a way to get the own transactions after a clock. */
     public List<Gap> gaps(LongFunction<List<Transaction>> ownAfter) {
         long decided = requireNonNull(board.page(parts.policy().self())).decided;

@@ -2,6 +2,7 @@ package org.crosswalk.engine;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.crosswalk.exchange.NewColumns;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.TooEarlyException;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.log.Log;
 import org.crosswalk.log.Repeats;
@@ -40,7 +42,28 @@ import org.jspecify.annotations.Nullable;
 
 /** One peer. A single thread hands it inputs and then calls {@link #turn}. After any exception it is opened anew. */
 public final class Engine {
-    private record Submission(long request, @Nullable String id, List<Edit> edits) {}
+    private static final class Submission {
+        final long request;
+        final @Nullable String id;
+        final List<Edit> edits;
+
+        /** Until when it may wait for the transactions that it relies on. It is set by the first turn after it has come. */
+        long patientUntilMs;
+
+        List<Stamp> awaited = List.of();
+
+        Submission(long request, @Nullable String id, List<Edit> edits) {
+            this.request = request;
+            this.id = id;
+            this.edits = edits;
+        }
+    }
+
+    /** How long an edit waits for hidden transactions that it relies on, with its time behind other such edits. */
+    private static final long EDIT_PATIENCE_MS = 4_000;
+
+    /** The stamps of large transactions are ahead by less than this, so a clock that is further ahead has met a wrong one. */
+    private static final long MISLED_MS = 3_600_000;
 
     private static final int EDITS_PER_TURN = 500;
     private static final long LONGEST_SLEEP_MS = 60_000;
@@ -57,7 +80,7 @@ public final class Engine {
     /** How often it has started over since it was opened. */
     private long session;
 
-    private final Queue<Submission> submissions = new ArrayDeque<>();
+    private final Deque<Submission> submissions = new ArrayDeque<>();
     private final Queue<Submission> largeSubmissions = new ArrayDeque<>();
     private final List<Ready.Answer> answers = new ArrayList<>();
     /** What the links have reported, to be acted on once the next turn tells the time. */
@@ -156,7 +179,12 @@ public final class Engine {
         startMs = hasTurned ? startMs : nowMs;
         hasTurned = true;
         // The first turn is at 1 ms, so that what was found on disk is older.
-        setTime(nowMs - startMs + 1, wallMs);
+        long passedMs = nowMs - startMs + 1 - timeMs;
+        setTime(timeMs + passedMs, wallMs);
+        if (isClockMisled()) {
+            // It would only count edits. By the steady time, edits at different peers still get their stamps in order.
+            core.log.observe(core.log.clock() + passedMs * 1000);
+        }
         doLargeWork();
         while (!events.isEmpty()) {
             events.remove().run();
@@ -167,10 +195,11 @@ public final class Engine {
             // An edit takes what is stable for granted, so all of that must show first.
             core.show(timeMs);
         }
-        for (int edits = 0; !submissions.isEmpty() && edits < EDITS_PER_TURN; ) {
-            Submission next = submissions.remove();
-            answers.add(new Ready.Answer(next.request(), commit(next)));
-            edits += next.edits().size() + 1;
+        commitSubmissions();
+        if (isClockMisled()) {
+            // The first stamp of a start leaps ahead. The neighbours hear of that now, and not after an edit that it
+            // lets win.
+            core.log.draw(wallMs);
         }
         core.recovery.work(core::addStep);
         if (core.recovery.mustStartOver()) {
@@ -189,9 +218,7 @@ public final class Engine {
                 (neighbour, connection, frame) -> frames.add(new Ready.Frame(neighbour, connection, frame)));
         core.rows.trim();
         core.batch.commit();
-        long sleepMs = !hasWork() && !core.recovery.isDue()
-                ? Math.clamp(core.completion.wakeAtMs() - timeMs, 0, LONGEST_SLEEP_MS)
-                : 0;
+        long sleepMs = !hasWork() && !core.recovery.isDue() ? Math.clamp(wakeAtMs() - timeMs, 0, LONGEST_SLEEP_MS) : 0;
         Ready ready = new Ready(mustSync, shown, List.copyOf(answers), frames, nowMs + sleepMs);
         answers.clear();
         return ready;
@@ -236,7 +263,11 @@ public final class Engine {
                 Listing.orphans(core.batch).status(),
                 core.exchange.stopped(),
                 core.recovery.onOneDisk(),
-                !hasWork() && events.isEmpty() && core.completion.isIdle() && core.recovery.isIdle(),
+                !hasWork()
+                        && submissions.isEmpty()
+                        && events.isEmpty()
+                        && core.completion.isIdle()
+                        && core.recovery.isIdle(),
                 core.completion.activity() + core.recovery.activity() + core.steps.last(),
                 core.completion.status());
     }
@@ -313,8 +344,46 @@ public final class Engine {
         core.recovery.setTime(wallMs);
     }
 
+    /** They keep their order, so one that waits has the later ones wait too. */
+    private void commitSubmissions() {
+        for (Submission fresh : submissions.reversed()) {
+            if (fresh.patientUntilMs != 0) {
+                break;
+            }
+            fresh.patientUntilMs = timeMs + EDIT_PATIENCE_MS;
+        }
+        for (int edits = 0; isSubmissionDue() && edits < EDITS_PER_TURN; ) {
+            Submission next = submissions.element();
+            edits += next.edits.size() + 1;
+            try {
+                Outcome outcome = core.exchange.awaiting(other -> awaits(next, other), () -> commit(next));
+                answers.add(new Ready.Answer(submissions.remove().request, outcome));
+            } catch (TooEarlyException e) {
+                next.awaited = e.awaited();
+            }
+        }
+    }
+
+    private boolean isSubmissionDue() {
+        Submission next = submissions.peek();
+        return next != null && next.awaited.stream().noneMatch(other -> awaits(next, other));
+    }
+
+    private boolean awaits(Submission submission, Stamp other) {
+        return timeMs < submission.patientUntilMs && core.visibility.isOnItsWay(other);
+    }
+
+    private long wakeAtMs() {
+        Submission next = submissions.peek();
+        return Math.min(core.completion.wakeAtMs(), next == null ? Long.MAX_VALUE : next.patientUntilMs);
+    }
+
+    private boolean isClockMisled() {
+        return core.log.clock() > (wallMs + MISLED_MS) * 1000;
+    }
+
     private boolean hasWork() {
-        return !submissions.isEmpty() || !largeSubmissions.isEmpty() || large.isDue();
+        return isSubmissionDue() || !largeSubmissions.isEmpty() || large.isDue();
     }
 
     /** A job reads the store and goes by the last decision of what shows, so it comes before all that changes those. */
@@ -322,10 +391,9 @@ public final class Engine {
         boolean wasAdmitting = large.admit(timeMs);
         Submission next = largeSubmissions.peek();
         if (next != null && !wasAdmitting) {
-            Outcome outcome =
-                    core.recovery.isRecovering() ? commit(next) : large.commit(next.id(), next.edits(), wallMs);
+            Outcome outcome = core.recovery.isRecovering() ? commit(next) : large.commit(next.id, next.edits, wallMs);
             if (outcome != null) {
-                answers.add(new Ready.Answer(largeSubmissions.remove().request(), outcome));
+                answers.add(new Ready.Answer(largeSubmissions.remove().request, outcome));
             }
         }
     }
@@ -333,7 +401,7 @@ public final class Engine {
     private Outcome commit(Submission next) {
         return core.recovery.isRecovering()
                 ? new Outcome.Unavailable("recovering", self + " is recovering its data")
-                : core.commit(next.id(), next.edits(), wallMs);
+                : core.commit(next.id, next.edits, wallMs);
     }
 
     private void startOver() {

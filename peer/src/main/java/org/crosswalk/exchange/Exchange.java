@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
@@ -69,6 +71,7 @@ public final class Exchange {
 
     private long count;
     private boolean isMuted;
+    private Predicate<Stamp> isAwaited = _ -> false;
 
     public Exchange(String name, Parts parts, Plan plan, Names names, byte[] peerKey, int rowsPerSlice) {
         this.rowsPerSlice = rowsPerSlice;
@@ -129,13 +132,36 @@ public final class Exchange {
         isMuted = muted;
     }
 
+    /**
+     * Runs an action in which no own transaction may rely on these. It would show at once without what it has left out for their sake.
+     *
+     * @throws TooEarlyException if one does
+     */
+    public <T> T awaiting(Predicate<Stamp> hidden, Supplier<T> action) {
+        isAwaited = hidden;
+        try {
+            return action.get();
+        } finally {
+            isAwaited = _ -> false;
+        }
+    }
+
     /** Takes in an own transaction. The carrier is that transaction, unless its log is being read again. */
     public Result commit(Transaction transaction, Stamp carrier) {
         Work work = begin(carrier, true);
         for (int position = 0; position < transaction.writes().size(); position++) {
             commit(transaction, position, work);
         }
-        return finish(work);
+        Result result = finish(work);
+        List<Stamp> awaited = result.reliances().stream()
+                .map(Reliance::on)
+                .filter(isAwaited)
+                .distinct()
+                .toList();
+        if (!awaited.isEmpty()) {
+            throw new TooEarlyException(awaited);
+        }
+        return result;
     }
 
     /** Takes in again the writes that insert or delete a row, which have more entries once a column has a new default. */

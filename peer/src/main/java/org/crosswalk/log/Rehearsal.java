@@ -14,6 +14,7 @@ import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.TooEarlyException;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Outcome;
@@ -35,14 +36,14 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
         for (Transaction transaction = drafted; ; ) {
             parts.batch().mark();
             parts.batch().onUndo(parts.rows()::forget);
-            Admission.Result run = stage.run(transaction);
             Transaction amended;
             try {
+                Admission.Result run = stage.run(transaction);
                 amended = review.apply(transaction, run);
                 if (amended == null) {
                     requireEarlierEditsToStay(run);
                 }
-            } catch (RefusedException e) {
+            } catch (RefusedException | TooEarlyException e) {
                 parts.batch().undo();
                 throw e;
             }
