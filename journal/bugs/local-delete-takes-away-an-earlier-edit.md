@@ -6,7 +6,8 @@
 
 **Cause.** A rehearsal refused an edit only if its own direct part ended up held. Here the fault came by way of the mapping, and the blame fell on the earlier transaction.
 
-**Fix.** An edit or undo is also refused if it makes the direct part of another own transaction held (`Rehearsal.requireEarlierEditsToStay`). One that lifts a hold is exempt:
+**Fix.** An edit is also refused if it makes the direct part of another own transaction held (`Rehearsal.requireEarlierEditsToStay`). One that lifts a hold is exempt:
 what it lets in may rightly beat an own `UNIQUE` value, and it could otherwise never be entered.
+The first version also checked undos, which have a rule of their own, and so refused one that only waits for a value to come round a cycle.
 
 **Test.** `scenarios/3-an-edit-takes-away-no-earlier-one-by-an-own-mapping.scenario`.

@@ -27,7 +27,13 @@ import org.jspecify.annotations.Nullable;
 record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Author.Stage stage) {
     /** Returns the transaction as it has been applied, which may override more than the given one. */
     Transaction apply(Transaction drafted, Editor editor) {
-        return apply(drafted, (transaction, run) -> amend(transaction, editor, run.lifted()));
+        return apply(drafted, (transaction, run) -> {
+            Transaction amended = amend(transaction, editor, run.lifted());
+            if (amended == null) {
+                requireEarlierEditsToStay(run);
+            }
+            return amended;
+        });
     }
 
     /** The review refuses a run, or gives the transaction to try instead, or null to keep it. */
@@ -40,9 +46,7 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
             try {
                 Admission.Result run = stage.run(transaction);
                 amended = review.apply(transaction, run);
-                if (amended == null) {
-                    requireEarlierEditsToStay(run);
-                }
+
             } catch (RefusedException | TooEarlyException e) {
                 parts.batch().undo();
                 throw e;
