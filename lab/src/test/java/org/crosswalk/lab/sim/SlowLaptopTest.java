@@ -45,6 +45,11 @@ class SlowLaptopTest implements Observer {
         assertFirstFramesAreSmall("north");
     }
 
+    @Test
+    void andSoDoesItsOwn() {
+        assertFirstFramesAreSmall("laptop");
+    }
+
     private void assertFirstFramesAreSmall(String origin) {
         Cluster cluster = start(Limits.USUAL);
         cluster.host("laptop").setOffline(true);
