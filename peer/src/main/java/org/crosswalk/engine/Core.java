@@ -88,6 +88,8 @@ final class Core {
                 steps.startOver(start.nonce());
             }
             Upgrade.finish(batch);
+        } else if (!recovery.isRecovering()) {
+            new Resumption(all).skip();
         }
         Recheck recheck = new Recheck(all);
         if (recheck.isOwed()) {

@@ -110,7 +110,11 @@ final class OldRow {
         List<Advert> movedMarkers = movedMarkers();
         for (Advert advert : adverts) {
             List<Integer> route = advert.route();
-            Stamp end = end(advert, movedMarkers);
+            Stamp ended = end(advert, movedMarkers);
+            // An erasure that came through a filter rested on the row that it took away, and so ended in its own
+            // transaction.
+            Stamp end =
+                    advert.entry().kind() == OldEntry.Kind.ERASE && ended.equals(advert.born()) ? Stamp.LAST : ended;
             boolean mayHaveEnded = needsPast || advert.entry().kind() == OldEntry.Kind.ERASE;
             boolean counts = mayHaveEnded ? advert.born().isBefore(end) : end.equals(Stamp.LAST);
             if (counts
@@ -162,9 +166,10 @@ final class OldRow {
     /** An echo of the cell itself would outlive what it came from, and the NULLs of a row are made again. */
     private boolean saysSomething(Advert advert) {
         OldEntry entry = advert.entry();
-        boolean isEcho = advert.witness().stream()
-                .map(passed::get)
-                .anyMatch(sent -> sent != null && sent.column() == entry.column());
+        boolean isEcho = entry.kind() != OldEntry.Kind.ERASE
+                && advert.witness().stream()
+                        .map(passed::get)
+                        .anyMatch(sent -> sent != null && sent.column() == entry.column());
         boolean isAddedNull = entry.kind() == OldEntry.Kind.DEFAULT && entry.value() instanceof Value.Null;
         return !isEcho && !isAddedNull && (id.isOfTable() || entry.kind() == OldEntry.Kind.VALUE);
     }

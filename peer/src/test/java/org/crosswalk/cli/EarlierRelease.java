@@ -29,6 +29,11 @@ enum EarlierRelease {
         return unpack(commit + "-edits.zip", folder);
     }
 
+    /** What {@code make-deletes.sh} has entered, for format 4 alone. */
+    Site unpackDeletes(Path folder) throws IOException {
+        return unpack(commit + "-deletes.zip", folder);
+    }
+
     /** Gives the peers free ports. */
     private static Site unpack(String name, Path folder) throws IOException {
         try (ZipInputStream zip = new ZipInputStream(EarlierRelease.class.getResourceAsStream("/formats/" + name))) {

@@ -2,6 +2,7 @@ package org.crosswalk.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.cli.Site.run;
+import static org.crosswalk.process.TestNetwork.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -22,6 +23,7 @@ import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
 import org.crosswalk.network.Network;
 import org.crosswalk.process.NativeLibraries;
+import org.crosswalk.process.TestNetwork;
 import org.crosswalk.rocks.RocksStore;
 import org.crosswalk.store.Space;
 import org.crosswalk.store.Store;
@@ -76,6 +78,33 @@ class FormatFourTest {
         run(0, "apply", site.net());
         site.settle();
         assertThat(site.rows("south", fromTheLaptop)).isEqualTo("[[70]]");
+    }
+
+    @Test
+    void oldRowsGoAlthoughAPeerHasNothingToUpgradeAndEntersNothing() throws Exception {
+        new TestNetwork(site.net())
+                .laptop("office")
+                .mapping("to_office", "north.student(id: s, name: n) -> office.student(id: s, name: n)");
+        replace("mappings/laptop.map", "= 'LAW'", "= 'LAW', s <> 3");
+        site.up();
+        run(0, "online", site.net(), "laptop");
+        await(
+                "the laptop has lost what is no longer selected",
+                () -> site.rows("laptop", "SELECT * FROM grade WHERE student = 3 AND course = 'LAW1'")
+                        .equals("[]"));
+    }
+
+    @Test
+    void anAcceptedDeleteStaysWhileItsAuthorIsNotUpgraded(@TempDir Path other) throws Exception {
+        site = EarlierRelease.FORMAT_4.unpackDeletes(other);
+        site.up("north", "south");
+        site.settle();
+        assertThat(site.rows("north", "SELECT course FROM exam")).isEqualTo("[[\"ART1\"]]");
+        assertThat(site.rows("south", "SELECT mark FROM exam")).isEqualTo("[[90]]");
+
+        site.up();
+        site.settle();
+        assertThat(site.rows("north", "SELECT course FROM exam")).isEqualTo("[[\"ART1\"]]");
     }
 
     @Test

@@ -25,6 +25,7 @@ import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IssuerTest {
     @TempDir
@@ -230,6 +231,23 @@ class IssuerTest {
 
         issuer(network).revoke("south");
         assertThat(new Keyring(north).isRevoked(south.certificate())).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("an old copy of secrets/ gives a newer peer second keys, and revokes only those")
+    void aPeerThatIsNewerThanTheCopyOfSecretsCanBeRevoked() throws Exception {
+        Path secrets = network.folder().resolve("secrets");
+        Path register = secrets.resolve("_authority/issued");
+        String before = Files.readString(register);
+        network.laptop("ada").students("north", "ada");
+        issuer(network).ensure(List.of("ada"));
+        X509Certificate real = Credentials.of(network.folder(), "ada").certificate();
+        PrivateFiles.deleteAll(secrets.resolve("ada"));
+        Files.writeString(register, before);
+
+        issuer(network).ensure(network.read().peers().keySet());
+        issuer(network).revoke("ada");
+        assertThat(new Keyring(north).objectionTo(real)).isNotNull();
     }
 
     @Test
