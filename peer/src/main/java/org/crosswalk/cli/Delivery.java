@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import javax.net.ssl.SSLContext;
 import org.crosswalk.client.Sweep;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.link.Courier;
@@ -17,11 +18,11 @@ final class Delivery {
 
     /** Asks the peers what the authority has said before, since it cannot tell by itself that it is an old copy. */
     static void recall(Issuer issuer, Network network) throws IOException, InterruptedException {
-        Courier courier = new Courier(issuer.dispatch());
+        SSLContext tls = issuer.courier();
         Map<String, List<byte[]>> heard = Sweep.each(campuses(network), name -> {
             try {
-                return courier.collect(
-                        name, Objects.requireNonNull(network.peer(name).link()));
+                return Courier.collect(
+                        tls, name, Objects.requireNonNull(network.peer(name).link()));
             } catch (IOException _) {
                 // The delivery that follows names it.
                 return List.of();

@@ -159,6 +159,11 @@ public final class Issuer {
         });
     }
 
+    /** TLS under the authority's name. */
+    public SSLContext courier() throws IOException {
+        return withAuthority(() -> authority().courier());
+    }
+
     public Dispatch dispatch() throws IOException {
         return withAuthority(() -> {
             Authority authority = authority();

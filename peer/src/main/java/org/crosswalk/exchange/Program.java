@@ -21,6 +21,7 @@ import org.crosswalk.plan.Join;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
+import org.crosswalk.plan.RuleText;
 import org.crosswalk.plan.Term;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Type;
@@ -113,8 +114,8 @@ final class Program {
                     && atoms.size() == 1
                     && Collections.disjoint(atoms.getFirst().key(), Term.slotsOf(rule.key()));
             // The same token in two keepers would be withdrawn in the old one, and so end in the gathered row.
-            String keptBy = keeper == null ? "" : keeper.unconditional().toString();
-            hash = Hashing.komihash5_0().hashCharsToLong(rule.unconditional() + keptBy);
+            String keptBy = keeper == null ? "" : RuleText.of(keeper);
+            hash = Hashing.komihash5_0().hashCharsToLong(RuleText.of(rule) + keptBy);
         }
     }
 

@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
 import org.crosswalk.credentials.Issuer;
@@ -28,13 +29,13 @@ public record Courier(Issuer.Dispatch dispatch) {
 
     /** Returns once the peer has confirmed the roster. */
     public void deliver(String peer, Peer.Address link) throws IOException {
-        call(peer, link, this::deliver);
+        call(dispatch.tls(), peer, link, this::deliver);
     }
 
     /** The peer's roster, and the earlier ones that it has kept for their revocations. Nothing of them is checked. */
-    public List<byte[]> collect(String peer, Peer.Address link) throws IOException {
+    public static List<byte[]> collect(SSLContext tls, String peer, Peer.Address link) throws IOException {
         List<byte[]> rosters = new ArrayList<>();
-        call(peer, link, (in, out) -> {
+        call(tls, peer, link, (in, out) -> {
             readHello(in);
             out.writeInt(1);
             out.writeByte(Wire.RECALL);
@@ -49,12 +50,11 @@ public record Courier(Issuer.Dispatch dispatch) {
         return rosters;
     }
 
-    private void call(String peer, Peer.Address link, Talk talk) throws IOException {
+    private static void call(SSLContext tls, String peer, Peer.Address link, Talk talk) throws IOException {
         try (Socket plain = new Socket()) {
             plain.connect(new InetSocketAddress(link.host(), link.port()), CONNECT_LIMIT_MS);
             plain.setSoTimeout(ANSWER_LIMIT_MS);
-            SSLSocket socket =
-                    (SSLSocket) dispatch.tls().getSocketFactory().createSocket(plain, link.host(), link.port(), true);
+            SSLSocket socket = (SSLSocket) tls.getSocketFactory().createSocket(plain, link.host(), link.port(), true);
             socket.startHandshake();
             String found = Tls.peerName(Tls.remoteCertificate(socket.getSession()));
             if (!found.equals(peer)) {

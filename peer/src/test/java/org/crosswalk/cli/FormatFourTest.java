@@ -59,6 +59,7 @@ class FormatFourTest {
     @Test
     void inheritedRowsShowTheDefaultOfAColumnThatCameWithTheUpgrade() throws Exception {
         replace("peers/laptop/schema.sql", "  PRIMARY KEY", "  term INTEGER NOT NULL DEFAULT 1,\n  PRIMARY KEY");
+        run(0, "apply", site.net());
         site.up("laptop");
         JsonNode before = new ObjectMapper()
                 .readTree(folder.resolve("before/laptop.grade.json").toFile());
@@ -86,6 +87,7 @@ class FormatFourTest {
                 .laptop("office")
                 .mapping("to_office", "north.student(id: s, name: n) -> office.student(id: s, name: n)");
         replace("mappings/laptop.map", "= 'LAW'", "= 'LAW', s <> 3");
+        run(0, "apply", site.net());
         site.up();
         run(0, "online", site.net(), "laptop");
         await(
@@ -142,6 +144,8 @@ class FormatFourTest {
 
         Path schema = site.net().resolve("peers/north/schema.sql");
         Files.writeString(schema, Files.readString(schema).replace("name    TEXT", "name VARCHAR(9)"));
+        // As on a machine that is given the folder anew.
+        Files.delete(site.net().resolve(".applied"));
         assertRefused("north", "cannot be removed, renamed, moved or given another type");
     }
 
