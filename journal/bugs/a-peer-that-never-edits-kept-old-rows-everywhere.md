@@ -4,8 +4,11 @@
 
 **Cause.** Inherited rows go once every peer's upgrade is stable, and only a conversion sealed that repair. A peer that started blank sealed nothing until its first transaction.
 
-**Fix.** A peer that has nothing to convert seals the same repair at its first start (`Resumption.skip`).
+**First attempt.** Every blank peer sealed that repair at its first start. That sent a mark of each new peer round every network, upgraded or not. It also moved the timings of two cases of `FlatCostsTest`, which then read more
+than they allow (1,764 keys against 400). Why a shift of timing can do that was not traced.
 
-**Cost.** One mark of each new peer goes to all others. A peer that is never started is still waited for, and has to be retired.
+**Fix.** A greeting says whether its sender knows of a peer that waits for the upgrades. A blank peer that hears so seals the repair (`Inheritance.ask`).
+
+**Cost.** A bit in the greeting. A peer that is never started is still waited for, and has to be retired.
 
 **Test.** `FormatFourTest.oldRowsGoAlthoughAPeerHasNothingToUpgradeAndEntersNothing`.

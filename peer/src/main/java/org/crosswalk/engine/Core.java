@@ -88,8 +88,6 @@ final class Core {
                 steps.startOver(start.nonce());
             }
             Upgrade.finish(batch);
-        } else if (!recovery.isRecovering()) {
-            new Resumption(all).skip();
         }
         Recheck recheck = new Recheck(all);
         if (recheck.isOwed()) {

@@ -32,8 +32,23 @@ record Hello(
      *
      * @param life names its latest recovery
      * @param firstNumber its messages with lower numbers are from before that
+     * @param awaitsUpgrades whether it knows of a peer with an {@link Inheritance}
      */
-    record Progress(long life, Stage stage, long firstNumber) {}
+    record Progress(long life, Stage stage, long firstNumber, boolean awaitsUpgrades) {
+        private static final int AWAITS_UPGRADES = 0x80;
+
+        static Progress read(Decoder in) {
+            long life = in.fixed64();
+            int state = in.octet();
+            return new Progress(life, Stage.of(state & ~AWAITS_UPGRADES), in.number(), (state & AWAITS_UPGRADES) != 0);
+        }
+
+        Encoder write(Encoder out) {
+            return out.fixed64(life)
+                    .octet(stage.code() | (awaitsUpgrades ? AWAITS_UPGRADES : 0))
+                    .number(firstNumber);
+        }
+    }
 
     static final int KIND = 1;
     private static final int FORMAT = 3;
@@ -52,7 +67,7 @@ record Hello(
                 in.integer(),
                 in.fixed64(),
                 in.number(),
-                new Progress(in.fixed64(), Stage.of(in.octet()), in.number()));
+                Progress.read(in));
     }
 
     byte[] toBytes() {
@@ -63,9 +78,6 @@ record Hello(
                 .number(inventorySeen)
                 .fixed64(logEnds)
                 .number(wish);
-        return out.fixed64(progress.life())
-                .octet(progress.stage().code())
-                .number(progress.firstNumber())
-                .toBytes();
+        return progress.write(out).toBytes();
     }
 }

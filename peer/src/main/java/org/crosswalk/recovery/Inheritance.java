@@ -12,11 +12,16 @@ final class Inheritance {
     private final Batch batch;
     private final Marks marks;
     private final Sweep sweep;
+    private final Recovery.Parts parts;
+
+    /** A neighbour has said that some peer waits for the upgrades. */
+    private boolean isAsked;
 
     /** Spares each turn a look at the sweep. */
     private boolean isOver;
 
     Inheritance(Recovery.Parts parts) {
+        this.parts = parts;
         batch = parts.shared().batch();
         marks = parts.shared().marks();
         sweep = new Sweep(parts, "disinheriting", (_, next) -> next.fact().is(Fact.INHERITED));
@@ -26,6 +31,20 @@ final class Inheritance {
     static void begin(Batch batch, Marks marks) {
         batch.setCounter(IS_KEPT, 1);
         origins(marks).forEach(origin -> batch.setCounter(awaited(origin), 1));
+    }
+
+    /** Whether this peer, or one that it has heard of, waits for the upgrades of all. */
+    boolean isAwaited() {
+        return isAsked || batch.counter(IS_KEPT) != 0;
+    }
+
+    /** A peer that has had nothing to upgrade, and has entered nothing, answers with the seal that an upgrade would have made. */
+    void ask() {
+        int self = parts.shared().policy().self();
+        if (!isAsked && parts.completion().sealed(self) == 0 && parts.log().last() == 0) {
+            parts.completion().hold(Resumption.repairOf(self), false);
+        }
+        isAsked = true;
     }
 
     boolean isDue() {

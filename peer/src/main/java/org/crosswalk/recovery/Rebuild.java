@@ -87,8 +87,8 @@ final class Rebuild {
         return stage(batch);
     }
 
-    Hello.Progress progress() {
-        return new Hello.Progress(batch.counter(LIFE), stage(), batch.counter(FIRST_NUMBER));
+    Hello.Progress progress(boolean awaitsUpgrades) {
+        return new Hello.Progress(batch.counter(LIFE), stage(), batch.counter(FIRST_NUMBER), awaitsUpgrades);
     }
 
     /** Whether it has started over, and has yet to be told where to {@linkplain #countFrom count from}. */

@@ -357,6 +357,9 @@ public final class Recovery {
             changed();
         }
         Hello.Progress progress = hello.progress();
+        if (progress.awaitsUpgrades() && !isRecovering()) {
+            inheritance.ask();
+        }
         neighbour.link.setGathering(progress.stage() == Stage.GATHERING);
         neighbour.link.setFirstNumber(progress.firstNumber());
         if (progress.life() != neighbour.get(Fact.KNOWN_LIFE)) {
@@ -393,7 +396,7 @@ public final class Recovery {
     }
 
     private void greet(Neighbour neighbour, Session session, Consumer<byte[]> send) {
-        Hello.Progress progress = rebuild.progress();
+        Hello.Progress progress = rebuild.progress(inheritance.isAwaited());
         if (!progress.equals(session.told)) {
             if (progress.stage() == Stage.GATHERING) {
                 // The neighbour answers this greeting with its supply, which must have no lost cut.

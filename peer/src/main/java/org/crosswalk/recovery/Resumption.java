@@ -65,13 +65,6 @@ public final class Resumption {
         completion.save();
     }
 
-    /** A peer that has nothing to upgrade says so by the same seal. The others keep their inherited rows until they have it. */
-    public void skip() {
-        if (completion.sealed(self) == 0 && log.last() == 0) {
-            completion.hold(repairOf(self), false);
-        }
-    }
-
     /** The repair of an origin's upgrade. It is before all of that one's transactions, so every peer can name it. */
     static Stamp repairOf(int origin) {
         return Stamp.sealedRepair(origin).nextRepair();
