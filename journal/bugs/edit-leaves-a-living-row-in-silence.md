@@ -11,4 +11,4 @@ Keeping the note would need the history of overlapping supports at every peer do
 
 **Cost.** The note has to be entered again.
 
-**Test.** `4-what-a-row-leaves-behind-is-listed`.
+**Test.** `4-what-a-row-leaves-behind-is-listed`. Open: `4-an-edit-stays-while-its-row-changes-its-support`.

@@ -21,6 +21,6 @@ In a second case south held the renumbering of a course, and west lost south's r
 **Cost.** Those rows reach the first neighbour by two derivations. Rows that an earlier release logged have no flag.
 
 **Still open.** A parent that gives the head something, as a course with a surrogate id gives its code, must be read. The child would have to log a copy of those cells that can be joined
-and never shows. The same goes for a child that is itself derived.
+and never shows. The same goes for a child that is itself derived. Such a row is not sent while the hold lasts. Its receipt names that hold, and `arrived` fails (`HeldParentsTest`).
 
 **Tests.** `4-a-hosts-exam-stays-at-home-under-a-held-parent`. Open: `1-a-grade-leaves-under-a-parent-whose-change-is-held`.

@@ -22,6 +22,7 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Rule;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Loss;
@@ -160,6 +161,17 @@ public final class Admission {
                 .toList();
         return writers.stream().allMatch(table.peer()::equals)
                 || (isOfValue && inspect(reason.row()).isLocal());
+    }
+
+    /** See {@link Inspection#heldEntries}. */
+    public Map<Integer, Value> heldEntries(RowId row) {
+        return holds.count() == 0 ? Map.of() : inspect(row).heldEntries();
+    }
+
+    /** The hold that alone keeps a parent of this row in the tables, if one of these rules needs that parent to send the row on. */
+    public @Nullable Hold holdOnParent(RowId row, List<Rule> rules) {
+        Stamp keeper = holds.count() == 0 ? null : new HeldParents(this, court.tables(), rules).keeper(row);
+        return keeper == null ? null : holds.find(keeper);
     }
 
     /** This peer's own fills of a placeholder that stand. */

@@ -1,7 +1,9 @@
 package org.crosswalk.admission;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Fact;
@@ -40,6 +42,38 @@ public final class Inspection {
     /** Null if the row does not show. */
     public @Nullable List<Value> values() {
         return view.values();
+    }
+
+    public boolean showsDefault(int column) {
+        Spell shown = view.shown(column);
+        return shown != null && shown.fact().is(Fact.DEFAULT);
+    }
+
+    /** The values that were entered here in a row which does not show because its own insert is held. */
+    Map<Integer, Value> heldEntries() {
+        List<Spell> own = view.spells.stream()
+                .filter(spell -> spell.isEnteredHere() && spell.end() == null)
+                .toList();
+        Map<Integer, Value> values = new HashMap<>();
+        if (view.values() == null && own.stream().anyMatch(spell -> spell.column() == Relation.EXISTS)) {
+            own.stream()
+                    .filter(spell ->
+                            spell.column() != Relation.EXISTS && !spell.fact().is(Fact.DEFAULT | Fact.PATCH))
+                    .forEach(spell -> values.put(spell.column(), spell.value()));
+        }
+        return values;
+    }
+
+    /** The transaction whose hold alone keeps the row in the table, if any. */
+    @Nullable
+    Stamp keeper() {
+        List<Spell> existences = view.spells.stream()
+                .filter(spell -> spell.column() == Relation.EXISTS && view.isOn(spell))
+                .toList();
+        Unit end = existences.isEmpty() || existences.stream().anyMatch(spell -> spell.end() == null)
+                ? null
+                : existences.getFirst().end();
+        return end == null ? null : end.stamp();
     }
 
     public boolean isOn(Spell spell) {

@@ -51,6 +51,10 @@ public final class Inquiry {
             if (core.holds.count() == 0 && core.rows.get(row).shown() != null) {
                 continue;
             }
+            Hold onParent = core.admission.holdOnParent(row, core.setup.plan().rules());
+            if (onParent != null) {
+                return new Receipt(Receipt.State.HELD, onParent);
+            }
             Explanation explanation = core.admission.explain(row, Set.of());
             Explanation.Source cause = Stream.concat(
                             Stream.concat(

@@ -51,7 +51,7 @@ public record Author(
         if (edits.size() == 1 && edits.getFirst() instanceof Edit.Undo undo) {
             return new Undo(self, parts, admission).apply(undo, stamp, rehearsal);
         }
-        Editor editor = new Editor(tables, new Fills(parts, admission));
+        Editor editor = new Editor(tables, admission, new Fills(parts, admission));
         request.forEachChange((table, key) -> editor.get(relation(table), key), edit -> {
             if (!(edit instanceof Edit.OfRow ofRow)) {
                 throw new RefusedException(Undo.REFUSED, "an undo must be the only edit of its transaction");

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Overlay;
 import org.crosswalk.admission.Reference;
 import org.crosswalk.admission.Slot;
@@ -45,6 +46,7 @@ final class Editor {
     final Fills fills;
     final Overlay overlay;
     private final Tables tables;
+    private final Admission admission;
     /** A row whose key is bound moves only once the transaction is logged, but later edits know it by its new key. */
     private final BiMap<RowId, RowId> rekeyed = HashBiMap.create();
 
@@ -57,7 +59,8 @@ final class Editor {
     private final Set<RowId> cascaded = new HashSet<>();
 
     @SuppressWarnings("NullAway") // The overlay calls back only once the editor is complete.
-    Editor(Tables tables, Fills fills) {
+    Editor(Tables tables, Admission admission, Fills fills) {
+        this.admission = admission;
         this.fills = fills;
         this.tables = tables;
         overlay = new Overlay(tables, this::get);
@@ -155,7 +158,10 @@ final class Editor {
         RowId row = named(relation, relation.keyOf(withDefaults(relation, cells)));
         RowId owner = owner(row);
         if (get(owner) == null) {
-            insert(relation, cells);
+            // An own row that is held shows elsewhere, and the columns that are not named stay as they are.
+            Map<Integer, Value> all = new HashMap<>(drafts.containsKey(row) ? Map.of() : admission.heldEntries(row));
+            all.putAll(cells);
+            insert(relation, all);
         } else {
             update(
                     owner,
@@ -197,12 +203,27 @@ final class Editor {
                             || !values.get(column).equals(old.get(column)))
                     .forEach(draft.written::set);
         } else {
-            set(row, null);
             Map<Integer, Value> all = new HashMap<>();
             values.forEach(value -> all.put(all.size(), value));
+            all.keySet().removeIf(column -> !cells.containsKey(column) && hasDefault(row, column, values.get(column)));
+            set(row, null);
             ties.move(row, place(relation, all));
         }
         unfollowed.add(new Change(relation, identity, old, after, stays && !moved.isEmpty()));
+    }
+
+    /** A default that moves to another key with its row is still no entered value. */
+    private boolean hasDefault(RowId row, int column, Value value) {
+        Relation relation = tables.relation(row);
+        if (relation.keyPosition(column) >= 0
+                || !value.isReal()
+                || !value.equals(relation.table().columns().get(column).defaultValue())) {
+            return false;
+        }
+        Draft draft = drafts.get(row);
+        return draft != null && (draft.isInserted || draft.written.get(column))
+                ? !draft.written.get(column)
+                : admission.inspect(row).showsDefault(column);
     }
 
     private void delete(RowId row) {
