@@ -8,8 +8,14 @@
 
 **Fix.** `plan.PatchRules` adds a rule for patches alone, without the parents that a `NOT NULL` foreign key implies and from which the cell takes nothing. A guard, such as an approval, stays in it.
 
+That was not enough where the host has ids of its own. The way back then needs the student's number and the course's code, or a maximum, and those cells go too.
+So a patch is logged with them (`log.Recollections`, `Entry.Kind.RECALLED`). They never show, no other rule reads them, and they pass only while the cell has no other value.
+
+**Options.** Leaving those cells out of a patch's witness would make its life depend on the order of arrival. Taking the recalled value only once the derived one has ended would take the grade away while the host is offline.
+So the rule for patches reads nothing but recalled values there, from the start.
+
 **What failed.** Making the read optional within the rule would not do: a parent that has ended moves to the archive, and the join then finds no row at all.
 
-**Cost.** Such a patch is sent by both rules.
+**Cost.** Such a patch is sent by both rules, and the first correction under each parent logs a few more entries. A correction that was logged by an earlier release has none, and still goes with its ids.
 
-**Test.** `4-a-grade-stays-at-home-when-the-enrolment-ends`.
+**Tests.** `4-a-grade-stays-at-home-when-the-enrolment-ends`, `4-a-grade-stays-at-home-without-the-ids-that-named-it`.

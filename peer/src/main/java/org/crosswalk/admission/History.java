@@ -147,7 +147,7 @@ final class History {
     private boolean counts(Derivation derivation) {
         return derivation.isVisible()
                 && derivation.isAtHome()
-                && !derivation.fact().is(Fact.ERASURE)
+                && !derivation.fact().is(Fact.ERASURE | Fact.RECALLED)
                 && (row.id().isOfTable() || derivation.fact().column() == Fact.BINDING);
     }
 

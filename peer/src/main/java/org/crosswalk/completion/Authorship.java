@@ -115,7 +115,7 @@ final class Authorship {
         if (hasSubjects && batch.counter(COUNT) < MOST_SUBJECTS) {
             log.scan(batch.counter(READ), page -> {
                 List<Transaction.Write> all = log.read(page).writes();
-                all.forEach(this::read);
+                all.stream().filter(write -> !write.isRecollection()).forEach(this::read);
                 batch.setCounter(READ, page.clock());
                 writes[0] += all.size();
                 return writes[0] < WRITES_IN_A_TURN;

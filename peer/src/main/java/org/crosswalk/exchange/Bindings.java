@@ -164,7 +164,8 @@ final class Bindings {
     }
 
     private static boolean isAsSpelt(Derivation derivation) {
-        return derivation.value.equals(derivation.fact.value()) && !derivation.fact.is(Fact.FAILED | Fact.ERASURE);
+        return derivation.value.equals(derivation.fact.value())
+                && !derivation.fact.is(Fact.FAILED | Fact.ERASURE | Fact.RECALLED);
     }
 
     private void followAlias(Row alias, Stamp since, Firing.Run run) {

@@ -41,7 +41,9 @@ public record Entry(
         /** A marker that also lifts those which its target logged in this cell. */
         UNDO,
         /** The default of a column that was added later. Reading the log adds it, so it is never stored. */
-        LATE_DEFAULT
+        LATE_DEFAULT,
+        /** What a cell showed that a patch needs on its way home, with the source of that as its reference. It never shows. */
+        RECALLED
     }
 
     public Entry(int column, Kind kind, Value value, Stamp reference, boolean patch, boolean replacing, long row) {
@@ -84,7 +86,7 @@ public record Entry(
     }
 
     public boolean isMarker() {
-        return kind != Kind.VALUE && !isDefault();
+        return kind != Kind.VALUE && kind != Kind.RECALLED && !isDefault();
     }
 
     private boolean isDefault() {
@@ -100,6 +102,7 @@ public record Entry(
     public Fact fact(Transaction transaction, int write) {
         int flags = (isDefault() ? Fact.DEFAULT : 0)
                 | (kind == Kind.ERASE ? Fact.ERASURE | Fact.PATCH : 0)
+                | (kind == Kind.RECALLED ? Fact.DEFAULT | Fact.RECALLED : 0)
                 | (patch ? Fact.PATCH : 0)
                 | (kind == Kind.VALUE && !patch && row != OriginRow.NONE ? Fact.OWN_UPDATE : 0)
                 | (isUnderDerivedParent ? Fact.UNDER_DERIVED_PARENT : 0)

@@ -47,6 +47,9 @@ public record Fact(
     /** It was logged here in an own row whose parent was not. Rules do not pass that on. */
     public static final int UNDER_DERIVED_PARENT = 2048;
 
+    /** It was logged with a patch, as what its author saw in a cell that the patch needs. Only rules for patches read it. */
+    public static final int RECALLED = 4096;
+
     /** The kinds that count only with an existence that they {@linkplain #belongsTo belong to}. */
     public static final int TIED = PATCH | OWN_UPDATE;
 

@@ -263,6 +263,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
                 }
             }
             Premise.collect(row, row, read.column(), read.tests(), run, store, found);
+            found.removeIf(premise -> premise.fact().is(Fact.RECALLED) != read.recalls());
         }
         return found;
     }

@@ -125,7 +125,9 @@ public final class Policy {
 
     private int inTable(int table, Contender a, Contender b) {
         int order = Integer.compare(grade(b), grade(a));
-        order = order != 0 || !isLinked(a.value()) ? order : Values.compare(a.value(), b.value());
+        order = order != 0 || !isLinked(a.value()) || a.fact().is(Fact.RECALLED)
+                ? order
+                : Values.compare(a.value(), b.value());
         order = order != 0 || a.fact().source().origin() == b.fact().source().origin()
                 ? order
                 : Integer.compare(
@@ -149,6 +151,9 @@ public final class Policy {
     @SuppressWarnings("EnumOrdinal")
     private static int grade(Contender contender) {
         Fact fact = contender.fact();
+        if (fact.is(Fact.RECALLED)) {
+            return -1;
+        }
         if (fact.is(Fact.FAILED) || contender.value().isReal()) {
             return fact.is(Fact.DEFAULT) ? 4 : isLinked(fact.value()) ? 5 : 6;
         }

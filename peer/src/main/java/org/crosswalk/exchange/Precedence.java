@@ -34,8 +34,9 @@ final class Precedence {
             Fact fact = facts[place];
             boolean counts = switch (inputs.get(place).role()) {
                 case ALWAYS -> {
-                    haveReturned &=
-                            cell.carriers().returning().contains(fact.source().origin());
+                    haveReturned &= cell.carriers()
+                            .returning()
+                            .contains((fact.is(Fact.RECALLED) ? fact.reference() : fact.source()).origin());
                     yield true;
                 }
                 case CHOOSER -> isUpdate(fact);

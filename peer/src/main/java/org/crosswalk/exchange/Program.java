@@ -53,7 +53,8 @@ final class Program {
             boolean spellsValue,
             boolean namesHolder,
             int input,
-            Rule.Part part) {}
+            Rule.Part part,
+            boolean recalls) {}
 
     /** What the conditions say of a match. */
     enum Outcome {
@@ -207,6 +208,7 @@ final class Program {
             if (rule.target() == null
                     || groups.isEmpty()
                     || groups.getLast().getFirst().mapping() != rule.mapping()
+                    || groups.getLast().getFirst().isForPatches() != rule.isForPatches()
                     || !groups.getLast().getFirst().body().equals(rule.body())) {
                 groups.add(new ArrayList<>());
             }
@@ -305,7 +307,8 @@ final class Program {
                     .filter(position ->
                             sent.contains(key.get(position)) && read.equals(spellers.get(key.get(position))))
                     .reduce(0, (bits, position) -> bits | 1 << position);
-            int list = lists.computeIfAbsent(List.of(read.atom(), read.column(), tests), _ -> lists.size());
+            boolean recalls = cell.recalled().contains(read);
+            int list = lists.computeIfAbsent(List.of(read.atom(), read.column(), tests, recalls), _ -> lists.size());
             reads[i] = new Read(
                     read.atom(),
                     read.column(),
@@ -321,7 +324,8 @@ final class Program {
                                     && namesHolder(rule, read.atom())
                                     && (i == 0 || reads[i - 1].atom() != read.atom())),
                     cell.carriers().inputs().size() > 1 ? cell.carriers().placeOf(read) : -1,
-                    rule.partOf(cell, read));
+                    rule.partOf(cell, read),
+                    recalls);
             columns[read.atom()] |= Change.bit(read.column());
         }
         return new Cell(cell, reads, ordered.indexOf(cell.carrier()), rule.isCarriedByGuard(cell));
@@ -334,7 +338,9 @@ final class Program {
         for (int turn = -1; turn < body.atoms().size(); turn++) {
             int atom = turn < 0 ? first : turn;
             Rule.Read ofKey = atom == first ? cell.carrier() : new Rule.Read(atom, Relation.EXISTS, -1);
-            body.atoms().get(atom).key().forEach(slot -> spellers.putIfAbsent(slot, ofKey));
+            if (cell.reads().contains(ofKey)) {
+                body.atoms().get(atom).key().forEach(slot -> spellers.putIfAbsent(slot, ofKey));
+            }
             cell.reads().stream()
                     .filter(read -> read.atom() == atom)
                     .forEach(read -> spellers.putIfAbsent(read.slot(), read));

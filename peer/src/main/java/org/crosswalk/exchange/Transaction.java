@@ -15,6 +15,11 @@ public record Transaction(Stamp stamp, List<Write> writes) {
         public Write(RowId row, List<Entry> entries) {
             this(row, entries, 0);
         }
+
+        /** Whether it edits nothing, and only keeps what a patch has seen. */
+        public boolean isRecollection() {
+            return !entries.isEmpty() && entries.stream().allMatch(entry -> entry.kind() == Entry.Kind.RECALLED);
+        }
     }
 
     public static Transaction read(Decoder in) {
@@ -40,7 +45,7 @@ public record Transaction(Stamp stamp, List<Write> writes) {
         Map<RowId, List<Entry>> left = new LinkedHashMap<>(more);
         List<Write> all = new ArrayList<>();
         for (Write write : writes) {
-            List<Entry> added = left.remove(write.row());
+            List<Entry> added = write.isRecollection() ? null : left.remove(write.row());
             all.add(
                     added == null
                             ? write

@@ -27,12 +27,22 @@ public record Author(
         Tables tables,
         Admission admission,
         Runs runs,
+        Recollections recollections,
         List<Identifier> identifiers,
         Set<Relation> sentWithoutParents,
         Names names) {
     public Author(
             String self, Exchange.Parts parts, Tables tables, Admission admission, Runs runs, Plan plan, Names names) {
-        this(self, parts, tables, admission, runs, plan.identifiers(), DerivedParents.childrenIn(plan), names);
+        this(
+                self,
+                parts,
+                tables,
+                admission,
+                runs,
+                new Recollections(plan, parts, tables, admission),
+                plan.identifiers(),
+                DerivedParents.childrenIn(plan),
+                names);
     }
 
     /** Runs a transaction at this peer. It may change nothing but the rows and the batch. */
@@ -71,6 +81,7 @@ public record Author(
         List<Transaction.Write> writes = new ArrayList<>(entries.size());
 
         entries.forEach((row, ofRow) -> writes.add(new Transaction.Write(row, ofRow)));
+        writes.addAll(recollections.of(editor.drafts, entries, stamp));
         Transaction applied = rehearsal.apply(new Transaction(stamp, writes), editor);
         runs.keep();
         return applied;

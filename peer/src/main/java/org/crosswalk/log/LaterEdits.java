@@ -11,6 +11,7 @@ import org.crosswalk.admission.Spell;
 import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.Marker;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.Stamp;
@@ -85,7 +86,9 @@ record LaterEdits(Exchange.Parts parts, Admission admission, Stamp now) {
                                 .filter(marker -> !marker.isUndo())
                                 .map(marker -> new CellEdit(marker.column(), marker.at())),
                         row.derivations().stream()
-                                .filter(next -> next.isLogged() && next.isAtHome())
+                                .filter(next -> next.isLogged()
+                                        && next.isAtHome()
+                                        && !next.fact().is(Fact.RECALLED))
                                 .map(Derivation::fact)
                                 .map(fact -> new CellEdit(fact.column(), fact.source())))
                 .filter(edit -> !undone.contains(edit));

@@ -30,7 +30,10 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
         Transaction undone = find(edit.transaction());
         List<Transaction.Write> writes = new ArrayList<>();
         for (Transaction.Write write : undone.writes()) {
-            if (isChosen(edit, write.row()) && !write.entries().isEmpty() && !isUndone(write.row(), undone.stamp())) {
+            if (isChosen(edit, write.row())
+                    && !write.entries().isEmpty()
+                    && !write.isRecollection()
+                    && !isUndone(write.row(), undone.stamp())) {
                 write.entries().forEach(entry -> requireUndoable(entry, edit.transaction()));
                 Stamp later = new LaterEdits(parts, admission, stamp).latest(write, undone.stamp());
                 if (later != null) {

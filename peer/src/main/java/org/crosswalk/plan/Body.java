@@ -118,6 +118,12 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
         return constants.get(slot) != null || uses > 1;
     }
 
+    /** Whether a constant or a condition tests it. */
+    boolean isFiltered(int slot) {
+        return constants.get(slot) != null
+                || conditions.stream().anyMatch(condition -> condition.slots().contains(slot));
+    }
+
     /** The constants in an atom's key, by column. */
     Map<Integer, Value> keyConstants(Atom atom) {
         Map<Integer, Value> found = new HashMap<>();

@@ -9,8 +9,9 @@ import java.util.Set;
  * @param returning where it matters, the origins whose values can reach the inputs only by way of the head's table
  * @param stopped the origins for which the cell has no fact, since that would be an echo in the wrong place: a guess at the parts
  *     of a total that they gave, or their own value under another key
+ * @param isOnCycle whether the value can flow back into an input
  */
-public record Carriers(List<Input> inputs, Set<Integer> returning, Set<Integer> stopped) {
+public record Carriers(List<Input> inputs, Set<Integer> returning, Set<Integer> stopped, boolean isOnCycle) {
     public record Input(Rule.Read read, Role role) {}
 
     /** When an input counts. */
@@ -23,7 +24,7 @@ public record Carriers(List<Input> inputs, Set<Integer> returning, Set<Integer> 
     }
 
     static Carriers only(Rule.Read read) {
-        return new Carriers(List.of(new Input(read, Role.ALWAYS)), Set.of(), Set.of());
+        return new Carriers(List.of(new Input(read, Role.ALWAYS)), Set.of(), Set.of(), false);
     }
 
     /** The place of a read among the inputs, or -1. */

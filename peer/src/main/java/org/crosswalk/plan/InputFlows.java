@@ -55,7 +55,7 @@ final class InputFlows {
         List<Read> onCycle = (operands.stream().anyMatch(returns) ? operands : choosers)
                 .stream().filter(returns).toList();
         if (onCycle.isEmpty()) {
-            return new Carriers(join(operands, choosers, Role.CHOOSER), Set.of(), Set.of());
+            return new Carriers(join(operands, choosers, Role.CHOOSER), Set.of(), Set.of(), false);
         }
         List<Column> columns = onCycle.stream().map(inputs::columnOf).toList();
         List<Read> added = operands.stream()
@@ -69,7 +69,8 @@ final class InputFlows {
         return new Carriers(
                 join(onCycle, added, Role.ADDED),
                 added.isEmpty() ? Set.of() : onlyThrough(isInTarget, columns),
-                stopped);
+                stopped,
+                true);
     }
 
     private void add(Inputs inputs, Head head, List<Map.Entry<Column, List<Column>>> combinations) {

@@ -131,13 +131,10 @@ final class Inputs {
     }
 
     private Stream<Read> filtered() {
-        List<Integer> compared = body.conditions().stream()
-                .flatMap(condition -> condition.slots().stream())
-                .toList();
         return sources(body.atoms().stream()
                         .flatMap(atom -> atom.cells().stream())
                         .map(Body.Use::slot)
-                        .filter(slot -> body.constants().get(slot) != null || compared.contains(slot))
+                        .filter(body::isFiltered)
                         .toList())
                 .stream();
     }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Rule.Read;
 
@@ -13,6 +14,7 @@ import org.crosswalk.plan.Rule.Read;
  * Makes the rules by which a patch travels without the parents that give it nothing. A foreign key says that its row had them, so
  * joining them chooses nothing. It would only take the patch back when they go, as a visitor's record does with the enrolment.
  * A row that was entered under a derived parent travels by them too: it keeps that parent in the tables, where rules do not look.
+ * Where a patch does need something of its row or its parents on the way home, another takes that from what was logged with it.
  */
 final class PatchRules {
     private PatchRules() {}
@@ -32,10 +34,17 @@ final class PatchRules {
                 }
             }
         }
-        byAtoms.keySet().removeIf(atoms -> atoms.size() == rule.body().atoms().size());
-        return byAtoms.entrySet().stream()
-                .map(each -> narrowed(rule, each.getKey(), each.getValue()))
-                .toList();
+        List<Rule> rules = new ArrayList<>();
+        byAtoms.forEach((atoms, cells) -> {
+            if (atoms.size() < rule.body().atoms().size()) {
+                rules.add(narrowed(rule, atoms, cells, false));
+            }
+            Rule recalling = narrowed(rule, atoms, cells, true);
+            if (recalling.cells().size() > 1) {
+                rules.add(recalling);
+            }
+        });
+        return rules;
     }
 
     private static List<Integer> needed(Rule rule, Rule.Cell cell) {
@@ -65,13 +74,17 @@ final class PatchRules {
     }
 
     private static boolean implies(Body.Atom child, Body.Atom parent) {
-        Table table = child.relation().table();
-        return table.foreignKeys().stream()
-                .anyMatch(key -> key.parent().equals(parent.relation().table().name())
+        List<Table.Column> columns = child.relation().table().columns();
+        return keysTo(child, parent)
+                .anyMatch(key -> key.columns().stream()
+                        .allMatch(column -> columns.get(column).notNull()));
+    }
+
+    private static Stream<Table.ForeignKey> keysTo(Body.Atom child, Body.Atom parent) {
+        return child.relation().table().foreignKeys().stream()
+                .filter(key -> key.parent().equals(parent.relation().table().name())
                         && key.parentColumns()
                                 .containsAll(parent.relation().table().key())
-                        && key.columns().stream()
-                                .allMatch(column -> table.columns().get(column).notNull())
                         && key.columns().stream()
                                 .map(child::slotOf)
                                 .toList()
@@ -80,7 +93,28 @@ final class PatchRules {
                                         .toList()));
     }
 
-    private static Rule narrowed(Rule rule, List<Integer> atoms, List<Rule.Cell> cells) {
+    /** The cells of the carrier's row and of its parents, but for those that filters test: what a filter takes back has to go. */
+    private static List<Read> recalled(Body body, List<Read> reads) {
+        Read carrier = reads.getFirst();
+        List<Integer> rows = new ArrayList<>(List.of(carrier.atom()));
+        for (int i = 0; i < rows.size(); i++) {
+            Body.Atom child = body.atoms().get(rows.get(i));
+            for (int atom = 0; atom < body.atoms().size(); atom++) {
+                Body.Atom parent = body.atoms().get(atom);
+                if (!rows.contains(atom)
+                        && !parent.key().contains(carrier.slot())
+                        && keysTo(child, parent).findAny().isPresent()) {
+                    rows.add(atom);
+                }
+            }
+        }
+        return rows.stream()
+                .flatMap(atom -> reads.stream().filter(read -> read.atom() == atom))
+                .filter(read -> read.slot() >= 0 && !read.equals(carrier) && !body.isFiltered(read.slot()))
+                .toList();
+    }
+
+    private static Rule narrowed(Rule rule, List<Integer> atoms, List<Rule.Cell> cells, boolean recalls) {
         Body body = bodyOf(rule, atoms);
         BitSet structural = Rules.structural(body, rule.key());
         return new Rule(
@@ -90,8 +124,9 @@ final class PatchRules {
                 rule.target(),
                 rule.key(),
                 cells.stream()
-                        .map(cell -> narrowed(cell, atoms, body, structural))
-                        .toList(),
+                        .map(cell -> narrowed(cell, atoms, body, structural, recalls))
+ .filter(cell -> !recalls || cell.column() == Relation.EXISTS || (cell.carriers().isOnCycle() && !cell.recalled().isEmpty()))
+ .toList(),
                 structural,
                 List.of(),
                 null,
@@ -101,19 +136,28 @@ final class PatchRules {
                 rule.echoes());
     }
 
-    private static Rule.Cell narrowed(Rule.Cell cell, List<Integer> atoms, Body body, BitSet structural) {
+    private static Rule.Cell narrowed(Rule.Cell cell, List<Integer> atoms, Body body, BitSet structural, boolean recalls) {
         Carriers carriers = cell.carriers();
+        List<Read> all = Rules.reads(body, structural, moved(cell.carrier(), atoms), cell.term());
+        List<Read> recalled = recalls ? recalled(body, all) : List.of();
+        List<Read> reads = all.stream()
+                .filter(read -> read.slot() >= 0
+                        || read.atom() == all.getFirst().atom()
+                        || recalled.stream().noneMatch(other -> other.atom() == read.atom()))
+                .toList();
         return new Rule.Cell(
                 cell.column(),
                 cell.term(),
-                Rules.reads(body, structural, moved(cell.carrier(), atoms), cell.term()),
+                reads,
                 new Carriers(
                         carriers.inputs().stream()
                                 .map(input -> new Carriers.Input(moved(input.read(), atoms), input.role()))
                                 .toList(),
                         carriers.returning(),
-                        carriers.stopped()),
+                        carriers.stopped(),
+                        carriers.isOnCycle()),
                 cell.operands().stream().map(read -> moved(read, atoms)).toList(),
+                recalled,
                 cell.needsWinner(),
                 cell.isDefault(),
                 cell.isStopgap(),

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param ifPlaceholder if not empty, the rule fires only when one of these gives a placeholder
  * @param group if many matches can give one row, the slots that those share; else null
  * @param erases whether one head row stands for one body row, which is no mere part of it, so that a delete can travel
- * @param isForPatches whether it repeats another rule with fewer atoms, and carries only what travels without its parents
+ * @param isForPatches whether it repeats another rule without what a patch may outlive, and carries only what travels without its parents
  * @param echoes if it closes a cycle that computes or translates keys, the origins whose rows can reach it only by way of its target
  */
 public record Rule(
@@ -102,6 +102,7 @@ public record Rule(
      *
      * @param reads the cells of the body that it needs; the first is the carrier, whose source the new fact inherits
      * @param operands the cells that its value is computed from, unless it is invented
+     * @param recalled in a rule for patches, the reads that take what was logged with a patch and nothing else, children first
      * @param needsWinner whether a loser must not carry: it would be combined with winners, or outlast a winner that gives NULL
      * @param isStopgap whether it only fills a column that the mapping does not know, and so comes and goes with the existence
      */
@@ -111,6 +112,7 @@ public record Rule(
             List<Read> reads,
             Carriers carriers,
             List<Read> operands,
+            List<Read> recalled,
             boolean needsWinner,
             boolean isDefault,
             boolean isStopgap,

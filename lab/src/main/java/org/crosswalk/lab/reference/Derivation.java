@@ -167,7 +167,7 @@ final class Derivation {
                 : Names.isBindable(placeholder);
         if (isOpen
                 && Winners.lower(lower.value(), placeholder) < 0
-                && !unknown.is(Fact.FAILED | Fact.ERASURE)
+                && !unknown.is(Fact.FAILED | Fact.ERASURE | Fact.RECALLED)
                 && !lower.is(Fact.FAILED | Fact.ERASURE | Fact.DEFAULT | Fact.STOPGAP)
                 && unknown.hasValueAsSpelt()
                 && lower.hasValueAsSpelt()

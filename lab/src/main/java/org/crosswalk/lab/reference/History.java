@@ -93,7 +93,7 @@ final class History {
         Set<Statement> standing = new LinkedHashSet<>();
         Map<RowId, List<Placement>> rows = new HashMap<>();
         for (Statement statement : facts.statements()) {
-            if (!statement.fact().is(Fact.ERASURE)
+            if (!statement.fact().is(Fact.ERASURE | Fact.RECALLED)
                     && Winners.stands(statement, rows.computeIfAbsent(statement.row(), facts::speltIn))) {
                 standing.add(statement);
             }

@@ -135,11 +135,13 @@ record Match(
     private void spell(int atom, Value[] spelt) {
         int spellsKey =
                 atom == cell.carrier().atom() ? 0 : cell.reads().indexOf(new Rule.Read(atom, Relation.EXISTS, -1));
-        List<Value> key = Objects.requireNonNull(met.get(spellsKey))
-                .placement()
-                .statement()
-                .row()
-                .key();
+        List<Value> key = spellsKey < 0
+                ? List.of()
+                : Objects.requireNonNull(met.get(spellsKey))
+                        .placement()
+                        .statement()
+                        .row()
+                        .key();
         for (int position = 0; position < key.size(); position++) {
             spell(rule.body().atoms().get(atom).key().get(position), key.get(position), spelt);
         }
@@ -199,7 +201,10 @@ record Match(
                 .filter(input -> input.role() == Carriers.Role.ALWAYS)
                 .allMatch(input -> cell.carriers()
                         .returning()
-                        .contains(ageOf(input).source().origin()));
+                        .contains((cell.recalled().contains(input.read())
+                                        ? ageOf(input).reference()
+                                        : ageOf(input).source())
+                                .origin()));
         return inputs.stream()
                 .filter(input -> switch (input.role()) {
                     case ALWAYS -> true;
@@ -222,7 +227,9 @@ record Match(
         Fact fact = reading.fact();
         boolean isCarrier = met.isEmpty();
         boolean isOfExistence = read.column() == Relation.EXISTS;
-        if (isCarrier
+        if (fact.is(Fact.RECALLED) != cell.recalled().contains(read)) {
+            return false;
+        } else if (isCarrier
                 && rule.isForPatches()
                 && (!fact.is(Fact.PATCH | Fact.UNDER_DERIVED_PARENT) || fact.is(Fact.ERASURE))) {
             return false;

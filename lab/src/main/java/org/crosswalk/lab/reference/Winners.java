@@ -31,7 +31,8 @@ record Winners(Site site) {
         NAMED,
         LINKED,
         LOOSE,
-        NULL
+        NULL,
+        RECALLED
     }
 
     static boolean stands(Statement statement, List<Placement> row) {
@@ -130,7 +131,9 @@ record Winners(Site site) {
     }
 
     private static Tier tier(Placement placement) {
-        if (!placement.isReal()) {
+        if (placement.is(Fact.RECALLED)) {
+            return Tier.RECALLED;
+        } else if (!placement.isReal()) {
             return tier(placement.value());
         } else if (placement.is(Fact.DEFAULT)) {
             return Tier.DEFAULT;
