@@ -236,7 +236,7 @@ final class Conclusions {
                 && program.target != context.policy().self();
         Contributors others = contributions.of(carrier, restates, chosen, reads, count);
         if (returnsErasure
-                || cell.rule.carriers().stopped().contains(source.origin())
+                || cell.rule.carriers().cycle().stopped().contains(source.origin())
                 || context.policy().distrusts(table, source, others)
                 || contributions.hasDistrustedGuard(table, chosen, reads, count)
                 || !isWanted(spelt)) {
@@ -269,8 +269,11 @@ final class Conclusions {
             }
             return null;
         }
+        boolean isGuess = carrier.is(Fact.COMBINED)
+                && cell.rule.carriers().cycle().withParts().contains(source.origin());
         int flags = (carrier.flags() & ~(Fact.STOPGAP | Fact.FAILED | Fact.OWN_UPDATE | Fact.UNDER_DERIVED_PARENT))
                 | cell.flags
+                | (isGuess ? Fact.DEFAULT : 0)
                 | (failure != null ? Fact.FAILED : 0);
         // The head's existence says nothing of a joined row, so the firing has seen to it that the patch is not stale.
         boolean isVouchedFor = carrier.is(Fact.PATCH) && !isErasure && rule.isJoinedIn(cell.rule);

@@ -50,6 +50,9 @@ public record Fact(
     /** It was logged with a patch, as what its author saw in a cell that the patch needs. Only rules for patches read it. */
     public static final int RECALLED = 4096;
 
+    /** It was computed from several cells that it can flow back into, as a total from its parts. */
+    public static final int COMBINED = 8192;
+
     /** The kinds that count only with an existence that they {@linkplain #belongsTo belong to}. */
     public static final int TIED = PATCH | OWN_UPDATE;
 
@@ -152,6 +155,7 @@ public record Fact(
         }
         // Evidence binds a linked placeholder even in a worse copy, and a failed copy meets fewer reads.
         return speaksFor(other)
+                && is(COMBINED) == other.is(COMBINED)
                 && (others.isEmpty() || other.others.suspects().containsAll(others.suspects()))
                 && (!Policy.isLinked(other.value) || value.equals(other.value))
                 && (other.is(FAILED) || !is(FAILED));

@@ -35,6 +35,7 @@ final class Precedence {
             boolean counts = switch (inputs.get(place).role()) {
                 case ALWAYS -> {
                     haveReturned &= cell.carriers()
+                            .cycle()
                             .returning()
                             .contains((fact.is(Fact.RECALLED) ? fact.reference() : fact.source()).origin());
                     yield true;

@@ -84,6 +84,7 @@ final class Program {
             copies = !rule.term().converts();
             flags = (rule.isDefault() ? Fact.DEFAULT : 0)
                     | (rule.isStopgap() ? Fact.STOPGAP : 0)
+                    | (rule.carriers().cycle().combines() ? Fact.COMBINED : 0)
                     | (rule.term() instanceof Term.Computed ? 0 : Fact.INVENTED)
                     | (rule.sharing() == Rule.Sharing.NONE ? 0 : Fact.SHARED)
                     | (rule.sharing() == Rule.Sharing.ANY_SOURCE ? Fact.RESTATED : 0);

@@ -3,15 +3,8 @@ package org.crosswalk.plan;
 import java.util.List;
 import java.util.Set;
 
-/**
- * The inputs of a head's cell that its value may belong to. Of those that count in a firing, the latest edit carries it.
- *
- * @param returning where it matters, the origins whose values can reach the inputs only by way of the head's table
- * @param stopped the origins for which the cell has no fact, since that would be an echo in the wrong place: a guess at the parts
- *     of a total that they gave, or their own value under another key
- * @param isOnCycle whether the value can flow back into an input
- */
-public record Carriers(List<Input> inputs, Set<Integer> returning, Set<Integer> stopped, boolean isOnCycle) {
+/** The inputs of a head's cell that its value may belong to. Of those that count in a firing, the latest edit carries it. */
+public record Carriers(List<Input> inputs, Cycle cycle) {
     public record Input(Rule.Read read, Role role) {}
 
     /** When an input counts. */
@@ -23,8 +16,22 @@ public record Carriers(List<Input> inputs, Set<Integer> returning, Set<Integer> 
         ADDED
     }
 
+    /**
+     * What follows if the value can flow back into an input.
+     *
+     * @param returning where it matters, the origins whose values can reach the inputs only by way of the head's table
+     * @param stopped the origins for which the cell has no fact, since that would be an echo in the wrong place: a guess at the
+     *     parts of a total that they gave, or their own value under another key
+     * @param combines whether it can flow back into several
+     * @param withParts the origins whose parts may also come by another way, so that a guess at them counts only as a default
+     */
+    public record Cycle(
+            boolean exists, Set<Integer> returning, Set<Integer> stopped, boolean combines, Set<Integer> withParts) {
+        static final Cycle NONE = new Cycle(false, Set.of(), Set.of(), false, Set.of());
+    }
+
     static Carriers only(Rule.Read read) {
-        return new Carriers(List.of(new Input(read, Role.ALWAYS)), Set.of(), Set.of(), false);
+        return new Carriers(List.of(new Input(read, Role.ALWAYS)), Cycle.NONE);
     }
 
     /** The place of a read among the inputs, or -1. */

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.plan.Carriers.Input;
 import org.crosswalk.plan.Carriers.Role;
@@ -31,11 +30,21 @@ final class InputFlows {
     /** The columns that an expression combines with another, where the result can flow back into both. */
     private final Set<Column> combined = new HashSet<>();
 
+    /** The cycles on which some mapping does more than copy a value. */
+    private final Set<Integer> changingCycles = new HashSet<>();
+
     InputFlows(Map<Body, List<Head>> mappings) {
         List<Map.Entry<Column, List<Column>>> combinations = new ArrayList<>();
-        mappings.forEach((body, heads) -> heads.forEach(head -> add(new Inputs(body, head), head, combinations)));
+        SetMultimap<Column, Column> changes = LinkedHashMultimap.create();
+        mappings.forEach(
+                (body, heads) -> heads.forEach(head -> add(new Inputs(body, head), head, combinations, changes)));
         SetMultimap<Column, Column> outputsOf = Multimaps.invertFrom(inputsOf, LinkedHashMultimap.create());
         cycles = Cycles.of(inputsOf.keySet(), inputsOf::get, outputsOf::get);
+        changes.forEach((head, input) -> {
+            if (shareCycle(input, head)) {
+                changingCycles.add(cycles.get(head));
+            }
+        });
         for (Map.Entry<Column, List<Column>> each : combinations) {
             List<Column> parts = each.getValue().stream()
                     .filter(operand -> shareCycle(operand, each.getKey()))
@@ -55,7 +64,7 @@ final class InputFlows {
         List<Read> onCycle = (operands.stream().anyMatch(returns) ? operands : choosers)
                 .stream().filter(returns).toList();
         if (onCycle.isEmpty()) {
-            return new Carriers(join(operands, choosers, Role.CHOOSER), Set.of(), Set.of(), false);
+            return new Carriers(join(operands, choosers, Role.CHOOSER), Carriers.Cycle.NONE);
         }
         List<Column> columns = onCycle.stream().map(inputs::columnOf).toList();
         List<Read> added = operands.stream()
@@ -63,23 +72,37 @@ final class InputFlows {
                 .filter(read -> isIndependent(inputs.columnOf(read), columns, head))
                 .toList();
         Predicate<Column> isInTarget = column -> column.relation().equals(head.relation());
-        Set<Integer> stopped = combined.contains(head)
-                ? onlyThrough(isInTarget, columns)
-                : changesKeys ? onlyThrough(head::equals, columns) : Set.of();
-        return new Carriers(
-                join(onCycle, added, Role.ADDED),
+        boolean splits = combined.contains(head);
+        Carriers.Cycle cycle = new Carriers.Cycle(
+                true,
                 added.isEmpty() ? Set.of() : onlyThrough(isInTarget, columns),
-                stopped,
-                true);
+                splits ? onlyThrough(isInTarget, columns) : changesKeys ? onlyThrough(head::equals, columns) : Set.of(),
+                columns.stream().filter(combined::contains).distinct().count() > 1,
+                splits ? peers(ancestors(List.of(head), columns::contains)) : Set.of());
+        // Under a chooser's stamp a value is not known when it comes home, which is harmless only if it comes
+        // unchanged.
+        return changingCycles.contains(cycles.get(head))
+                ? new Carriers(join(onCycle, added, Role.ADDED), cycle)
+                : new Carriers(
+                        join(onCycle, choosers.stream().filter(returns.negate()).toList(), Role.CHOOSER), cycle);
     }
 
-    private void add(Inputs inputs, Head head, List<Map.Entry<Column, List<Column>>> combinations) {
+    private void add(
+            Inputs inputs,
+            Head head,
+            List<Map.Entry<Column, List<Column>>> combinations,
+            SetMultimap<Column, Column> changes) {
         head.terms().forEach((position, term) -> {
             if (head.relation().keyPosition(position) < 0 && !head.isStopgap(position)) {
                 Column column = new Column(head.relation(), position);
                 List<Read> operands = inputs.operands(term);
                 Stream.concat(operands.stream(), inputs.choosers(operands).stream())
-                        .forEach(read -> inputsOf.put(column, inputs.columnOf(read)));
+                        .forEach(read -> {
+                            inputsOf.put(column, inputs.columnOf(read));
+                            if (Subject.copiedBy(inputs.body, term) != read.slot()) {
+                                changes.put(column, inputs.columnOf(read));
+                            }
+                        });
                 if (operands.size() > 1 && term instanceof Term.Computed) {
                     combinations.add(Map.entry(
                             column,
@@ -114,7 +137,8 @@ final class InputFlows {
     }
 
     private static Set<Integer> peers(Set<Column> columns) {
-        return columns.stream().map(column -> Ids.of(column.relation().peer())).collect(Collectors.toSet());
+        return ImmutableSortedSet.copyOf(
+                columns.stream().map(column -> Ids.of(column.relation().peer())).toList());
     }
 
     private static List<Input> join(List<Read> always, List<Read> others, Role role) {

@@ -125,7 +125,7 @@ final class PatchRules {
                 rule.key(),
                 cells.stream()
                         .map(cell -> narrowed(cell, atoms, body, structural, recalls))
- .filter(cell -> !recalls || cell.column() == Relation.EXISTS || (cell.carriers().isOnCycle() && !cell.recalled().isEmpty()))
+ .filter(cell -> !recalls || cell.column() == Relation.EXISTS || (cell.carriers().cycle().exists() && !cell.recalled().isEmpty()))
  .toList(),
                 structural,
                 List.of(),
@@ -153,9 +153,7 @@ final class PatchRules {
                         carriers.inputs().stream()
                                 .map(input -> new Carriers.Input(moved(input.read(), atoms), input.role()))
                                 .toList(),
-                        carriers.returning(),
-                        carriers.stopped(),
-                        carriers.isOnCycle()),
+                        carriers.cycle()),
                 cell.operands().stream().map(read -> moved(read, atoms)).toList(),
                 recalled,
                 cell.needsWinner(),

@@ -107,6 +107,7 @@ final class Derivation {
             if (other.isBetterCopyOf(statement)
                     && other.row().equals(statement.row())
                     && depthOf(other) <= depth
+                    && fact.is(Fact.COMBINED) == other.fact().is(Fact.COMBINED)
                     && fact.others()
                             .suspects()
                             .containsAll(other.fact().others().suspects())

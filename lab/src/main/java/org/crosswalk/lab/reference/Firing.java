@@ -10,6 +10,7 @@ import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Carriers;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
@@ -110,8 +111,11 @@ final class Firing {
         boolean gathers = cell.sharing() == Rule.Sharing.ANY_SOURCE;
         boolean restates = gathers && !carrier.is(Fact.PATCH);
         Stamp source = restates ? carrier.reference() : carrier.source();
+        Carriers.Cycle cycle = cell.carriers().cycle();
+        boolean isGuess = carrier.is(Fact.COMBINED) && cycle.withParts().contains(source.origin());
         int flags = (Statement.kindOf(carrier) & ~Fact.STOPGAP)
-                | (cell.isDefault() ? Fact.DEFAULT : 0)
+                | (cell.isDefault() || isGuess ? Fact.DEFAULT : 0)
+                | (carrier.is(Fact.COMBINED) || cycle.combines() ? Fact.COMBINED : 0)
                 | (cell.isStopgap() ? Fact.STOPGAP : 0)
                 | (cell.term() instanceof Term.Computed ? 0 : Fact.INVENTED)
                 | (hasFailed ? Fact.FAILED : 0)
@@ -149,7 +153,7 @@ final class Firing {
                 && !rule.body().atoms().getFirst().relation().peer().equals(target.peer());
         return isEcho
                 || returnsErasure
-                || cell.carriers().stopped().contains(origin)
+                || cell.carriers().cycle().stopped().contains(origin)
                 || depth > Rule.MAX_DEPTH
                 || fact.conversions() > Fact.MAX_CONVERSIONS
                 || Streams.concat(Stream.of(origin), fact.others().suspects().stream(), match.suspectGuards())

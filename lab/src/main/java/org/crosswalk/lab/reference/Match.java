@@ -200,6 +200,7 @@ record Match(
         boolean haveReturned = inputs.stream()
                 .filter(input -> input.role() == Carriers.Role.ALWAYS)
                 .allMatch(input -> cell.carriers()
+                        .cycle()
                         .returning()
                         .contains((cell.recalled().contains(input.read())
                                         ? ageOf(input).reference()
