@@ -125,8 +125,11 @@ final class PatchRules {
                 rule.key(),
                 cells.stream()
                         .map(cell -> narrowed(cell, atoms, body, structural, recalls))
- .filter(cell -> !recalls || cell.column() == Relation.EXISTS || (cell.carriers().cycle().exists() && !cell.recalled().isEmpty()))
- .toList(),
+                        .filter(cell -> !recalls
+                                || cell.column() == Relation.EXISTS
+                                || (cell.carriers().cycle().exists()
+                                        && !cell.recalled().isEmpty()))
+                        .toList(),
                 structural,
                 List.of(),
                 null,
@@ -136,7 +139,8 @@ final class PatchRules {
                 rule.echoes());
     }
 
-    private static Rule.Cell narrowed(Rule.Cell cell, List<Integer> atoms, Body body, BitSet structural, boolean recalls) {
+    private static Rule.Cell narrowed(
+            Rule.Cell cell, List<Integer> atoms, Body body, BitSet structural, boolean recalls) {
         Carriers carriers = cell.carriers();
         List<Read> all = Rules.reads(body, structural, moved(cell.carrier(), atoms), cell.term());
         List<Read> recalled = recalls ? recalled(body, all) : List.of();
