@@ -18,6 +18,9 @@ public final class Service implements AutoCloseable {
     private static final Logger LOG = Logger.getLogger("peer");
     private static final long RETRY_MS = 1_000;
 
+    /** Another peer may be about to give up the new address, perhaps for this one's. It looks for a new definition each second. */
+    private static final int RETRIES_OF_A_MOVE = 4;
+
     private final Applied applied;
     private final String name;
     private final Path data;
@@ -102,6 +105,10 @@ public final class Service implements AutoCloseable {
         }
         for (boolean isFirst = true; !isClosed; isFirst = false) {
             String problem = tryToOpen(next, moves);
+            for (int retry = 0; moves && !problem.isEmpty() && retry < RETRIES_OF_A_MOVE; retry++) {
+                Thread.sleep(RETRY_MS);
+                problem = tryToOpen(next, moves);
+            }
             if (problem.isEmpty()) {
                 network = next;
                 return "";

@@ -69,6 +69,19 @@ class OverlappingCommandsTest {
     }
 
     @Test
+    void twoPeersSwapTheirLinkPorts() throws Exception {
+        String addresses = "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n";
+        int[] ports = {freePort(), freePort(), freePort(), freePort()};
+        network.peer("north", addresses.formatted(ports[0], ports[2]))
+                .peer("south", addresses.formatted(ports[1], ports[3]));
+        site.up();
+        network.peer("north", addresses.formatted(ports[0], ports[3]))
+                .peer("south", addresses.formatted(ports[1], ports[2]));
+
+        assertThat(run(0, "apply", site.net())).contains("Running the new definition: north, south");
+    }
+
+    @Test
     void aSecondApplyTriesAFailedMoveAgain() throws Exception {
         site.up();
         int taken = freePort();
