@@ -8,5 +8,6 @@
 
 **Tried.** Letting every derived binding linger with them mended three of eleven shrunk cases. It made one fail under every delay, where an edit gives a `UNIQUE` value to another row, and split the step of
 `3-rows-merge-when-a-key-is-filled`: a fill must replace the old binding at once. A cure has to keep a binding just for the facts that linger, which a view cannot say today.
+An undo of a row that has come round under an invented id shows the same. Not letting that echo linger changed nothing, probably since no marker of the undo reaches the echo's row.
 
-**Tests.** `OpenCasesTest.anOwnEditUnbindsNothingThatLingers` and `anExcusedDeleteUnbindsNothingThatIsStuck`, both expected to fail.
+**Tests.** `OpenCasesTest.anOwnEditUnbindsNothingThatLingers` with `anUndoLeavesNoBoundEcho` and `anExcusedDeleteUnbindsNothingThatIsStuck`, all expected to fail.

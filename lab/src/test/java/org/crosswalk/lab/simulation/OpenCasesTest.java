@@ -45,6 +45,18 @@ class OpenCasesTest {
         play("an-own-edit-unbinds-what-lingers");
     }
 
+    @Test
+    @ExpectedToFail("an undo does not cut the echo that a binding has placed in its row")
+    void anUndoLeavesNoBoundEcho() throws IOException {
+        play("an-undo-leaves-a-bound-echo");
+    }
+
+    @Test
+    @ExpectedToFail("a delete does not wait for the absent peer that would derive the value anew")
+    void aRowThatIsEnteredAgainKeepsWhatAnAbsentPeerAdds() throws IOException {
+        play("an-excused-delete-takes-what-an-absent-peer-would-repeat");
+    }
+
     private static void play(String name) throws IOException {
         Case open = CaseReader.read(Files.readString(Path.of("open-cases", name + ".case")));
         Network network = open.blueprint().read();
