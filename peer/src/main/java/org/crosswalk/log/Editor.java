@@ -157,7 +157,8 @@ final class Editor {
     private void upsert(Relation relation, Map<Integer, Value> cells) {
         RowId row = named(relation, relation.keyOf(withDefaults(relation, cells)));
         RowId owner = owner(row);
-        if (get(owner) == null) {
+        List<Value> old = get(owner);
+        if (old == null) {
             // An own row that is held shows elsewhere, and the columns that are not named stay as they are.
             Map<Integer, Value> all = new HashMap<>(drafts.containsKey(row) ? Map.of() : admission.heldEntries(row));
             all.putAll(cells);
@@ -165,8 +166,20 @@ final class Editor {
         } else {
             update(
                     owner,
-                    owner.equals(row) ? cells : Maps.filterKeys(cells, column -> relation.keyPosition(column) < 0));
+                    Maps.filterEntries(
+                            cells,
+                            cell -> relation.keyPosition(cell.getKey()) < 0
+                                    ? !isUnknownBeside(relation, cell.getKey(), cell.getValue(), old)
+                                    : owner.equals(row)));
         }
+    }
+
+    /** A row that is sent back as it was once read may not know a value that has come since. In a foreign key a placeholder names a row. */
+    private static boolean isUnknownBeside(Relation relation, int column, Value given, List<Value> old) {
+        return given instanceof Value.Placeholder
+                && old.get(column).isReal()
+                && relation.table().foreignKeys().stream()
+                        .noneMatch(key -> key.columns().contains(column));
     }
 
     /** The row that has this key, or has taken it over from a placeholder. What is entered under it would go there. */
