@@ -34,6 +34,11 @@ final class ApplyCommand implements Callable<Integer> {
     @Option(names = "--drop-rows", description = "Agree that a retired peer's rows go from every peer.")
     private boolean dropsRows;
 
+    @Option(
+            names = "--rename-ids",
+            description = "Agree that invented ids get other placeholders, which orphans their edits.")
+    private boolean renamesIds;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
@@ -57,6 +62,9 @@ final class ApplyCommand implements Callable<Integer> {
         }
         if (!dropsRows) {
             Applied.requireNoneRetired(change);
+        }
+        if (!renamesIds) {
+            Applied.requireNoneRenamed(change);
         }
         Issuer issuer = new Issuer(network.folder, next);
         if (issuer.renewIfDue()) {

@@ -21,6 +21,7 @@ record Preview(Change change, boolean showsAll, PrintWriter out) {
         print(
                 "These lose every row that was entered at them, at all peers",
                 change.peers().removed());
+        print("These invented ids get other placeholders, which orphans their fills and edits", change.renamedIds());
         print("These go through their rows first, and answer nobody meanwhile", change.rechecks());
     }
 

@@ -1,6 +1,7 @@
 package org.crosswalk.plan;
 
 import java.util.List;
+import java.util.TreeSet;
 
 /**
  * The text from which a rule's tokens are hashed, so stored data depends on every character of it. It has what decides which fact
@@ -33,14 +34,19 @@ public final class RuleText {
     }
 
     private static String of(Rule.Cell cell) {
+        Carriers.Cycle cycle = cell.carriers().cycle();
+        String guesses = cycle.combines() || !cycle.withParts().isEmpty()
+                ? " " + cycle.combines() + new TreeSet<>(cycle.withParts())
+                : "";
         return "Cell[column=%s, term=%s, reads=%s, isDefault=%s, isStopgap=%s, converts=%s, sharing=%s]"
-                .formatted(
-                        cell.column(),
-                        cell.term(),
-                        cell.reads(),
-                        cell.isDefault(),
-                        cell.isStopgap(),
-                        cell.converts(),
-                        cell.sharing());
+                        .formatted(
+                                cell.column(),
+                                cell.term(),
+                                cell.reads(),
+                                cell.isDefault(),
+                                cell.isStopgap(),
+                                cell.converts(),
+                                cell.sharing())
+                + guesses;
     }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
@@ -186,6 +187,18 @@ public record Applied(Path folder) {
     boolean isRunning(String peer) throws IOException {
         Receipt receipt = receipt(peer);
         return receipt != null && receipt.isOfLiveProcess();
+    }
+
+    public static void requireNoneRenamed(Change change) {
+        SortedSet<String> renamed = change.renamedIds();
+        if (!renamed.isEmpty()) {
+            throw new IllegalArgumentException(
+                    ("nothing was changed, since the invented ids in %s would get other placeholders, and the ids that were filled"
+                                    + " in there and the edits of those rows would be orphaned. They depend on the names of the mapping"
+                                    + " and the variable, and on how many variables come before it."
+                                    + " To go ahead all the same, run 'crosswalk apply --rename-ids'")
+                            .formatted(String.join(", ", renamed)));
+        }
     }
 
     public static void requireNoneRetired(Change change) {

@@ -22,6 +22,7 @@ import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
+import org.crosswalk.plan.Namings;
 import org.crosswalk.value.Value;
 
 /** What a new definition would change. Tables are named as {@code peer.table}. */
@@ -101,6 +102,21 @@ public record Change(Network before, Network after) {
             }
         }
         return replaced;
+    }
+
+    /** The key columns whose invented ids get other placeholders. Edits and fills stay with the old ones, and so leave their rows. */
+    public SortedSet<String> renamedIds() {
+        Set<String> mappings = Set.copyOf(mappings().all().toList());
+        Set<String> tables = tables().changed();
+        Set<String> sources = allMappings()
+                .filter(mapping -> mappings.contains(mapping.name())
+                        || names(mapping.target(), mapping.head()).stream().anyMatch(tables::contains))
+                .map(Mapping::source)
+                .filter(staying()::contains)
+                .collect(Collectors.toSet());
+        return sources.isEmpty()
+                ? new TreeSet<>()
+                : new Namings(before, sources).replacedIn(new Namings(after, sources));
     }
 
     /** The peers that go through their rows before they answer again. */
