@@ -1,0 +1,83 @@
+package org.crosswalk.lab.sim;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.lab.sim.Networks.delete;
+import static org.crosswalk.lab.sim.Networks.insert;
+
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** North has a placeholder for an applicant's passport, and sends south the students who visit it. */
+class WithdrawnPlaceholderTest implements Observer {
+    private static final String PASSPORT = "X1234567";
+
+    private final Network network = Networks.of("""
+        CREATE TABLE applicant (id INTEGER PRIMARY KEY);
+        CREATE TABLE student (passport TEXT PRIMARY KEY, nr INTEGER UNIQUE);
+        CREATE TABLE visit (student INTEGER PRIMARY KEY);
+        CREATE TABLE visitor (id INTEGER PRIMARY KEY, passport TEXT);
+        """, """
+        mapping a: office.applicant(id: s) -> north.student(passport: p, nr: s).
+        mapping b: north.student(nr: s, passport: p), north.visit(student: s) -> south.visitor(id: s, passport: p).
+        """, "office", "north", "south");
+    private final Table visit = Networks.table(network, "north", "visit");
+    private final Cluster cluster = new Cluster(network, 1, Timing.USUAL, this);
+    private boolean isPassportSent;
+
+    @BeforeEach
+    void apply() {
+        cluster.startAll();
+        commit("office", insert(Networks.table(network, "office", "applicant"), 1));
+    }
+
+    @Test
+    void thePassportOfAVisitorIsSent() {
+        commit("north", insert(visit, 1));
+        fillInThePassport();
+        assertThat(isPassportSent).isTrue();
+    }
+
+    @Test
+    void thatOfAStudentWhoNeverVisitedIsNot() {
+        fillInThePassport();
+        assertThat(isPassportSent).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("bindings follow a placeholder to every neighbour that has ever had it")
+    void norThatOfOneWhoHasLeft() {
+        commit("north", insert(visit, 1));
+        commit("north", delete(visit, 1));
+        fillInThePassport();
+        assertThat(isPassportSent).isFalse();
+    }
+
+    @Override
+    public void sent(String from, String to, byte[] frame) {
+        isPassportSent |= to.equals("south") && new String(frame, ISO_8859_1).contains(PASSPORT);
+    }
+
+    private void fillInThePassport() {
+        List<Value> key = cluster.host("north")
+                .tables()
+                .rows("student")
+                .keySet()
+                .iterator()
+                .next();
+        Table student = Networks.table(network, "north", "student");
+        commit("north", new Edit.Update(student, key, Map.of(0, Networks.value(PASSPORT))));
+    }
+
+    private void commit(String peer, Edit edit) {
+        cluster.commit(peer, null, List.of(edit));
+        cluster.runUntilQuiet();
+    }
+}
