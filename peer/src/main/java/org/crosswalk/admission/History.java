@@ -46,7 +46,7 @@ final class History {
                 Derivation other = all.get(j);
                 if (j != i && bearsOn(other, next)) {
                     isAlone = false;
-                    isFirst &= j > i || !other.fact().saysSame(next.fact());
+                    isFirst &= j > i || !showsSame(other.fact(), next.fact());
                 }
             }
             if (isAlone) {
@@ -154,8 +154,12 @@ final class History {
     private boolean bearsOn(Derivation other, Derivation derivation) {
         Fact fact = derivation.fact();
         return (other.fact().column() == fact.column() || fact.is(Fact.STOPGAP))
-                && (other.fact().outranks(fact, true) || other.fact().saysSame(fact))
+                && (other.fact().outranks(fact, true) || showsSame(other.fact(), fact))
                 && counts(other);
+    }
+
+    private static boolean showsSame(Fact one, Fact other) {
+        return one.withoutSuspects().saysSame(other.withoutSuspects());
     }
 
     private void addAmongKin(Derivation first) {
@@ -165,7 +169,7 @@ final class History {
         for (Derivation other : row.derivations()) {
             if (bearsOn(other, first)) {
                 Stretch stretch = new Stretch(other.bornIn(), row.visibleEnd(other));
-                boolean isSame = other.fact().saysSame(first.fact());
+                boolean isSame = showsSame(other.fact(), first.fact());
                 (isSame ? there : outranked).add(stretch);
                 boolean isBetter = other.isLogged()
                         || (stretch.until().equals(Stamp.LAST)

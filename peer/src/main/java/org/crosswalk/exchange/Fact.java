@@ -1,5 +1,6 @@
 package org.crosswalk.exchange;
 
+import java.util.Set;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 
@@ -146,6 +147,11 @@ public record Fact(
                 && isOfFamily(other)
                 && value.equals(other.value)
                 && others.equals(other.others);
+    }
+
+    /** The same fact as it counts in a table. Its suspects have only decided where it may go. */
+    public Fact withoutSuspects() {
+        return others.suspects().isEmpty() ? this : with(Contributors.of(others.transactions(), Set.of()));
     }
 
     /** Whether nothing can be observed of the other while this one is there, here or further on. */

@@ -95,7 +95,7 @@ final class History {
         for (Statement statement : facts.statements()) {
             if (!statement.fact().is(Fact.ERASURE | Fact.RECALLED)
                     && Winners.stands(statement, rows.computeIfAbsent(statement.row(), facts::speltIn))) {
-                standing.add(statement);
+                standing.add(new Statement(statement.row(), statement.fact().withoutSuspects()));
             }
         }
         return standing;
