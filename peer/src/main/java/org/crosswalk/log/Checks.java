@@ -1,13 +1,15 @@
 package org.crosswalk.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
-import java.util.stream.IntStream;
 import org.crosswalk.admission.Overlay;
 import org.crosswalk.admission.Reference;
 import org.crosswalk.admission.Slot;
 import org.crosswalk.admission.Tables;
 import org.crosswalk.admission.Violation;
 import org.crosswalk.exchange.RowId;
+import org.crosswalk.plan.Identifier;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
@@ -31,7 +33,12 @@ final class Checks {
         }
         for (List<Integer> unique : relation.table().uniques()) {
             Slot slot = Slot.of(relation, unique, draft.after);
-            if (slot != null && !overlay.find(slot).stream().allMatch(other -> willMerge(id.key(), other.key()))) {
+            if (slot != null
+                    && !overlay.find(slot).stream()
+                            .allMatch(other -> willMerge(
+                                    relation,
+                                    requireNonNull(draft.after),
+                                    requireNonNull(editor.get(relation, other.key()))))) {
                 throw new RefusedException(Violation.unique(slot));
             }
         }
@@ -54,9 +61,19 @@ final class Checks {
         }
     }
 
-    /** Two rows with the same UNIQUE values are one if placeholders are all that their keys differ in. */
-    private static boolean willMerge(List<Value> a, List<Value> b) {
-        return IntStream.range(0, a.size())
-                .allMatch(i -> a.get(i).equals(b.get(i)) || Names.isBindable(a.get(i)) || Names.isBindable(b.get(i)));
+    /** Two rows with the same UNIQUE values are one if placeholders are all that their keys differ in, and no other rule tells them apart. */
+    private static boolean willMerge(Relation relation, List<Value> one, List<Value> other) {
+        return relation.table().key().stream()
+                        .allMatch(id -> one.get(id).equals(other.get(id))
+                                || (Identifier.mayIdentify(relation, id)
+                                        && (Names.isBindable(one.get(id)) || Names.isBindable(other.get(id)))))
+                && relation.table().uniques().stream().noneMatch(unique -> tellsApart(unique, one, other));
+    }
+
+    private static boolean tellsApart(List<Integer> unique, List<Value> one, List<Value> other) {
+        return unique.stream()
+                        .allMatch(column ->
+                                one.get(column).isReal() && other.get(column).isReal())
+                && unique.stream().anyMatch(column -> !one.get(column).equals(other.get(column)));
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Table;
 import org.crosswalk.value.Expression;
@@ -90,7 +91,11 @@ final class Heads {
     private static boolean is(Head head, Relation parent, Table.ForeignKey fk, List<Term> values) {
         return head.relation() == parent
                 && head.terms().keySet().containsAll(fk.parentColumns())
-                && Term.slotsOf(head.termsOf(fk.parentColumns())).equals(Term.slotsOf(values));
+                && Term.slotsOf(head.termsOf(fk.parentColumns())).equals(Term.slotsOf(values))
+                // An unknown cell is named by its row's key, and is no copy of that.
+                && IntStream.range(0, values.size())
+                        .allMatch(i -> values.get(i) instanceof Term.Computed
+                                == head.termsOf(fk.parentColumns()).get(i) instanceof Term.Computed);
     }
 
     private static Head parent(Relation parent, Table.ForeignKey fk, List<Term> values, List<Term> ifPlaceholder) {

@@ -81,7 +81,9 @@ public record Plan(
         for (Relation relation : relations) {
             for (int id : relation.table().key()) {
                 relation.table().uniques().stream()
-                        .filter(unique -> flows.mayBeBindable(relation, id) && !unique.contains(id))
+                        .filter(unique -> flows.mayBeBindable(relation, id)
+                                && !unique.contains(id)
+                                && Identifier.mayIdentify(relation, id))
                         .forEach(unique -> found.add(new Identifier(relation, id, unique)));
             }
         }
