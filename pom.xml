@@ -12,8 +12,6 @@
   </modules>
 
   <properties>
-    <!-- Tests that fail today: docs/testing.md lists them, and says how to run them. -->
-    <crosswalk.skip>known-failure</crosswalk.skip>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
@@ -96,7 +94,6 @@
           <argLine>--enable-native-access=ALL-UNNAMED -XX:+EnableDynamicAgentLoading -Dcrosswalk.fork=${surefire.forkNumber}</argLine>
           <!-- Test classes run in one JVM for each five cores. The JVM's number decides which ports it takes. -->
           <forkCount>0.2C</forkCount>
-          <excludedGroups>${crosswalk.skip}</excludedGroups>
         </configuration>
       </plugin>
       <plugin>

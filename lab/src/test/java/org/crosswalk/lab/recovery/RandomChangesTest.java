@@ -26,6 +26,7 @@ import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.lab.simulation.LimitedWork;
 import org.crosswalk.lab.simulation.script.Blueprint;
 import org.crosswalk.lab.simulation.script.Case;
 import org.crosswalk.lab.simulation.script.Dice;
@@ -44,10 +45,8 @@ import org.crosswalk.protocol.Step;
 import org.crosswalk.recovery.Change;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.FieldSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Random networks whose peers start over in the midst of edits and power cuts must end as the reference says. */
 class RandomChangesTest {
@@ -55,8 +54,8 @@ class RandomChangesTest {
     private static final int LESSENINGS = 12;
     private static final Set<Feature> FEATURES = EnumSet.complementOf(EnumSet.of(Feature.HOT_ROWS, Feature.MARKS));
 
-    /** These take many minutes. */
-    private static final List<Long> KNOTS = List.of(4L);
+    /** This seed takes many minutes. */
+    private static final long KNOT = 4;
 
     @Test
     void peersChangeTheirDefinitionOneByOne() {
@@ -93,20 +92,25 @@ class RandomChangesTest {
         plays().forEach(Play::restoreMany);
     }
 
-    @ParameterizedTest
-    @FieldSource("KNOTS")
-    @Tag("known-failure")
-    void knotsOfPlaceholdersGoThroughAllOfThat(long seed) {
-        new Play(seed).changeDefinitions();
-        new Play(seed).addMappings();
-        new Play(seed).grow();
-        new Play(seed).addDefaults();
-        new Play(seed).changeAndWipe();
-        new Play(seed).restoreMany();
+    @Test
+    @ExpectedToFail(
+            value = "the history of placeholders that are bound to each other is derived anew, lap by lap",
+            withExceptions = AssertionError.class)
+    void knotsOfPlaceholdersGoThroughAllOfThat() {
+        assertThat(LimitedWork.ends(() -> {
+                    new Play(KNOT).addDefaults();
+                    new Play(KNOT).changeAndWipe();
+                    new Play(KNOT).changeDefinitions();
+                    new Play(KNOT).addMappings();
+                    new Play(KNOT).grow();
+                    new Play(KNOT).restoreMany();
+                }))
+                .as("the work ends within its limit")
+                .isTrue();
     }
 
     private static Stream<Play> plays() {
-        return LongStream.range(0, SEEDS).filter(seed -> !KNOTS.contains(seed)).mapToObj(Play::new);
+        return LongStream.range(0, SEEDS).filter(seed -> seed != KNOT).mapToObj(Play::new);
     }
 
     static final class Play {
