@@ -1,0 +1,23 @@
+# Known failures without a case
+
+Earlier runs of the simulator and the storms found these. None has a test that shows it, and none is known to be mended: the core has changed since, and a seed that passes now may only have other timing.
+
+| failure | what was tried |
+|---|---|
+| Disks are lost while the network is split. A row vanishes for a step, a deleted one shows again, or a transaction is split, overtaken or held again | `LostDiskStormTest` with 12000049 and 12000393, which once failed. Both pass. A seed takes about 45 s, so no others were tried |
+| In those storms the change stream names a transaction too early or not at all, and once a peer refused an edit of rows that it must have | 12000422, the seed of the refusal, passes. No seed is known for the names |
+| A peer loses its disk seconds after its frames have ceased to get out, and recovers while another is away. What it had shown is held again | Nothing, for lack of time |
+| A peer recovers where placeholders are bound to each other, and its first read lacks a row or has other holds | `simulate --seed 880000 --seeds 700 --with wipes,cycles,invented_ids,foreign_keys,uniques`: 684 passed, 14 were slow, one was undecided, and 880343 failed `ReadsAreExact`. That one was not traced, so it may be another bug |
+| A peer on a cycle recovers while another deletes one of its rows, and a neighbour later holds a transaction for a foreign key that is not broken | The same seeds. None failed `PeersConverge` |
+| A peer that is being restored shows a row beside joined rows of another version of it | `faults --virtual 1 --seed 8200233 --peers 5 --seconds 40 --rate 4 --tangled`, which once failed, passes |
+| Several peers are away, and exams of one course are corrected and deleted. A transaction is neither shown nor listed for a while | `CrowdedWeekTest` from seed 1000 was stopped after 200 s, with no result |
+
+Some open bugs have a test for only one of their forms. No case was written for these:
+
+- A transaction that is kept back by one on its way is listed only after four seconds. With over 256 notices, a peer that has had nothing of an origin lists none of its transactions.
+- During an upgrade from format 4, edits of old rows show in parts, and unsupported old rows stay.
+- During a change of definition, old and new rows are mixed, over 5,000 rows or an old transaction's updates come in parts, and a row that is taken back stays while a peer is away. A peer with no connection may not show the change, and a new column may lack its values.
+- A new constraint holds an own edit that was acknowledged.
+- A peer cannot start on a disk with no room, and `up` never rotates its log.
+
+One no longer shows. Behind a relay that had deleted a row, `arrived` said for ever that a registry was still to get its correction. It now counts that registry as not concerned, and `OpenReceiptsTest` keeps the case.

@@ -1,0 +1,110 @@
+package org.crosswalk.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.lab.sim.Networks.insert;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.crosswalk.network.Network;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Step;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The promises that a change of definition still suspends. Exams go straight to south, and rooms by way of east. */
+class OpenChangesTest implements Observer {
+    private static final Network NARROW = network("", "i > 0");
+    private static final Network WIDE = network("", "i <> 0");
+
+    private final Cluster cluster = new Cluster(NARROW, 1, Timing.USUAL, this);
+    private final Set<Integer> rowsSeenAtSouth = new TreeSet<>();
+
+    OpenChangesTest() {
+        cluster.startAll();
+        cluster.runUntilQuiet();
+    }
+
+    @Test
+    void anOldTransactionWithOneRouteComesWhole() {
+        commit(row("exam", -1), row("exam", -2));
+        redefine(WIDE, "north", "east", "south");
+        assertThat(rowsSeenAtSouth).contains(2).isSubsetOf(0, 2);
+    }
+
+    @Test
+    @ExpectedToFail("each link follows a change by itself")
+    void anOldTransactionWithTwoRoutesComesWhole() {
+        commit(row("exam", -1), row("room", -1));
+        redefine(WIDE, "north", "east", "south");
+        assertThat(rowsSeenAtSouth).contains(2).isSubsetOf(0, 2);
+    }
+
+    @Test
+    @ExpectedToFail("neighbours with different definitions exchange nothing, even by the mappings that both have")
+    void aRowThatBothDefinitionsSelectArrivesWhileTheyDiffer() {
+        redefine(WIDE, "north");
+        commit(row("exam", 1));
+        assertThat(cluster.host("south").read().rows("exam")).hasSize(1);
+    }
+
+    /** Work takes no virtual time, so the pause is counted in reads of the store, beyond those of a change without a constraint. */
+    @Test
+    @ExpectedToFail("a peer checks all its rows under a new constraint before it answers again")
+    void aPeerAnswersBeforeItHasCheckedEveryRowForANewConstraint() {
+        int rows = 1_500;
+        commit(IntStream.rangeClosed(1, rows).mapToObj(id -> row("memo", id)).toArray(Edit[]::new));
+        long usual = readsBeforeAnAnswerUnder(WIDE, 1);
+        assertThat(readsBeforeAnAnswerUnder(network("CHECK (id <> 0)", "i <> 0"), 2) - usual)
+                .isLessThan(rows);
+    }
+
+    @Override
+    public void stepped(String peer, Step step, Tables tables) {
+        if (peer.equals("south")) {
+            rowsSeenAtSouth.add(tables.rows("exam").size() + tables.rows("room").size());
+        }
+    }
+
+    private long readsBeforeAnAnswerUnder(Network next, int exam) {
+        Host north = cluster.host("north");
+        long before = north.disk().reads();
+        north.redefine(next);
+        north.start();
+        assertThat(cluster.commit("north", null, List.of(row("exam", exam)))).isInstanceOf(Outcome.Committed.class);
+        long reads = north.disk().reads() - before;
+        redefine(next, "east", "south");
+        return reads;
+    }
+
+    private void redefine(Network next, String... peers) {
+        for (String peer : peers) {
+            cluster.host(peer).redefine(next);
+            cluster.host(peer).start();
+        }
+        cluster.runUntilQuiet();
+    }
+
+    private Edit row(String table, int id) {
+        return insert(cluster.host("north").tables().peer().tables().get(table), id);
+    }
+
+    private void commit(Edit... edits) {
+        assertThat(cluster.commit("north", null, List.of(edits))).isInstanceOf(Outcome.Committed.class);
+        cluster.runUntilQuiet();
+    }
+
+    private static Network network(String constraint, String filter) {
+        return Networks.of("""
+            CREATE TABLE exam (id INTEGER PRIMARY KEY);
+            CREATE TABLE room (id INTEGER PRIMARY KEY);
+            CREATE TABLE memo (id INTEGER PRIMARY KEY %s);
+            """.formatted(constraint), """
+            mapping a: north.exam(id: i), %1$s -> south.exam(id: i).
+            mapping b: north.room(id: i), %1$s -> east.room(id: i).
+            mapping c: east.room(id: i) -> south.room(id: i).
+            """.formatted(filter), "north", "east", "south");
+    }
+}

@@ -1,0 +1,43 @@
+package org.crosswalk.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.crosswalk.network.Network;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.recovery.Reset;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One backup is restored twice, on different days. A seed replays its lots, so both copies have the bad luck to draw the same. */
+class TwinIdsTest {
+    private static final long DAY_MS = 86_400_000;
+    private static final Network NETWORK = Networks.of(
+            "CREATE TABLE exam (id SERIAL PRIMARY KEY);",
+            "mapping m: laptop.exam(id: i) -> north.exam(id: i).",
+            "north",
+            "laptop");
+
+    @Test
+    @ExpectedToFail("only a random start tells the ids of two copies of one folder apart")
+    void twoCopiesOfOneFolderMakeDifferentIdsOffline() {
+        assertThat(firstIdOfACopy(DAY_MS)).isNotEqualTo(firstIdOfACopy(2 * DAY_MS));
+    }
+
+    private static Value firstIdOfACopy(long laterMs) {
+        Cluster cluster = new Cluster(NETWORK, 1, Timing.USUAL, new Observer() {});
+        cluster.startAll();
+        Host laptop = cluster.host("laptop");
+        laptop.setOffline(true);
+        cluster.runUntilQuiet();
+        MemoryStore backup = laptop.disk().copy();
+        Reset.markRestored(backup);
+        laptop.restore(backup);
+        laptop.skewClock(laterMs);
+        laptop.start();
+        Outcome outcome =
+                cluster.commit("laptop", null, List.of(Networks.insert(Networks.table(NETWORK, "laptop", "exam"))));
+        return ((Outcome.Committed) outcome).generated().getFirst().value();
+    }
+}

@@ -1,0 +1,46 @@
+package org.crosswalk.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What {@code arrived} says of rows that a peer has deleted for itself alone. */
+@Timeout(180)
+class OpenReceiptsTest extends WithRegistry {
+    @Override
+    Path network() {
+        return Path.of("src/test/resources/networks/parts");
+    }
+
+    @Test
+    @ExpectedToFail("no receipt says that the origin keeps a row whose parts were deleted")
+    void theDeleteOfAllPartsIsNotReportedAsDoneWhileTheOriginKeepsTheRow() {
+        registry.commit("north", "INSERT INTO student VALUES (1, 'Ada', 'York')");
+        registry.ok("wait");
+        String delete = registry.commit("south", "DELETE FROM detail");
+        registry.ok("wait");
+
+        boolean isKept = !registry.rows("north", "SELECT * FROM student").isEmpty();
+        Registry.Outcome arrived = registry.run("arrived", delete);
+        assertThat(!isKept || arrived.exitCode() != 0 || arrived.out().contains("student"))
+                .as("north's student is gone, or is mentioned in: %s", arrived.out())
+                .isTrue();
+    }
+
+    @Test
+    void nobodyBehindARelayThatHasDeletedARowIsStillToGetItsCorrection() {
+        registry.commit("north", "INSERT INTO exam VALUES (1, 4)");
+        registry.ok("wait");
+        registry.commit("south", "DELETE FROM exam");
+        registry.ok("wait");
+        String correction = registry.commit("north", "UPDATE exam SET grade = 9");
+        registry.ok("wait");
+
+        assertThat(WithConsortium.squeezed(registry.run("arrived", correction).out()))
+                .contains("south has it, but a value lost", "not meant for 1")
+                .doesNotContain("still to get it");
+    }
+}
