@@ -308,7 +308,7 @@ public final class Engine {
         return core.steps.last();
     }
 
-    /** The steps after this one, or nothing if the next is no longer kept. */
+    /** Some steps after this one, fewer than the limit if they are large, or nothing if the next is no longer kept. */
     public Optional<List<Step>> steps(long after, int limit) {
         return core.steps.after(after, limit);
     }

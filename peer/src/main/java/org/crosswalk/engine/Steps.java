@@ -18,6 +18,9 @@ import org.crosswalk.value.Value;
 
 /** The latest steps of the visible tables, kept for readers that have fallen behind. */
 final class Steps {
+    /** A page of steps ends with the one that passes this, since every reader that is behind has a page in the heap. */
+    private static final int BYTES_AT_A_TIME = 1 << 20;
+
     private static final String SERIES = Reset.STEP_SERIES;
     private static final String LAST = "last step";
     private static final String FORGOTTEN = "forgotten steps";
@@ -75,10 +78,12 @@ final class Steps {
             return Optional.empty();
         }
         List<Step> steps = new ArrayList<>();
+        long[] bytes = {0};
         batch.scan(Space.STEP.key(), key(number + 1), (key, value) -> {
+            bytes[0] += value.length;
             Decoder in = new Decoder(value);
             steps.add(new Step(Decoder.ofKey(key).fixed64(), in.list(in::text), in.list(() -> change(in))));
-            return steps.size() < limit;
+            return steps.size() < limit && bytes[0] < BYTES_AT_A_TIME;
         });
         return Optional.of(steps);
     }

@@ -93,6 +93,13 @@ public final class Row {
         return members;
     }
 
+    /** The length of its texts, which is all that can make a value large. */
+    long textChars() {
+        return derivations.stream()
+                .mapToLong(next -> next.value instanceof Value.Text(String text) ? text.length() : 0)
+                .sum();
+    }
+
     /** The own transactions whose markers cut a fact, or have done so. */
     public List<Stamp> cutters(Fact fact, boolean withLifted) {
         List<Stamp> found = List.of();

@@ -12,11 +12,17 @@ import org.jspecify.annotations.Nullable;
 public final class RowWalk {
     private static final int ROWS_AT_A_TIME = 500;
 
+    /** A page ends with the row that passes this. What is made of it has each text several times. */
+    private static final int CHARS_AT_A_TIME = 2 << 20;
+
     private final Rows rows;
     private final Deque<RowId> kinds = new ArrayDeque<>();
     private @Nullable RowId last;
 
     private boolean hasBegun;
+
+    /** Of the texts in the current page. */
+    private long chars;
 
     public RowWalk(Exchange.Parts parts) {
         this(parts, _ -> true);
@@ -44,15 +50,22 @@ public final class RowWalk {
     public List<Row> next() {
         hasBegun = true;
         List<Row> found = new ArrayList<>();
-        while (found.size() < ROWS_AT_A_TIME && !isDone()) {
-            int wanted = ROWS_AT_A_TIME - found.size();
-            List<Row> page = rows.page(kinds.element().kind(), kinds.element().owner(), last, wanted);
-            found.addAll(page);
-            last = page.size() < wanted ? null : page.getLast().id;
+        chars = 0;
+        while (hasRoom(found) && !isDone()) {
+            rows.scanAfter(kinds.element().kind(), kinds.element().owner(), last, row -> {
+                found.add(row);
+                chars += row.textChars();
+                return hasRoom(found);
+            });
+            last = hasRoom(found) ? null : found.getLast().id;
             if (last == null) {
                 kinds.remove();
             }
         }
         return found;
+    }
+
+    private boolean hasRoom(List<Row> found) {
+        return found.size() < ROWS_AT_A_TIME && chars < CHARS_AT_A_TIME;
     }
 }

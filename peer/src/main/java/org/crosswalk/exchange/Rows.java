@@ -69,12 +69,10 @@ public final class Rows {
         batch.scan(start, first == null ? start : key(first), (key, _) -> visitor.test(RowId.read(Decoder.ofKey(key))));
     }
 
-    /** The next rows of one kind and owner, in the store's order. */
-    public List<Row> page(RowId.Kind kind, int owner, @Nullable RowId after, int limit) {
-        List<Row> page = new ArrayList<>();
+    /** Visits the next rows of one kind and owner, in the store's order, while the visitor returns true. */
+    void scanAfter(RowId.Kind kind, int owner, @Nullable RowId after, Predicate<Row> visitor) {
         Encoder prefix = RowId.prefix(Space.ROW, kind, owner);
-        scan(prefix, after == null ? prefix : key(after).octet(0), row -> page.add(row) && page.size() < limit);
-        return page;
+        scan(prefix, after == null ? prefix : key(after).octet(0), visitor);
     }
 
     public void show(Row row, @Nullable List<Value> values) {
