@@ -1,12 +1,13 @@
 # Journal
 
-One page for each key decision: the problem, what was tried, what failed, and why the choice was made. [The manual](../docs/architecture.md) describes today's product.
+One page for each key decision: the problem, what was tried, what failed, and why the choice was made. [The manual](../docs/architecture.md) describes today's product. [`bugs/`](bugs) has a page for each bug.
 
 ## The core
 
 | page | about |
 |---|---|
 | [second-core](second-core.md) | why the first core was replaced, and by what |
+| [a-new-meaning-for-old-logs](a-new-meaning-for-old-logs.md) | upgrading stored facts when the rules come to mean something else |
 | [one-ticked-thread](one-ticked-thread.md) | the engine's thread, its tick and its log |
 | [speed-of-the-second-core](speed-of-the-second-core.md) | what a derived row costs, and the targets that are missed |
 | [large-work](large-work.md) | large transactions and fan-outs, in slices |
