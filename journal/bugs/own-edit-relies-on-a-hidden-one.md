@@ -14,3 +14,5 @@ Of 1,500 seeds with no wrong read excused, 15 had one before, and 9 afterwards; 
 **Left.** The wrong read stays if the other transaction waits for a peer or is a repair, and for edits of 2,000 rows or more.
 
 **Test.** `HiddenDeleteTest`, whose last case is expected to fail.
+
+**What the fix broke.** The tester of records found that a laptop which left while a relayed transaction was unsealed waited four seconds for every related edit, until it was back. An edit now waits only while some neighbour is connected (`HiddenDeleteTest.norWithNoConnection`).

@@ -11,6 +11,8 @@ Eight clients that resumed their streams over such rows ended a peer too.
 
 **Cost.** More turns for a recovery of long texts. Not measured.
 
+**It mends only the giver and the streams.** On real peers the neighbour now survives, but the peer that recovers still runs out of memory, with the theses and with the wide rows.
+
 **Open, and not tried.** A *step* still has no bound. A laptop admits its whole backlog as one, as does a recovering peer its supply, and a transaction's fan-out is one whatever its bytes. The queue of a change of definition and the first load of the SQL copy also count rows.
 
 **Tests.** `BoundedPagesTest`, in which `aReturningLaptopTakesItsBacklogInPieces` is expected to fail.

@@ -62,9 +62,6 @@ public final class Engine {
     /** How long an edit waits for hidden transactions that it relies on, with its time behind other such edits. */
     private static final long EDIT_PATIENCE_MS = 4_000;
 
-    /** The stamps of large transactions are ahead by less than this, so a clock that is further ahead has met a wrong one. */
-    private static final long MISLED_MS = 3_600_000;
-
     private static final int EDITS_PER_TURN = 500;
     private static final long LONGEST_SLEEP_MS = 60_000;
     private static final String OFFLINE = Reset.KEPT + "offline";
@@ -179,12 +176,7 @@ public final class Engine {
         startMs = hasTurned ? startMs : nowMs;
         hasTurned = true;
         // The first turn is at 1 ms, so that what was found on disk is older.
-        long passedMs = nowMs - startMs + 1 - timeMs;
-        setTime(timeMs + passedMs, wallMs);
-        if (isClockMisled()) {
-            // It would only count edits. By the steady time, edits at different peers still get their stamps in order.
-            core.log.observe(core.log.clock() + passedMs * 1000);
-        }
+        setTime(nowMs - startMs + 1, wallMs);
         doLargeWork();
         while (!events.isEmpty()) {
             events.remove().run();
@@ -196,11 +188,6 @@ public final class Engine {
             core.show(timeMs);
         }
         commitSubmissions();
-        if (isClockMisled()) {
-            // The first stamp of a start leaps ahead. The neighbours hear of that now, and not after an edit that it
-            // lets win.
-            core.log.draw(wallMs);
-        }
         core.recovery.work(core::addStep);
         if (core.recovery.mustStartOver()) {
             startOver();
@@ -369,17 +356,14 @@ public final class Engine {
         return next != null && next.awaited.stream().noneMatch(other -> awaits(next, other));
     }
 
+    /** With no connection nothing can come. */
     private boolean awaits(Submission submission, Stamp other) {
-        return timeMs < submission.patientUntilMs && core.visibility.isOnItsWay(other);
+        return !announced.isEmpty() && timeMs < submission.patientUntilMs && core.visibility.isOnItsWay(other);
     }
 
     private long wakeAtMs() {
         Submission next = submissions.peek();
         return Math.min(core.completion.wakeAtMs(), next == null ? Long.MAX_VALUE : next.patientUntilMs);
-    }
-
-    private boolean isClockMisled() {
-        return core.log.clock() > (wallMs + MISLED_MS) * 1000;
     }
 
     private boolean hasWork() {

@@ -179,7 +179,9 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
         }
         for (int i = old.columns().size(); i < table.columns().size(); i++) {
             Table.Column added = table.columns().get(i);
-            if (added.notNull() && defaults.of(peer.name(), table, i) instanceof Value.Null) {
+            if (added.notNull()
+                    && added.defaultValue() instanceof Value.Null
+                    && defaults.of(peer.name(), table, i) instanceof Value.Null) {
                 return "the new column " + added.name()
                         + " is NOT NULL, so the rows that are there need a DEFAULT for it";
             }

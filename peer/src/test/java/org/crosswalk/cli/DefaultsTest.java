@@ -12,6 +12,7 @@ import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,22 @@ class DefaultsTest {
         site.up();
         site.settle();
         assertThat(year("north", 1)).isEqualTo(kept);
+    }
+
+    @Test
+    void aPeerThatMissedAColumnAndThenItsNotNullStillStarts() throws Exception {
+        site.kill("south");
+        for (String rules : List.of("", "NOT NULL DEFAULT 1")) {
+            Files.writeString(
+                    site.net().resolve("peers/south/schema.sql"),
+                    TestNetwork.SCHEMA.replace("NOT NULL);", "NOT NULL, year INTEGER " + rules + ");"));
+            run(0, "apply", site.net());
+        }
+        site.up();
+        site.settle();
+        // Its own student has a NULL there, as if it had followed both changes.
+        assertThat(site.client("south").held(null, 10).findValuesAsText("reason"))
+                .containsExactly("not_null");
     }
 
     private String year(String peer, int student) throws IOException {

@@ -66,6 +66,16 @@ class HiddenDeleteTest implements Observer {
     }
 
     @Test
+    void norWithNoConnection() {
+        cluster.host("west").lag(60_000);
+        cluster.host("north").engine().took(3_000);
+        close(delete(at("north", "course"), 1), 300);
+        cluster.host("south").setOffline(true);
+        cluster.runFor(50);
+        assertThat(msToEnterAnExam()).isLessThan(200);
+    }
+
+    @Test
     void andNotAtAllForWhatWaitsForAPeer() {
         cluster.host("west").kill();
         close(delete(at("north", "course"), 1), 3_000);
