@@ -9,4 +9,4 @@ follows. That was only so if the link's rules had changed again.
 
 **Fix.** A source that opens under another definition with that message still queued owes a new inventory.
 
-**Test.** `SecondChangeTest`, which cuts the line every 15 ms of the first second
+**Test.** `SecondChangeTest`, which cuts the line at 300 moments

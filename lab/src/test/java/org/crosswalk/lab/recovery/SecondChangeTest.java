@@ -10,7 +10,7 @@ class SecondChangeTest {
 
     @Test
     void theRowsThatTheFirstTakesBackStillGo() {
-        for (int ms = 0; ms < 1_000; ms += 15) {
+        for (int ms = 0; ms < 1_500; ms += 5) {
             Exams net = new Exams("north>south" + REST);
             net.enter("north", "exam", 2);
             net.cluster.runUntilQuiet();
