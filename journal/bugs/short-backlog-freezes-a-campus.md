@@ -24,3 +24,5 @@ Single runs in virtual time on a busy machine, in samples of the profiler (about
 **Cost.** In a parent with more than 32 hidden copies, a transaction relies on another's copy, and waits with it in an outage. The limit was 64 living ones.
 
 **Test.** `FlatCostsOfBacklogsTest`.
+
+**Left.** The freeze is gone, but the cost is not flat: south moves 0.6, 2.5, 7.6 and 22 MB on its disk for 50, 100, 200 and 400 exams. The test of flatness has not passed since it met the fixes of values, and is expected to fail. `threeHundredRegradesTakeUnderFiftyKilobytesEach` guards the fix.

@@ -3,6 +3,8 @@ package org.crosswalk.lab.simulation;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Ends a case whose engines do too much, also within a turn that would never end. Work is counted in iterations of the
@@ -14,6 +16,9 @@ public record WorkLimit(long iterations) {
 
     /** For long cases that are kept for their answers, and not for their cost. */
     static final WorkLimit AMPLE = new WorkLimit(12 * USUAL.iterations);
+
+    /** Only for a loop that is not counted, such as one in a rule or a library. */
+    private static final long PATIENCE_MINUTES = 20;
 
     /** It is an error, so that no engine takes it for a fault of its input. */
     static final class Exceeded extends Error {
@@ -46,8 +51,8 @@ public record WorkLimit(long iterations) {
         FutureTask<T> task = new FutureTask<>(work);
         Thread.ofPlatform().group(new Account(iterations)).daemon().start(task);
         try {
-            return task.get();
-        } catch (InterruptedException | ExecutionException e) {
+            return task.get(PATIENCE_MINUTES, TimeUnit.MINUTES);
+        } catch (InterruptedException | ExecutionException | TimeoutException e) {
             throw new IllegalStateException("a case could not be played", e);
         }
     }
