@@ -192,6 +192,14 @@ class QueryTest {
     }
 
     @Test
+    void aLongListOfRowsMayHaveAVariableInIt() {
+        assertThat(ask(
+                        tables,
+                        "SELECT id FROM student WHERE (id, name) IN ((2, name)" + ", (9, 'x')".repeat(1_500) + ")"))
+                .isEqualTo("[[2]]");
+    }
+
+    @Test
     void anErrorNamesItsStatement() {
         assertThat(failure(tables, "SELECT 1", "SELECT x")).hasMessage("statement 2: there is no column x");
     }

@@ -118,10 +118,10 @@ record Conditions(Expressions expressions, boolean filtering) {
                 && rows.stream().skip(1).flatMap(List::stream).anyMatch(item -> item.constant() == null)) {
             // In a subquery, an aggregate or a window would be over the list.
             return Term.condition(
-                    texts.stream()
+                    anyOf(texts.stream()
                             .skip(1)
                             .map(item -> texts.getFirst() + " = " + item)
-                            .collect(joining(" OR ")),
+                            .toList()),
                     List.of());
         }
         String list = texts.stream().skip(1).collect(joining(", "));
@@ -129,6 +129,14 @@ record Conditions(Expressions expressions, boolean filtering) {
         String items =
                 subject.size() > 1 && !list.isEmpty() ? "SELECT * FROM " + Queries.listed(list, subject.size()) : list;
         return Term.condition(texts.getFirst() + " IN (" + items + ")", List.of());
+    }
+
+    /** As a balanced tree, since SQLite limits the depth of an expression. */
+    private static String anyOf(List<String> tests) {
+        int half = tests.size() / 2;
+        return half == 0
+                ? tests.getFirst()
+                : "(" + anyOf(tests.subList(0, half)) + " OR " + anyOf(tests.subList(half, tests.size())) + ")";
     }
 
     /** SQLite's LIKE and GLOB stop at a NUL, and take some characters for others. */
