@@ -8,6 +8,5 @@
 
 **Fix.** A receipt looks at the fate of the row as well as of the value, and at whether all that came was withdrawn. A binding is passed to the neighbours that have had its placeholder. An end counts only if it is the first of some derivation. The quick test compares with what shows.
 
-**Still open.** Behind a relay that has deleted the row, a registry is "still to get" the correction. `arrived` fails for the relay anyway.
 
 **Test.** `ReceiptsTest`.

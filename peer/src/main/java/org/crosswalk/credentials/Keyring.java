@@ -54,6 +54,9 @@ public final class Keyring {
     private volatile Proof proof;
     private volatile boolean isReplaced;
 
+    /** Those that it had when it heard that it was replaced. Its new files may be copied here one by one, and the tokens last. */
+    private volatile Tokens withdrawn = new Tokens(null, null);
+
     public Keyring(Credentials credentials) throws IOException {
         this.credentials = credentials;
         authority = credentials.authority();
@@ -97,7 +100,7 @@ public final class Keyring {
             LOG.warning("the new roster holds, but is not saved: " + e);
             proof = proofFor(proof.certificate(), proof.key());
         }
-        noteIfReplaced();
+        noteIfReplaced(tokens);
         listeners.forEach(Runnable::run);
         return Roster.numberOf(offered);
     }
@@ -133,7 +136,7 @@ public final class Keyring {
 
     /** How long this takes does not depend on how much of the token is right. */
     public Access access(String token) {
-        if (isReplaced) {
+        if (isReplaced || matches(token, withdrawn.write()) || matches(token, withdrawn.read())) {
             return Access.NONE;
         }
         Tokens now = tokens;
@@ -203,11 +206,12 @@ public final class Keyring {
     /** No damaged file keeps a token in force, and no damaged token delays the rest. */
     private void readFiles() throws IOException {
         List<IOException> failures = new ArrayList<>();
+        Tokens before = tokens;
         tokens = new Tokens(readToken(Credentials.TOKEN, failures), readToken(Credentials.READ_TOKEN, failures));
         try {
             readRefusals();
             proof = proofFor(credentials.certificate(), readKey());
-            noteIfReplaced();
+            noteIfReplaced(before);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw Tls.damaged(credentials.folder(), e);
         }
@@ -260,11 +264,16 @@ public final class Keyring {
                 newest, key, Tls.forPeer(key, newest, authority, true), Tls.forPeer(key, newest, authority, false));
     }
 
-    private void noteIfReplaced() throws GeneralSecurityException {
+    private void noteIfReplaced(Tokens inForce) throws GeneralSecurityException {
         Roster known = roster;
         X509Certificate own = certificate();
         X509Certificate listed = known == null ? null : known.certificateOf(Tls.peerName(own));
-        isReplaced = isRevoked(own) && listed != null && !listed.getPublicKey().equals(own.getPublicKey());
+        boolean isNow =
+                isRevoked(own) && listed != null && !listed.getPublicKey().equals(own.getPublicKey());
+        if (isNow && !isReplaced) {
+            withdrawn = inForce;
+        }
+        isReplaced = isNow;
     }
 
     private List<FileTime> changedAt() throws IOException {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
 import java.time.Clock;
@@ -220,6 +221,24 @@ class IssuerTest {
         Files.writeString(north.folder().resolve("token"), "");
         assertThatThrownBy(keyring::refresh).isInstanceOf(IOException.class);
         assertThat(List.of("another", "")).allMatch(token -> keyring.access(token) == Access.NONE);
+    }
+
+    @Test
+    void aNewCertificateThatComesBeforeTheNewTokensBringsNoOldOneBack() throws Exception {
+        Path bundle = folder.resolve("bundle");
+        Bundle.write(network.folder(), "north", bundle);
+        Credentials bundled = Credentials.of(bundle, "north");
+        Keyring keyring = new Keyring(bundled);
+        issuer(network).replace("north");
+        keyring.learn(issuer(network).dispatch().roster().bytes());
+
+        for (String file : List.of("tls.key", "tls.crt", "token")) {
+            Files.copy(
+                    north.folder().resolve(file), bundled.folder().resolve(file), StandardCopyOption.REPLACE_EXISTING);
+        }
+        keyring.refresh();
+        assertThat(keyring.access(bundled.readToken())).isEqualTo(Access.NONE);
+        assertThat(keyring.access(north.token())).isEqualTo(Access.WRITE);
     }
 
     @Test
