@@ -87,9 +87,9 @@ public final class Inquiry {
                                 || source.fate().state() == Explanation.State.ARRIVING));
     }
 
-    /** Whether it has brought anything to these rows that no change of definition has taken back. */
+    /** Whether it has brought anything to these rows that neither an earlier transaction nor a change of definition has made void. */
     public boolean hasBrought(List<RowId> rows) {
-        return isOwn || rows.stream().anyMatch(row -> !core.exchange.tracer().isWithdrawn(transaction, row));
+        return isOwn || rows.stream().anyMatch(row -> !core.exchange.tracer().isVoid(transaction, row));
     }
 
     /** The explanations of those of these rows in which a value may have lost. */

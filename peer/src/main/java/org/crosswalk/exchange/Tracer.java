@@ -32,7 +32,7 @@ public final class Tracer {
         exchange.triggers(target -> !peers.contains(parts.catalogue().peer(target)))
                 .fire(parts.rows().get(id), Change.ALL, transaction, new Firing.Run(work, -1, false));
         exchange.abandon(work).forEach((target, deliveries) -> {
-            if (deliveries.stream().anyMatch(delivery -> isChangedBy(delivery, transaction))) {
+            if (deliveries.stream().anyMatch(delivery -> changes(transaction, delivery.derivations, delivery.ends))) {
                 peers.add(parts.catalogue().peer(target));
             }
         });
@@ -59,17 +59,23 @@ public final class Tracer {
         }
     }
 
-    /** Whether a change of definition has taken back all that a transaction has brought to this row. */
-    public boolean isWithdrawn(Stamp transaction, RowId id) {
+    /**
+     * Whether all that a transaction has brought to this row comes to nothing: an earlier transaction had ended it, or a change
+     * of definition has taken it back. Whether the former is sent at all depends on how soon it followed that transaction.
+     */
+    public boolean isVoid(Stamp transaction, RowId id) {
         Row row = parts.rows().get(id);
         parts.rows().thaw(row);
         List<Derivation> brought = row.derivations.stream()
                 .filter(next -> next.bornIn().equals(transaction))
                 .toList();
-        return !brought.isEmpty()
+        boolean isWithdrawn = !brought.isEmpty()
                 && brought.stream()
                         .allMatch(next -> row.ends.stream()
                                 .anyMatch(end -> end.isWithdrawal && next.restsOn(end.token) && !row.isLiving(next)));
+        boolean hasCome = !brought.isEmpty()
+                || row.ends.stream().anyMatch(end -> end.time.stamp().equals(transaction));
+        return isWithdrawn || (hasCome && !changes(transaction, row.derivations, row.ends));
     }
 
     /**
@@ -110,15 +116,15 @@ public final class Tracer {
     }
 
     /** A birth or an end changes nothing if an earlier transaction has ended that derivation. */
-    private static boolean isChangedBy(Delivery delivery, Stamp transaction) {
-        List<Derivation> living = delivery.derivations.stream()
-                .filter(next -> delivery.ends.stream()
+    private static boolean changes(Stamp transaction, List<Derivation> derivations, List<End> ends) {
+        List<Derivation> living = derivations.stream()
+                .filter(next -> ends.stream()
                         .noneMatch(end -> end.time.stamp().isBefore(transaction) && next.restsOn(end.token)))
                 .toList();
         return living.stream().anyMatch(next -> next.born.stamp().equals(transaction))
-                || delivery.ends.stream()
+                || ends.stream()
                         .filter(end -> end.time.stamp().equals(transaction))
                         .anyMatch(end -> living.stream().anyMatch(next -> next.restsOn(end.token))
-                                || delivery.derivations.stream().noneMatch(next -> next.restsOn(end.token)));
+                                || derivations.stream().noneMatch(next -> next.restsOn(end.token)));
     }
 }

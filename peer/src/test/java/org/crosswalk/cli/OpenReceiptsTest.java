@@ -43,4 +43,18 @@ class OpenReceiptsTest extends WithRegistry {
                 .contains("south has it, but a value lost", "not meant for 1")
                 .doesNotContain("still to get it");
     }
+
+    /** A relay passes on the end of the old grade if the row was at rest, and its delete is not yet. */
+    @Test
+    void norDoesAnybodyThereShowItHoweverSoonItFollowsTheDelete() throws InterruptedException {
+        for (int exam = 1; exam <= 6; exam++) {
+            registry.commit("north", "INSERT INTO exam VALUES (" + exam + ", 4)");
+            Thread.sleep(1200);
+            registry.commit("south", "DELETE FROM exam");
+            String correction = registry.commit("north", "UPDATE exam SET grade = 9 WHERE id = " + exam);
+            assertThat(WithConsortium.squeezed(
+                            registry.run("arrived", correction).out()))
+                    .contains("south has it, but a value lost", "not meant for 1");
+        }
+    }
 }
