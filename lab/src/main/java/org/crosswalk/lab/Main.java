@@ -1,6 +1,7 @@
 package org.crosswalk.lab;
 
 import org.crosswalk.lab.faults.FaultsCommand;
+import org.crosswalk.lab.properties.PropertiesCommand;
 import org.crosswalk.lab.rivals.RivalsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
 import org.crosswalk.lab.simulation.SimulateCommand;
@@ -21,6 +22,7 @@ import picocli.CommandLine.ScopeType;
             ScenarioCommand.class,
             FaultsCommand.class,
             SimulateCommand.class,
+            PropertiesCommand.class,
             WeekCommand.class,
             StallsCommand.class,
             RivalsCommand.class,

@@ -19,9 +19,13 @@ public final class Scenario {
     private final List<Sentence> plot = new ArrayList<>();
 
     public Scenario(Path file) throws IOException {
+        this(file, Files.readAllLines(file));
+    }
+
+    private Scenario(Path file, List<String> lines) throws IOException {
         this.file = file;
         Phrases opening = setting.phrases();
-        for (Sentence sentence : Sentence.readAll(Files.readAllLines(file))) {
+        for (Sentence sentence : Sentence.readAll(lines)) {
             Optional<Phrases.Deed> deed = plot.isEmpty() ? opening.understand(sentence) : Optional.empty();
             if (deed.isPresent()) {
                 deed.get().run();
@@ -29,6 +33,15 @@ public final class Scenario {
                 plot.add(sentence);
             }
         }
+    }
+
+    /** The network that these opening sentences describe. */
+    public static Network networkOf(List<String> lines) throws IOException {
+        return new Scenario(Path.of(""), lines).virtualNetwork();
+    }
+
+    private Network virtualNetwork() {
+        return NetworkReader.read(setting.files(new AtomicInteger(7000)::incrementAndGet));
     }
 
     /** The file itself, or the scenarios in a folder. */
@@ -50,7 +63,7 @@ public final class Scenario {
     }
 
     public void playInVirtualTime(long firstSeed, int seeds) throws IOException {
-        Network network = NetworkReader.read(setting.files(new AtomicInteger(7000)::incrementAndGet));
+        Network network = virtualNetwork();
         for (long seed = firstSeed; seed < firstSeed + seeds; seed++) {
             History history = new History();
             play(network, new EngineBackend(network, seed, history), history, "seed " + seed);
