@@ -50,9 +50,6 @@ final class Board {
         /** The board's count of changed marks when this one last changed. */
         long markedAt;
 
-        /** How many notices it has. */
-        private int size;
-
         /** No claim up to this clock is open. */
         private long closedUpTo;
 
@@ -67,8 +64,6 @@ final class Board {
 
     /** How many notices of any kind a small board may have, for each open claim that it may have. */
     private static final int NOTICES_PER_CLAIM = 4;
-
-    private static final int LONG_PAGE = 2_000;
 
     final Marks marks;
     private final Batch batch;
@@ -105,7 +100,7 @@ final class Board {
             Page page = page(notice.carrier().origin());
             if (page != null) {
                 page.notices.found(notice);
-                count(page, notice);
+                count(notice);
             }
         });
     }
@@ -145,11 +140,6 @@ final class Board {
     /** While it is, everybody is told of each claim at once. */
     boolean isSmall() {
         return openClaims <= fewClaims && size <= NOTICES_PER_CLAIM * fewClaims;
-    }
-
-    /** Whether an origin's page has become a burden to those who follow it. */
-    boolean isLong(Page page) {
-        return page.size > LONG_PAGE;
     }
 
     boolean isSealed(Stamp transaction) {
@@ -210,7 +200,7 @@ final class Board {
         } else if (!news.isAmong(of(carrier))) {
             page.notices.add(news);
             page.closedUpTo = Math.min(page.closedUpTo, carrier.clock() - 1);
-            count(page, news);
+            count(news);
             for (Listener listener : listeners) {
                 listener.noticed(news, from);
             }
@@ -239,7 +229,6 @@ final class Board {
         unsaved.set(page.index);
         page.notices.dropUpTo(last.clock(), notice -> {
             size--;
-            page.size--;
             openClaims -= notice instanceof Claim claim && claim.isOpen() ? 1 : 0;
         });
         seal(last, from);
@@ -321,9 +310,8 @@ final class Board {
         }
     }
 
-    private void count(Page page, Notice added) {
+    private void count(Notice added) {
         size++;
-        page.size++;
         if (added instanceof Claim claim && claim.isOpen()) {
             openClaims++;
         } else if (added instanceof Notice.After after) {

@@ -81,7 +81,7 @@ public final class Completion {
         claims = new Claims(self, board, debts, links, exchange.sightings(), finishing::mayFinish, this::isAhead);
         board.listen(claims);
         Relevance relevance = new Relevance(parts.catalogue(), name, exchange.sightings(), exchange.parents(), flows);
-        visibility = new Visibility(parts, board, relevance, holds, shownRows, spreading::ask);
+        visibility = new Visibility(parts, board, relevance, holds, shownRows, spreading::ask, limits);
         showings = new Showings(board, visibility);
         customs = new Customs(parts, name);
         dispatch = new Dispatch(parts, exchange, limits, links, board, visibility, finishing, debts, turn);

@@ -2,10 +2,16 @@ package org.crosswalk.completion;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.Set;
 import org.crosswalk.exchange.Stamp;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +45,9 @@ final class Decision {
     private final Map<Stamp, Stamp> blockers = new HashMap<>();
 
     private final Set<Stamp> timedOut = new HashSet<>();
+
+    /** For a member, those that are after it and have been passed over. They are looked at again if it turns out not to show. */
+    private final ListMultimap<Stamp, Pending> passed = ArrayListMultimap.create();
 
     Decision(NavigableMap<Stamp, Pending> members, Context context, long nowMs) {
         this.members = members;
@@ -87,34 +96,50 @@ final class Decision {
         return timedOut.contains(transaction);
     }
 
+    /** Reliances run both ways in time, so laps over all members could take as many laps as there are members. */
     private void spread() {
-        for (boolean hasChanged = true; hasChanged; ) {
-            hasChanged = false;
-            for (Pending next : members.values()) {
-                hasChanged |= of(next.stamp) != Outcome.WAITS && follows(next, Outcome.WAITS);
+        Queue<Pending> open = new ArrayDeque<>(members.values());
+        for (Pending next = open.poll(); next != null; next = open.poll()) {
+            if (of(next.stamp) != Outcome.WAITS && follows(next, Outcome.WAITS)) {
+                open.addAll(passed.removeAll(next.stamp));
             }
         }
+        passed.clear();
         outcomes.entrySet()
                 .removeIf(each -> each.getValue() == Outcome.KEPT_BACK
                         && !isKeptItself(requireNonNull(members.get(each.getKey())))
                         && forget(each.getKey()));
-        for (boolean hasChanged = true; hasChanged; ) {
-            hasChanged = false;
-            Set<Integer> stopped = new HashSet<>();
-            for (Pending next : members.values()) {
-                boolean isInLine = !next.isAdmitted && context.isInLine(next);
-                if (of(next.stamp) != Outcome.WAITS && !blockers.containsKey(next.stamp)) {
-                    hasChanged |= follows(next, Outcome.KEPT_BACK);
-                }
-                if (of(next.stamp) == Outcome.SHOWS && isInLine && stopped.contains(next.stamp.origin())) {
-                    outcomes.put(next.stamp, Outcome.KEPT_BACK);
-                    hasChanged = true;
-                }
-                if (isInLine && of(next.stamp) == Outcome.KEPT_BACK && next.state == Pending.State.IN_FLIGHT) {
-                    stopped.add(next.stamp.origin());
+        ListMultimap<Integer, Pending> lines = ArrayListMultimap.create();
+        members.values().stream().filter(this::isInLine).forEach(next -> lines.put(next.stamp.origin(), next));
+        open.addAll(members.values());
+        for (Pending next = open.poll(); next != null; next = open.poll()) {
+            if (of(next.stamp) != Outcome.WAITS && !blockers.containsKey(next.stamp)) {
+                follows(next, Outcome.KEPT_BACK);
+            }
+            if (of(next.stamp) == Outcome.KEPT_BACK) {
+                open.addAll(passed.removeAll(next.stamp));
+                open.addAll(keepBackLater(next, lines.get(next.stamp.origin())));
+            }
+        }
+        passed.clear();
+    }
+
+    private boolean isInLine(Pending next) {
+        return !next.isAdmitted && context.isInLine(next);
+    }
+
+    /** Takes those behind one that is kept back out of its origin's line, and returns the ones that would have shown. */
+    private List<Pending> keepBackLater(Pending kept, List<Pending> line) {
+        List<Pending> later = new ArrayList<>();
+        if (kept.state == Pending.State.IN_FLIGHT && isInLine(kept)) {
+            while (!line.isEmpty() && kept.stamp.isBefore(line.getLast().stamp)) {
+                Pending last = line.removeLast();
+                if (outcomes.putIfAbsent(last.stamp, Outcome.KEPT_BACK) == null) {
+                    later.add(last);
                 }
             }
         }
+        return later;
     }
 
     private boolean forget(Stamp transaction) {
@@ -134,6 +159,7 @@ final class Decision {
                 return true;
             }
         }
+        next.after.stream().filter(inside::contains).forEach(other -> passed.put(other, next));
         return false;
     }
 

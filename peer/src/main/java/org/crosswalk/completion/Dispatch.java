@@ -55,8 +55,7 @@ final class Dispatch {
         Catalogue catalogue = parts.catalogue();
         mayClaimItself = catalogue.network().peer(catalogue.peer(self)).link() != null;
         fanOuts = new FanOuts(parts.batch(), exchange, debts);
-        launcher =
-                new Launcher(parts.batch(), self, debts, limits.unsealedRows(), this::post, fanOuts, this::mustBrake);
+        launcher = new Launcher(parts.batch(), self, debts, limits.unsealedRows(), this::post, fanOuts);
         links.values()
                 .forEach(link -> link.outbox
                         .unclaimed(self)
@@ -169,13 +168,6 @@ final class Dispatch {
                     .toList();
         }
         return Lists.partition(ordered, limits.rowsPerMessage());
-    }
-
-    /** A claim lets an origin go on, and each stuck transaction costs every peer that follows its page. Where they have no time for
-     * that, more of them would only keep the absent peers from coming back.
-     */
-    private boolean mustBrake() {
-        return board.isLong(requireNonNull(board.page(self))) && turn.strain.isSwamped(turn.nowMs);
     }
 
     private long post(Launcher.Letter letter) {

@@ -1,6 +1,7 @@
 package org.crosswalk.completion;
 
 import com.google.common.base.Suppliers;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -82,6 +83,7 @@ final class Judge {
                         .distinct()
                         .map(parts.rows()::get)));
 
+        Set<Stamp> afterBefore = new HashSet<>(next.after);
         for (Notice notice : notices) {
             if (next.harmless.contains(notice)) {
                 continue;
@@ -89,7 +91,7 @@ final class Judge {
             switch (notice) {
                 case Notice.After reliance -> {
                     if (!after.contains(reliance.on()) && !board.marks.isStable(reliance.on())) {
-                        if (next.after.contains(reliance.on()) || relevance.matters(reliance)) {
+                        if (afterBefore.contains(reliance.on()) || relevance.matters(reliance)) {
                             after.add(reliance.on());
                         } else {
                             next.harmless.add(notice);

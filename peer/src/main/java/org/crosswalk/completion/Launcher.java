@@ -13,7 +13,6 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Batch;
@@ -57,9 +56,6 @@ final class Launcher {
 
     private static final int CONGESTED_SHRINKAGE = 5;
 
-    /** While it brakes, one transaction leaves in this time. */
-    private static final long BRAKED_MS = 1_000;
-
     /** A row keeps all its unsealed versions at hand, so each of them makes the next dearer at every peer. */
     private static final int MOST_OF_ONE_ROW = 64;
 
@@ -74,10 +70,8 @@ final class Launcher {
     private final int window;
     private final Post post;
     private final FanOuts fanOuts;
-    private final BooleanSupplier mustBrake;
     private final NavigableMap<Long, Flight> flights = new TreeMap<>();
     private int rows;
-    private long brakedUntilMs;
     private final Multiset<RowId> subjects = HashMultiset.create();
     private @Nullable RowId lastSubject;
     private Pace pace;
@@ -85,8 +79,7 @@ final class Launcher {
     /** The rows that were queued while it was connected. As many leave unpaced, so that a busy origin works its backlog off too. */
     private long liveRows;
 
-    Launcher(Batch batch, int self, Debts debts, int window, Post post, FanOuts fanOuts, BooleanSupplier mustBrake) {
-        this.mustBrake = mustBrake;
+    Launcher(Batch batch, int self, Debts debts, int window, Post post, FanOuts fanOuts) {
         this.fanOuts = fanOuts;
         this.batch = batch;
         this.self = self;
@@ -125,7 +118,7 @@ final class Launcher {
 
     void commit(Stamp transaction, List<Letter> letters, boolean isConnected, long nowMs) {
         batch.setCounter(COMMITTED, transaction.clock());
-        if (queued() == 0 && (letters.isEmpty() || (isConnected && nowMs >= brakedUntilMs && hasRoom(nowMs)))) {
+        if (queued() == 0 && (letters.isEmpty() || (isConnected && hasRoom(nowMs)))) {
             launch(transaction.clock(), letters, nowMs);
         } else if (!letters.isEmpty()) {
             if (queued() == 0) {
@@ -158,9 +151,7 @@ final class Launcher {
 
     /** When the next transaction that waits may be launched; never, if there is none or that takes a seal. */
     long dueAtMs(long nowMs) {
-        return queued() == 0 || !hasRoom(nowMs)
-                ? Long.MAX_VALUE
-                : Math.max(brakedUntilMs, liveRows > 0 ? 0 : pace.dueAtMs());
+        return queued() == 0 || !hasRoom(nowMs) ? Long.MAX_VALUE : liveRows > 0 ? 0 : pace.dueAtMs();
     }
 
     void launchQueued(long nowMs) {
@@ -282,7 +273,6 @@ final class Launcher {
             subjects.add(subject);
         }
         lastSubject = subject;
-        brakedUntilMs = !letters.isEmpty() && mustBrake.getAsBoolean() ? nowMs + BRAKED_MS : brakedUntilMs;
         batch.setCounter(LAUNCHED, clock);
     }
 }

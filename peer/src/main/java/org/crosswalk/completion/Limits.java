@@ -19,6 +19,11 @@ public record Limits(
         return 96L * untakenBytes;
     }
 
+    /** How much of a decision in vain earns a millisecond of rest. See {@link Polling}. */
+    int decidedPerMs() {
+        return Math.max(1, rowsPerMessage / 8);
+    }
+
     /** With large work cut up as usual. */
     public Limits(int rowsPerMessage, int unsealedRows, int untakenBytes, int fewClaims) {
         this(rowsPerMessage, unsealedRows, untakenBytes, fewClaims, 256, 2_000);

@@ -9,13 +9,6 @@ final class Strain {
     /** Shorter turns are no sign of strain. */
     private static final long ORDINARY_MS = 100;
 
-    /** How far back it counts the time in its turns, and the share of that which swamps it. */
-    private static final double BUSY_MEMORY_MS = 10_000;
-
-    private static final double MOST_BUSY = 0.5;
-
-    private double busyMs;
-    private long busyAtMs;
     private long sinceMs;
     private long longestMs;
     private long longestBeforeMs;
@@ -23,13 +16,6 @@ final class Strain {
     void note(long turnMs, long nowMs) {
         extraMs(nowMs);
         longestMs = Math.max(longestMs, turnMs);
-        busyMs = busyMs(nowMs) + turnMs;
-        busyAtMs = nowMs;
-    }
-
-    /** Whether it is at the end of its capacity. One long turn does not make it so for long. */
-    boolean isSwamped(long nowMs) {
-        return busyMs(nowMs) > MOST_BUSY * BUSY_MEMORY_MS;
     }
 
     /** How much longer than usual a connected neighbour is waited for. */
@@ -40,9 +26,5 @@ final class Strain {
             sinceMs = nowMs;
         }
         return Math.clamp(TURNS_OF_PATIENCE * (Math.max(longestMs, longestBeforeMs) - ORDINARY_MS), 0, MOST_EXTRA_MS);
-    }
-
-    private double busyMs(long nowMs) {
-        return busyMs * Math.exp((busyAtMs - nowMs) / BUSY_MEMORY_MS);
     }
 }

@@ -7,9 +7,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,8 +44,7 @@ public final class Visibility implements Opening.Shown {
     /** The origins that have sealed transactions which are not decided. */
     private final BitSet undecided = new BitSet();
 
-    /** Those that are after a transaction which will soon be decided, or may never be sealed. */
-    private final Set<Pending> polled = new LinkedHashSet<>();
+    private final Polling polled;
 
     private boolean hasNews = true;
     private boolean isPaused;
@@ -59,12 +56,14 @@ public final class Visibility implements Opening.Shown {
             Relevance relevance,
             Holds holds,
             Function<Stamp, List<RowId>> shownRows,
-            Consumer<Stamp> ask) {
+            Consumer<Stamp> ask,
+            Limits limits) {
         this.parts = parts;
         this.board = board;
         this.relevance = relevance;
         this.ask = ask;
         batch = parts.batch();
+        polled = new Polling(limits.decidedPerMs());
         waiting = new Waiting(parts, holds);
         docket = new Docket(parts, board, waiting);
         judge = new Judge(parts, board, docket, relevance, shownRows);
@@ -183,16 +182,21 @@ public final class Visibility implements Opening.Shown {
     public Map<Stamp, Set<RowId>> decide(long nowMs) {
         hasNews = false;
         wakeAtMs = Long.MAX_VALUE;
-        NavigableMap<Stamp, Pending> members = members(nowMs);
+        boolean rests = polled.rests(nowMs) && large.nextLarge == null;
+        NavigableMap<Stamp, Pending> members = members(nowMs, rests);
         Decision decision = large.setAside(members, () -> decide(members, nowMs));
         Map<Stamp, Set<RowId>> shown = new LinkedHashMap<>();
         Map<Integer, Long> keptBack = new HashMap<>();
+        Map<Pending, String> causes = new HashMap<>();
+        List<Pending> putOffAgain = members.values().stream()
+                .filter(next -> next.state != Pending.State.IN_FLIGHT && !decision.shows(next.stamp))
+                .toList();
         for (Pending next : members.values()) {
             Decision.Outcome outcome = decision.of(next.stamp);
             if (outcome == Decision.Outcome.SHOWS) {
                 shown.put(next.stamp, next.isAdmitted ? Set.of() : next.rows(batch));
             } else if (outcome == Decision.Outcome.WAITS || next.state != Pending.State.IN_FLIGHT) {
-                putOff(next, decision);
+                putOff(next, decision, causes);
             } else {
                 keptBack.putIfAbsent(next.stamp.origin(), next.stamp.clock());
                 wakeAtMs = decision.blocker(next.stamp) == null
@@ -207,6 +211,13 @@ public final class Visibility implements Opening.Shown {
             board.decide(page, first == null ? page.sealed : first - 1);
             undecided.set(index, first != null);
         }
+        if (!rests) {
+            polled.restAfter(putOffAgain, nowMs);
+        } else if (members.keySet().stream().anyMatch(stamp -> board.marks.isStable(stamp) && !decision.shows(stamp))) {
+            // Work takes what is stable for granted, so that must not wait for one that only rests.
+            polled.endRest();
+        }
+        wakeAtMs = rests ? Math.min(wakeAtMs, polled.dueAtMs()) : wakeAtMs;
         hasNews |= !polled.isEmpty() && !shown.isEmpty();
         return shown;
     }
@@ -223,11 +234,10 @@ public final class Visibility implements Opening.Shown {
         return decision;
     }
 
-    private NavigableMap<Stamp, Pending> members(long nowMs) {
+    private NavigableMap<Stamp, Pending> members(long nowMs, boolean rests) {
         Deque<Pending> open = new ArrayDeque<>(docket.reopened);
-        open.addAll(polled);
+        open.addAll(rests ? List.of() : polled.takeAll());
         docket.reopened.clear();
-        polled.clear();
         for (int index = undecided.nextSetBit(0); index >= 0; index = undecided.nextSetBit(index + 1)) {
             Board.Page page = board.pages().get(index);
             if (!page.notices.isEmpty()) {
@@ -242,7 +252,9 @@ public final class Visibility implements Opening.Shown {
         }
         NavigableMap<Stamp, Pending> members = new TreeMap<>();
         for (Pending next = open.poll(); next != null; next = open.poll()) {
-            if (next.equals(docket.find(next.stamp)) && members.put(next.stamp, next) == null) {
+            if (rests && mayRest(next)) {
+                polled.add(next);
+            } else if (next.equals(docket.find(next.stamp)) && members.put(next.stamp, next) == null) {
                 next.sealedAtMs = Math.min(next.sealedAtMs, nowMs);
                 judge.judge(next);
                 for (Stamp other : next.after) {
@@ -261,11 +273,20 @@ public final class Visibility implements Opening.Shown {
         return members;
     }
 
-    private void putOff(Pending next, Decision decision) {
+    /** One that is still in its origin's line is decided with the rest of that. */
+    private boolean mayRest(Pending next) {
+        return !board.marks.isStable(next.stamp) && !isInLine(next);
+    }
+
+    private boolean isInLine(Pending next) {
+        return next.stamp.clock() > requireNonNull(board.page(next.stamp.origin())).decided;
+    }
+
+    private void putOff(Pending next, Decision decision, Map<Pending, String> causes) {
         Stamp blocker = decision.blocker(next.stamp);
         Pending before = blocker == null ? null : docket.find(blocker);
         if (next.state != Pending.State.LATE && (next.obstacle != null || blocker != null)) {
-            waiting.list(next, blocker, before, cause(next, decision));
+            waiting.list(next, blocker, before, waiting.cause(next, decision, docket, causes));
             docket.noteWaiting(next);
         }
         if (next.obstacle != null && !next.obstacle.claim().carrier().equals(next.stamp)) {
@@ -286,27 +307,6 @@ public final class Visibility implements Opening.Shown {
                 ask.accept(stamp);
             }
         }
-    }
-
-    /** Why it waits, or the first in the line of those that it is after. */
-    private String cause(Pending next, Decision decision) {
-        Pending first = next;
-        Set<Stamp> seen = new HashSet<>();
-        for (Stamp blocker = decision.blocker(first.stamp);
-                first.obstacle == null && blocker != null;
-                blocker = decision.blocker(first.stamp)) {
-            Pending before = docket.find(blocker);
-            if (before == null
-                    || !seen.add(blocker)
-                    || (before.obstacle == null && decision.blocker(blocker) == null && before.cause.isEmpty())) {
-                return waiting.incomplete(blocker);
-            }
-            first = before;
-            if (before.stamp.isBefore(next.stamp) && !before.cause.isEmpty()) {
-                break;
-            }
-        }
-        return first.obstacle == null ? first.cause : waiting.stuck(first.obstacle);
     }
 
     private void remove(Pending done) {
@@ -334,7 +334,7 @@ public final class Visibility implements Opening.Shown {
 
         @Override
         public boolean isInLine(Pending next) {
-            return next.stamp.clock() > requireNonNull(board.page(next.stamp.origin())).decided;
+            return Visibility.this.isInLine(next);
         }
     }
 

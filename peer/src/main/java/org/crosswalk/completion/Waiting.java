@@ -2,7 +2,9 @@ package org.crosswalk.completion;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.crosswalk.admission.Holds;
@@ -31,13 +33,44 @@ record Waiting(Exchange.Parts parts, Holds holds) {
         });
     }
 
-    String stuck(Relevance.Obstacle obstacle) {
+    /**
+     * Why it waits, or the first in the line of those that it is after.
+     *
+     * @param known what this decision has found for those on the way, so that a long line is walked once
+     */
+    String cause(Pending next, Decision decision, Docket docket, Map<Pending, String> known) {
+        Set<Pending> line = new HashSet<>();
+        String cause = known.get(next);
+        for (Pending first = next; cause == null; ) {
+            line.add(first);
+            Stamp blocker = decision.blocker(first.stamp);
+            Pending before = blocker == null ? null : docket.find(blocker);
+            if (first.obstacle != null) {
+                cause = stuck(first.obstacle);
+            } else if (blocker == null) {
+                cause = first.cause;
+            } else if (before == null
+                    || line.contains(before)
+                    || (before.obstacle == null && decision.blocker(blocker) == null && before.cause.isEmpty())) {
+                cause = incomplete(blocker);
+            } else {
+                cause = known.get(before);
+                first = before;
+            }
+        }
+        for (Pending each : line) {
+            known.put(each, cause);
+        }
+        return cause;
+    }
+
+    private String stuck(Relevance.Obstacle obstacle) {
         Catalogue catalogue = parts.catalogue();
         return "a part of it is waiting to get from %s to %s"
                 .formatted(catalogue.peer(obstacle.claim().sender), catalogue.peer(obstacle.claim().addressee));
     }
 
-    String incomplete(Stamp blocker) {
+    private String incomplete(Stamp blocker) {
         return parts.catalogue().peer(blocker.origin()) + " has not completed it";
     }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +44,9 @@ public final class Subjects {
 
     /** The columns whose values a mapping compares with a constant, there or further on. */
     private final Set<Flows.Column> steering = new HashSet<>();
+
+    /** By the very heads of the steps. Each claim of an outage asks for the same few again. */
+    private final Map<Head, List<Rule.Cell>> cells = new IdentityHashMap<>();
 
     Subjects(Catalogue catalogue) {
         this.catalogue = catalogue;
@@ -164,7 +168,8 @@ public final class Subjects {
     }
 
     List<Rule.Cell> cellsOf(Step step, Head head) {
-        return Rules.outline(catalogue.drafts(), step.body(), head).cells();
+        return cells.computeIfAbsent(
+                head, _ -> Rules.outline(catalogue.drafts(), step.body(), head).cells());
     }
 
     /** Whether an atom is about the subject in this slot. */

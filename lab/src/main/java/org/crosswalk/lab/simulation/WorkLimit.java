@@ -46,6 +46,11 @@ public record WorkLimit(long iterations) {
         }
     }
 
+    /** How much of it the work of this thread has used so far. */
+    long used() {
+        return iterations - ((Account) Thread.currentThread().getThreadGroup()).left;
+    }
+
     /** Runs the work on a thread of its own, in which {@link Exceeded} is thrown at the limit. */
     <T> T run(Callable<T> work) {
         FutureTask<T> task = new FutureTask<>(work);

@@ -77,22 +77,18 @@ class BystanderTest implements Observer {
     }
 
     @Test
-    void aSwampedOriginKeepsBackWhatWouldLengthenItsPageAndCatchesUp() {
+    void aBusyOriginKeepsNothingBackFromAWellPeerInALongOutage() {
         cluster.startAll();
         cluster.host("troubled").setOffline(true);
         enter(2_100);
         cluster.runUntilQuiet();
-        int before = gradesAt("well");
-        assertThat(before).isEqualTo(grades);
         for (int second = 0; second < 30; second++) {
             cluster.host("home").engine().took(second == 0 ? 10_000 : 900);
+            int before = grades;
             enter(20);
             cluster.runFor(800);
+            assertThat(gradesAt("well")).isGreaterThanOrEqualTo(before);
         }
-        assertThat(gradesAt("well") - before).isBetween(20, 50);
-
-        cluster.runFor(20_000);
-        assertThat(gradesAt("well")).isEqualTo(grades);
     }
 
     private void enter(int count) {

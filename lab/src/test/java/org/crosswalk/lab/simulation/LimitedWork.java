@@ -7,6 +7,14 @@ import java.util.concurrent.Executors;
 public final class LimitedWork {
     private LimitedWork() {}
 
+    /** How often the engines' loops go round for the work. */
+    public static long iterations(Runnable work) {
+        return WorkLimit.AMPLE.run(() -> {
+            work.run();
+            return WorkLimit.AMPLE.used();
+        });
+    }
+
     /** Whether the work ends within what a drawn case may take. Any other failure is thrown. */
     public static boolean ends(Runnable work) {
         try {

@@ -1,0 +1,59 @@
+package org.crosswalk.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.lab.sim.Networks.insert;
+import static org.crosswalk.lab.sim.Networks.table;
+
+import java.util.List;
+import org.crosswalk.lab.simulation.LimitedWork;
+import org.crosswalk.network.Network;
+import org.junit.jupiter.api.Test;
+
+/** An overloaded office takes a minute to seal the end of an enrolment. A relay leaves out all of home's exams on account of that. */
+class FlatCostsOfWaitingTest {
+    private static final int FEW = 400;
+
+    private final Network network = Networks.of("""
+        CREATE TABLE enrolment (student INTEGER PRIMARY KEY);
+        CREATE TABLE exam (id INTEGER PRIMARY KEY, student INTEGER);
+        """, """
+        mapping a: office.enrolment(student: s) -> slow.enrolment(student: s).
+        mapping b: office.enrolment(student: s) -> relay.enrolment(student: s).
+        mapping c: home.exam(id: i, student: s) -> relay.exam(id: i, student: s).
+        mapping d: relay.exam(id: i, student: s), relay.enrolment(student: s) -> registry.exam(id: i, student: s).
+        """, "home", "office", "slow", "relay", "registry");
+
+    @Test
+    void aWaitingTransactionCostsTheSameHoweverManyWaitWithIt() {
+        assertThat(LimitedWork.iterations(() -> enterExams(4 * FEW)))
+                .isLessThan(6 * LimitedWork.iterations(() -> enterExams(FEW)));
+    }
+
+    private void enterExams(int count) {
+        Cluster cluster = new Cluster(network, 1, Timing.USUAL, new Observer() {});
+        cluster.startAll();
+        cluster.commit("office", null, List.of(insert(table(network, "office", "enrolment"), 1)));
+        cluster.runUntilQuiet();
+        cluster.commit("home", null, List.of(insert(table(network, "home", "exam"), -1, 1)));
+        cluster.runUntilQuiet();
+        cluster.host("slow").lag(200_000);
+        cluster.commit("office", null, List.of(Networks.delete(table(network, "office", "enrolment"), 1)));
+        cluster.runFor(500);
+        for (int id = 0; id < count; id++) {
+            if (id % 40 == 0) {
+                // A long turn each second keeps it patient with its slow neighbour.
+                cluster.host("office").running().input(engine -> engine.took(10_000));
+            }
+            cluster.submit("home", null, List.of(insert(table(network, "home", "exam"), id, 1)), _ -> {});
+            cluster.runFor(25);
+        }
+        cluster.runFor(10_000);
+        assertThat(cluster.host("registry").engine().status().held()).isEqualTo(count);
+
+        cluster.host("slow").kill();
+        cluster.runFor(10_000);
+        assertThat(cluster.host("registry").engine().status().held()).isZero();
+        assertThat(cluster.host("registry").tables().rows("exam")).isEmpty();
+        assertThat(cluster.host("relay").tables().rows("exam")).hasSize(count + 1);
+    }
+}

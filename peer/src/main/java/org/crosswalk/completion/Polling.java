@@ -1,0 +1,56 @@
+package org.crosswalk.completion;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The transactions that have been put off, and have to be decided again after any news. Under load thousands can be after each
+ * other, and there is news in every turn. So a decision that puts many off is followed by a rest for those, in proportion to
+ * what they cost. Transactions in flight, and stable ones, are decided meanwhile as ever.
+ */
+final class Polling {
+    private final Set<Pending> polled = new LinkedHashSet<>();
+    private final int costPerMs;
+    private long restsUntilMs;
+
+    /** The cost of a transaction is one, and one for each that it is after. */
+    Polling(int costPerMs) {
+        this.costPerMs = costPerMs;
+    }
+
+    void add(Pending next) {
+        polled.add(next);
+    }
+
+    boolean isEmpty() {
+        return polled.isEmpty();
+    }
+
+    List<Pending> takeAll() {
+        List<Pending> all = List.copyOf(polled);
+        polled.clear();
+        return all;
+    }
+
+    boolean rests(long nowMs) {
+        return nowMs < restsUntilMs;
+    }
+
+    /** When the decision is due that a rest has left out. */
+    long dueAtMs() {
+        return polled.isEmpty() ? Long.MAX_VALUE : restsUntilMs;
+    }
+
+    /** A decision has looked at these once more, in vain. */
+    void restAfter(Collection<Pending> putOffAgain, long nowMs) {
+        long cost =
+                putOffAgain.stream().mapToLong(each -> 1 + each.after.size()).sum();
+        restsUntilMs = nowMs + Math.min(cost / costPerMs, Decision.PATIENCE_MS);
+    }
+
+    void endRest() {
+        restsUntilMs = 0;
+    }
+}
