@@ -109,7 +109,7 @@ class TimelineTest {
     }
 
     private Timeline timeline(Life own) {
-        return new Timeline(own, new Policy(catalogue, "home"), areAlike);
+        return new Timeline(own, new Policy(catalogue, "home"), areAlike, _ -> false);
     }
 
     private Life life(int grade, int source, int conversions, Time born, Time died) {

@@ -147,16 +147,16 @@ final class Histories {
         Spell best = null;
         for (int i = 0; i < alias.spells.size(); i++) {
             Spell next = alias.spells.get(i);
-            best = alias.isOn(next, isHeld, false) && isBetter(alias.row.id(), next, best) ? next : best;
+            best = alias.isOn(next, isHeld, false) && isBetter(alias.row.id(), next, best, false) ? next : best;
         }
         return best;
     }
 
-    boolean isBetter(RowId row, Spell spell, @Nullable Spell best) {
+    boolean isBetter(RowId row, Spell spell, @Nullable Spell best, boolean namesCount) {
         if (best == null) {
             return true;
         }
-        int order = policy.compare(row, spell, best);
+        int order = policy.compare(row, spell, best, namesCount);
         order = order != 0 ? order : best.start().compareTo(spell.start());
         return (order != 0
                         ? order

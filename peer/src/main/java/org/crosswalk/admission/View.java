@@ -63,11 +63,11 @@ final class View {
         }
         shown = new Spell[relation.table().columns().size() + 1];
         for (int i = 0; i < on.size(); i++) {
-            Spell next = on.get(i);
-            Spell best = shown[next.column() + 1];
-            hasLosers |= best != null && !best.value().equals(next.value()) && !best.isStopgap() && !next.isStopgap();
-            if (histories.isBetter(id, next, best) && next.standsAmong(on) && !next.isStaleAmong(on)) {
-                shown[next.column() + 1] = next;
+            weigh(on.get(i), on, false);
+        }
+        for (Spell best : shown) {
+            if (best != null && best.showsChosenPlaceholder()) {
+                on.stream().filter(next -> next.column() == best.column()).forEach(next -> weigh(next, on, true));
             }
         }
         values = shown[0] == null ? null : assemble();
@@ -302,6 +302,14 @@ final class View {
             if (source.isOn(spell, isHeld, isLent)) {
                 on.add(spell);
             }
+        }
+    }
+
+    private void weigh(Spell next, List<Spell> on, boolean namesCount) {
+        Spell best = shown(next.column());
+        hasLosers |= best != null && !best.value().equals(next.value()) && !best.isStopgap() && !next.isStopgap();
+        if (histories.isBetter(id, next, best, namesCount) && next.standsAmong(on) && !next.isStaleAmong(on)) {
+            shown[next.column() + 1] = next;
         }
     }
 

@@ -130,7 +130,7 @@ final class Bindings {
                     && (columns & Change.bit(column)) != 0
                     && isAsSpelt(loser)
                     && (row.id.isOfTable()
-                            ? Policy.isLinked(name) && !row.id.key().contains(name)
+                            ? Policy.isLinked(name) && !row.id.key().contains(name) && !loser.fact.isChosenPlaceholder()
                             : column == Fact.BINDING && Names.isBindable(name))) {
                 losers.computeIfAbsent(column, _ -> new ArrayList<>()).add(Premise.carrying(row, loser, run));
             }
@@ -142,7 +142,7 @@ final class Bindings {
         List<Premise> rivals = new ArrayList<>();
         Premise.collect(row, row, column, true, run, rows, rivals);
         rivals.removeIf(rival -> !isAsSpelt(rival.derivation)
-                || rival.fact().is(Fact.DEFAULT | Fact.STOPGAP)
+                || rival.fact().is(Fact.DEFAULT | Fact.STOPGAP | Fact.MOVED)
                 || !isUsable(rival.derivation.value));
         Choice.Step step = new Choice.Step() {
             private Value lower = Value.NULL;

@@ -14,6 +14,11 @@ public interface Contender {
     /** The row in which the fact is spelt. */
     RowId spelt();
 
+    /** Whether it is a {@linkplain Fact#isChosenPlaceholder chosen placeholder} that has no real id yet. */
+    default boolean showsChosenPlaceholder() {
+        return fact().isChosenPlaceholder() && !value().isReal();
+    }
+
     /** Whether it stands among these, which may include the facts of its row's existence. */
     default boolean standsAmong(List<? extends Contender> others) {
         for (int i = 0; fact().conversions() > 0 && i < others.size(); i++) {

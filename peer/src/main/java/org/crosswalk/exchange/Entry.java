@@ -43,7 +43,9 @@ public record Entry(
         /** The default of a column that was added later. Reading the log adds it, so it is never stored. */
         LATE_DEFAULT,
         /** What a cell showed that a patch needs on its way home, with the source of that as its reference. It never shows. */
-        RECALLED
+        RECALLED,
+        /** A value that is {@link Fact#MOVED}. */
+        MOVE
     }
 
     public Entry(int column, Kind kind, Value value, Stamp reference, boolean patch, boolean replacing, long row) {
@@ -86,7 +88,12 @@ public record Entry(
     }
 
     public boolean isMarker() {
-        return kind != Kind.VALUE && kind != Kind.RECALLED && !isDefault();
+        return !isValue() && kind != Kind.RECALLED && !isDefault();
+    }
+
+    /** Whether it is a value that was entered. */
+    public boolean isValue() {
+        return kind == Kind.VALUE || kind == Kind.MOVE;
     }
 
     private boolean isDefault() {
@@ -104,7 +111,8 @@ public record Entry(
                 | (kind == Kind.ERASE ? Fact.ERASURE | Fact.PATCH : 0)
                 | (kind == Kind.RECALLED ? Fact.DEFAULT | Fact.RECALLED : 0)
                 | (patch ? Fact.PATCH : 0)
-                | (kind == Kind.VALUE && !patch && row != OriginRow.NONE ? Fact.OWN_UPDATE : 0)
+                | (kind == Kind.MOVE ? Fact.MOVED : 0)
+                | (isValue() && !patch && row != OriginRow.NONE ? Fact.OWN_UPDATE : 0)
                 | (isUnderDerivedParent ? Fact.UNDER_DERIVED_PARENT : 0)
                 | (replacing ? Fact.REPLACING : 0);
         long origin = (flags & Fact.TIED) != 0 ? row : OriginRow.of(transaction, write);

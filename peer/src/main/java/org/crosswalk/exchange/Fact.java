@@ -1,6 +1,7 @@
 package org.crosswalk.exchange;
 
 import java.util.Set;
+import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 
@@ -54,6 +55,9 @@ public record Fact(
     /** It was computed from several cells that it can flow back into, as a total from its parts. */
     public static final int COMBINED = 8192;
 
+    /** It takes the place of a linked placeholder that is known to be something else, and so is no evidence of what that is. */
+    public static final int MOVED = 1 << 20;
+
     /** The kinds that count only with an existence that they {@linkplain #belongsTo belong to}. */
     public static final int TIED = PATCH | OWN_UPDATE;
 
@@ -100,6 +104,14 @@ public record Fact(
     /** Whether it is a real value that somebody has entered in a column. */
     public boolean statesValue() {
         return column != Relation.EXISTS && value.isReal() && !is(DEFAULT | STOPGAP);
+    }
+
+    /** Whether it is a placeholder that an update has put in place of a real value. It counts as the id that it stands for would. */
+    public boolean isChosenPlaceholder() {
+        return is(REPLACING)
+                && !is(DEFAULT | STOPGAP)
+                && Names.isBindable(value)
+                && !(is(INVENTED) && Policy.isLinked(value));
     }
 
     /** Whether this patch or own update can have been made in the row that has this existence. */

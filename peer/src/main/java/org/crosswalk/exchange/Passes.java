@@ -121,7 +121,10 @@ final class Passes {
         Fact fact = own.fact();
         Relation table = home.id.isOfTable() ? parts.catalogue().relation(home.id.owner()) : null;
         Timeline timeline = new Timeline(
-                own, parts.policy(), (a, b) -> table != null && !distinctions.tellApart(table, fact.column(), a, b));
+                own,
+                parts.policy(),
+                (a, b) -> table != null && !distinctions.tellApart(table, fact.column(), a, b),
+                winner -> table != null && distinctions.supportsInventedParent(table, fact.column(), winner));
         List<Pass> passes = new ArrayList<>(1);
         boolean isContested = false;
         for (Pass pass : home.passes) {

@@ -16,6 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One peer's trust policy, and the order that it puts on the facts of a cell. */
 public final class Policy {
+    /** What a fact is worth in a cell before rank and time are looked at, the best first. */
+    private enum Grade {
+        ENTERED,
+        /** A real value that was spelt as a linked placeholder. */
+        BOUND,
+        DEFAULT,
+        NAMED,
+        LINKED,
+        LOOSE,
+        NULL,
+        RECALLED
+    }
+
     private final Catalogue catalogue;
     private final int self;
     private final Trust trust;
@@ -84,11 +97,16 @@ public final class Policy {
 
     /** The winner of a cell among these, which may include the facts of the row's existence. */
     public <T extends Contender> @Nullable T winner(RowId row, int column, List<T> contenders) {
+        T best = best(row, column, contenders, false);
+        return best != null && best.showsChosenPlaceholder() ? best(row, column, contenders, true) : best;
+    }
+
+    private <T extends Contender> @Nullable T best(RowId row, int column, List<T> contenders, boolean namesCount) {
         T best = null;
         for (int i = 0; i < contenders.size(); i++) {
             T next = contenders.get(i);
             if (next.fact().column() == column
-                    && (best == null || compare(row, next, best) < 0)
+                    && (best == null || compare(row, next, best, namesCount) < 0)
                     && next.standsAmong(contenders)
                     && !next.isStaleAmong(contenders)) {
                 best = next;
@@ -99,7 +117,12 @@ public final class Policy {
 
     /** The better comes first. */
     public int compare(RowId row, Contender a, Contender b) {
-        int order = row.isOfTable() ? inTable(row.owner(), a, b) : inAlias(a, b);
+        return compare(row, a, b, false);
+    }
+
+    /** With {@code namesCount} every named placeholder counts as a real value, as it does once a chosen one has beaten those. */
+    public int compare(RowId row, Contender a, Contender b, boolean namesCount) {
+        int order = row.isOfTable() ? inTable(row.owner(), a, b, namesCount) : inAlias(a, b);
         order = order != 0
                 ? order
                 : Integer.compare(a.fact().conversions(), b.fact().conversions());
@@ -123,16 +146,16 @@ public final class Policy {
         return isLinked(value) ? 2 : value instanceof Value.Placeholder ? 1 : 0;
     }
 
-    private int inTable(int table, Contender a, Contender b) {
-        int order = Integer.compare(grade(b), grade(a));
-        order = order != 0 || !isLinked(a.value()) || a.fact().is(Fact.RECALLED)
-                ? order
-                : Values.compare(a.value(), b.value());
+    private int inTable(int table, Contender a, Contender b, boolean namesCount) {
+        Grade grade = grade(a, namesCount);
+        int order = grade.compareTo(grade(b, namesCount));
+        order = order != 0 || grade != Grade.LINKED ? order : Values.compare(a.value(), b.value());
         order = order != 0 || a.fact().source().origin() == b.fact().source().origin()
                 ? order
                 : Integer.compare(
                         rank(table, b.fact().source()), rank(table, a.fact().source()));
-        return order != 0 ? order : b.fact().source().compareTo(a.fact().source());
+        order = order != 0 ? order : b.fact().source().compareTo(a.fact().source());
+        return order != 0 || grade != Grade.ENTERED ? order : Integer.compare(height(a.value()), height(b.value()));
     }
 
     /** Of two ids that claim one placeholder, this prefers the one that admission will let in. */
@@ -148,18 +171,25 @@ public final class Policy {
         return order != 0 ? order : one.compareTo(other);
     }
 
-    @SuppressWarnings("EnumOrdinal")
-    private static int grade(Contender contender) {
+    private static Grade grade(Contender contender, boolean namesCount) {
         Fact fact = contender.fact();
         if (fact.is(Fact.RECALLED)) {
-            return -1;
+            return Grade.RECALLED;
+        }
+        if (fact.isChosenPlaceholder()) {
+            return Grade.ENTERED;
         }
         if (fact.is(Fact.FAILED) || contender.value().isReal()) {
-            return fact.is(Fact.DEFAULT) ? 4 : isLinked(fact.value()) ? 5 : 6;
+            return fact.is(Fact.DEFAULT) ? Grade.DEFAULT : isLinked(fact.value()) ? Grade.BOUND : Grade.ENTERED;
         }
-        return contender.value() instanceof Value.Placeholder placeholder
-                ? 1 + Names.Sort.of(placeholder).ordinal()
-                : 0;
+        if (!(contender.value() instanceof Value.Placeholder placeholder)) {
+            return Grade.NULL;
+        }
+        return switch (Names.Sort.of(placeholder)) {
+            case NAMED -> namesCount && !fact.is(Fact.DEFAULT) && !isLinked(fact.value()) ? Grade.ENTERED : Grade.NAMED;
+            case LINKED -> Grade.LINKED;
+            case LOOSE -> Grade.LOOSE;
+        };
     }
 
     /** Values that do not fit their column can be equal in size and still differ. */

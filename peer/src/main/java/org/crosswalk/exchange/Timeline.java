@@ -11,6 +11,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
@@ -56,9 +57,14 @@ final class Timeline {
     private final Life own;
     private final Policy policy;
     private final BiPredicate<Value, Value> areAlike;
+    private final Predicate<Value> supportsParent;
 
-    /** {@code own} is a life of the fact in the row in which it is spelt. */
-    Timeline(Life own, Policy policy, BiPredicate<Value, Value> areAlike) {
+    /**
+     * @param own a life of the fact in the row in which it is spelt
+     * @param supportsParent see {@link org.crosswalk.plan.Distinctions#supportsInventedParent}
+     */
+    Timeline(Life own, Policy policy, BiPredicate<Value, Value> areAlike, Predicate<Value> supportsParent) {
+        this.supportsParent = supportsParent;
         this.own = own;
         this.policy = policy;
         this.areAlike = areAlike;
@@ -194,11 +200,24 @@ final class Timeline {
             }
             Life winner =
                     requireNonNull(policy.winner(placement.row(), own.fact().column(), row));
-            if (mine.stream().noneMatch(life -> agree(life, winner))) {
+            if (mine.stream().noneMatch(life -> agree(life, winner)) && !mayRestOnLosers(winner, row)) {
                 return new Winner(winner.value(), winner.fact().source());
             }
         }
         return hasEqualCopy ? Obstacle.EQUAL_COPY : Obstacle.NONE;
+    }
+
+    /** Beside a linked placeholder only one value may pass, since each would be evidence of what that is. */
+    private boolean mayRestOnLosers(Life winner, List<Life> row) {
+        Fact fact = winner.fact();
+        return fact.isChosenPlaceholder()
+                && fact.is(Fact.INVENTED)
+                && fact.is(Fact.PATCH)
+                && !own.fact().is(Fact.FAILED | Fact.DEFAULT | Fact.STOPGAP)
+                && supportsParent.test(winner.value())
+                && row.stream()
+                        .noneMatch(life -> life.fact().column() == fact.column()
+                                && Policy.isLinked(life.fact().value()));
     }
 
     private static boolean isEqualCopy(Life life, Life placement) {

@@ -73,6 +73,7 @@ public record Author(
         Map<RowId, List<Entry>> entries = new LinkedHashMap<>();
         DerivedParents parents = new DerivedParents(sentWithoutParents, tables, parts.rows(), editor);
         editor.drafts.values().forEach(draft -> draft.isUnderDerivedParent = parents.hasOne(draft));
+        editor.drafts.forEach(new Moves(tables, admission)::mark);
         runs.begin();
         editor.drafts.forEach(
                 (row, draft) -> draft.addEntries(row, stamp, admission.inspect(row), parts.policy(), runs, entries));

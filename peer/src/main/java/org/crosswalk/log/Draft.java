@@ -33,6 +33,9 @@ final class Draft {
     /** The columns that were given a value. The others of an inserted row have their default. */
     final BitSet written = new BitSet();
 
+    /** Those of them that are {@link Moves}. */
+    final BitSet moved = new BitSet();
+
     /** An edit has named the row, and not just a foreign key's action. */
     boolean isNamed;
 
@@ -129,11 +132,11 @@ final class Draft {
             boolean isExistence = column == Relation.EXISTS;
             Entry entry = new Entry(
                     column,
-                    isExistence || written.get(column) ? Entry.Kind.VALUE : Entry.Kind.DEFAULT,
+                    isExistence ? Entry.Kind.VALUE : kindOf(column),
                     isExistence ? Entry.TRUE : row.get(column),
                     isPatch ? latest : since.getOrDefault(column, stamp),
                     isPatch,
-                    !isInserted && before != null && before.get(column).isReal(),
+                    !isInserted && replaces(column, seen),
                     patched,
                     isUnderDerivedParent && !isPatch);
             add(entries, home, entry);
@@ -147,6 +150,18 @@ final class Draft {
                         column, stamp, (spelt, fact) -> add(entries, spelt, Entry.ending(fact, true)));
             }
         }
+    }
+
+    private Entry.Kind kindOf(int column) {
+        return moved.get(column) ? Entry.Kind.MOVE : written.get(column) ? Entry.Kind.VALUE : Entry.Kind.DEFAULT;
+    }
+
+    /** Whether a cell showed a real value, or a placeholder that had been chosen in place of one. */
+    private boolean replaces(int column, List<Spell> seen) {
+        return (before != null && before.get(column).isReal())
+                || seen.stream()
+                        .anyMatch(spell ->
+                                spell.column() == column && spell.fact().isChosenPlaceholder());
     }
 
     /**
@@ -203,6 +218,7 @@ final class Draft {
                 && written.get(column)
                 && row.get(column).isReal()
                 && Policy.isLinked(spell.fact().value())
+                && !spell.fact().isChosenPlaceholder()
                 && !spell.isEnteredHere();
         return !binds && (isInserted || (column != Relation.EXISTS && written.get(column)));
     }

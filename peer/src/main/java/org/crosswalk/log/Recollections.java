@@ -149,7 +149,7 @@ public final class Recollections {
     }
 
     private static boolean isPatchOf(int column, Entry entry) {
-        return entry.column() == column && entry.kind() == Entry.Kind.VALUE && entry.patch();
+        return entry.column() == column && entry.isValue() && entry.patch();
     }
 
     private static void bind(Body.Atom atom, List<Value> row, Map<Integer, Value> slots) {

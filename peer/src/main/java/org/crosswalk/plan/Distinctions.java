@@ -23,7 +23,27 @@ public final class Distinctions {
     /** For each column, the questions that rules ask of its values. */
     private final Map<Flows.Column, List<Function<Value, Object>>> questions = new HashMap<>();
 
+    /** The columns that rules join by, and whose value can come back to them. */
+    private final Set<Flows.Column> returning = new HashSet<>();
+
+    /** Those that rules ask anything of. */
+    private final Set<Flows.Column> asked;
+
     Distinctions(List<Rule> rules, List<Relation> relations, Flows flows) {
+        for (Rule rule : rules) {
+            for (int atom = 0; atom < rule.body().atoms().size(); atom++) {
+                for (Body.Use use : rule.body().atoms().get(atom).cells()) {
+                    add(rule, atom, use);
+                }
+            }
+            rule.cells().stream()
+                    .filter(cell -> cell.carriers().cycle().exists())
+                    .flatMap(cell -> cell.operands().stream())
+                    .filter(read -> rule.structural().get(read.slot()))
+                    .forEach(read -> returning.add(new Flows.Column(
+                            rule.body().atoms().get(read.atom()).relation(), read.column())));
+        }
+        asked = Set.copyOf(questions.keySet());
         for (Relation relation : relations) {
             for (int column = 0; column < relation.table().columns().size(); column++) {
                 if (flows.mayBeBindable(relation, column)) {
@@ -32,13 +52,16 @@ public final class Distinctions {
                 }
             }
         }
-        for (Rule rule : rules) {
-            for (int atom = 0; atom < rule.body().atoms().size(); atom++) {
-                for (Body.Use use : rule.body().atoms().get(atom).cells()) {
-                    add(rule, atom, use);
-                }
-            }
-        }
+    }
+
+    /**
+     * Whether the losers of a column go on passing when another peer's correction has put an invented id there. That peer has the row
+     * only by a join with the old parent, and the new parent is there only while it has the row. With a real id the new parent may well
+     * be there anyway, so the losers are stopped if any rule can tell.
+     */
+    public boolean supportsInventedParent(Relation relation, int column, Value winner) {
+        Flows.Column cell = new Flows.Column(relation, column);
+        return returning.contains(cell) && !(winner.isReal() && asked.contains(cell));
     }
 
     public boolean tellApart(Relation relation, int column, Value a, Value b) {
@@ -50,6 +73,7 @@ public final class Distinctions {
     public SortedMap<String, Integer> outline() {
         SortedMap<String, Integer> counts = new TreeMap<>();
         questions.forEach((column, all) -> counts.put(column.relation().name(column.column()), all.size()));
+        returning.forEach(column -> counts.put(column.relation().name(column.column()) + " returns", 1));
         return counts;
     }
 

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.crosswalk.network.Table;
 import org.crosswalk.value.Type;
 
 /**
@@ -20,6 +21,7 @@ import org.crosswalk.value.Type;
  */
 final class Lineage {
     private final Flows flows;
+    private final Map<Body, List<Head>> mappings;
 
     /** For each table, those whose rows a mapping turns into its own. */
     private final SetMultimap<Relation, Relation> parents = HashMultimap.create();
@@ -29,6 +31,7 @@ final class Lineage {
 
     Lineage(Map<Body, List<Head>> mappings, Flows flows) {
         this.flows = flows;
+        this.mappings = mappings;
         mappings.forEach((body, heads) -> heads.forEach(
                 head -> parents.put(head.relation(), Rules.driver(body, head).relation())));
         cycles = Cycles.of(
@@ -84,7 +87,7 @@ final class Lineage {
             from.forEach(slot -> found.add(
                     new Translation(nameOf(driver, slot), head.relation().name(column), null)));
         }
-        if (found.isEmpty() && !inputs.isDetermined(inputs.driver)) {
+        if (found.isEmpty() && !inputs.isDetermined(inputs.driver) && !isParentInOwnTable(body, head)) {
             BitSet kept = body.closure(Term.slotsOf(head.key()));
             int dropped = driver.key().stream()
                     .filter(slot -> !kept.get(slot))
@@ -97,6 +100,18 @@ final class Lineage {
                                     nameOf(driver, slot), head.relation().name(column), nameOf(driver, dropped)))));
         }
         return found;
+    }
+
+    /** A boss who is only named is in the table of her staff, but is none of them under another key. */
+    private boolean isParentInOwnTable(Body body, Head head) {
+        Table table = head.relation().table();
+        return mappings.getOrDefault(body, List.of()).stream()
+                .filter(child ->
+                        child.relation().equals(head.relation()) && !child.key().equals(head.key()))
+                .anyMatch(child -> table.foreignKeys().stream()
+                        .anyMatch(key -> key.parent().equals(table.name())
+                                && child.terms().keySet().containsAll(key.columns())
+                                && child.termsOf(key.columns()).equals(head.key())));
     }
 
     /** A row that gives several, or that is joined with its like, is a step towards a closure and no row under another name. */

@@ -164,12 +164,14 @@ final class Derivation {
     private void bindByEvidence(Placement unknown, Placement lower) {
         Value placeholder = unknown.value();
         boolean isOpen = unknown.row().isOfTable()
-                ? Winners.isLinked(placeholder) && !unknown.row().key().contains(placeholder)
+                ? Winners.isLinked(placeholder)
+                        && !unknown.row().key().contains(placeholder)
+                        && !Winners.isChosen(unknown.fact())
                 : Names.isBindable(placeholder);
         if (isOpen
                 && Winners.lower(lower.value(), placeholder) < 0
                 && !unknown.is(Fact.FAILED | Fact.ERASURE | Fact.RECALLED)
-                && !lower.is(Fact.FAILED | Fact.ERASURE | Fact.DEFAULT | Fact.STOPGAP)
+                && !lower.is(Fact.FAILED | Fact.ERASURE | Fact.DEFAULT | Fact.STOPGAP | Fact.MOVED)
                 && unknown.hasValueAsSpelt()
                 && lower.hasValueAsSpelt()
                 && passes(lower.statement())) {

@@ -134,7 +134,22 @@ final class Tests {
                 return Plain.NONE;
             }
         }
-        return new Winner(winner.value(), winner.fact().source());
+        return supports(statement, winner, row)
+                ? Plain.NONE
+                : new Winner(winner.value(), winner.fact().source());
+    }
+
+    private boolean supports(Statement loser, Placement winner, List<Placement> row) {
+        return Winners.isChosen(winner.fact())
+                && winner.is(Fact.INVENTED)
+                && winner.is(Fact.PATCH)
+                && !loser.fact().is(Fact.FAILED | Fact.DEFAULT | Fact.STOPGAP)
+                && site.plan()
+                        .distinctions()
+                        .supportsInventedParent(site.relation(winner.row()), winner.column(), winner.value())
+                && row.stream()
+                        .noneMatch(other -> other.column() == winner.column()
+                                && Winners.isLinked(other.fact().value()));
     }
 
     private static boolean bindsToName(Statement statement) {

@@ -249,7 +249,8 @@ final class View {
     }
 
     private boolean ties(Placement placement, Placement winner) {
-        return winners.compare(placement, winner) == 0 && Winners.competes(placement.statement(), placements);
+        return winners.in(placements, winner.column()).compare(placement, winner) == 0
+                && Winners.competes(placement.statement(), placements);
     }
 
     private boolean hasStarted(Part part) {

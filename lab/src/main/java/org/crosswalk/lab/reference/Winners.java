@@ -13,8 +13,16 @@ import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
 
-/** Which facts of a row stand, and which of them wins a cell at one peer. Every order here puts the better first. */
-record Winners(Site site) {
+/**
+ * Which facts of a row stand, and which of them wins a cell at one peer. Every order here puts the better first.
+ *
+ * @param namesCount whether every named placeholder counts as a real value
+ */
+record Winners(Site site, boolean namesCount) {
+    Winners(Site site) {
+        this(site, false);
+    }
+
     static final Comparator<Iterable<Value>> BY_KEY = Comparators.lexicographical(Values::compare);
 
     private static final Comparator<Value> BY_VALUE =
@@ -64,9 +72,25 @@ record Winners(Site site) {
         return tier(value) == Tier.LINKED;
     }
 
+    static boolean isChosen(Fact fact) {
+        return fact.is(Fact.REPLACING)
+                && !fact.is(Fact.DEFAULT | Fact.STOPGAP)
+                && (tier(fact.value()) == Tier.NAMED || (isLinked(fact.value()) && !fact.is(Fact.INVENTED)));
+    }
+
+    /** The order that decides one column of a row. */
+    Winners in(List<Placement> row, int column) {
+        Placement best = best(row, column);
+        return best != null && isChosen(best.fact()) && !best.isReal() ? new Winners(site, true) : this;
+    }
+
     /** The winner of one column among all the facts of a row. */
     @Nullable
     Placement of(List<Placement> row, int column) {
+        return in(row, column).best(row, column);
+    }
+
+    private @Nullable Placement best(List<Placement> row, int column) {
         Placement best = null;
         for (Placement placement : row) {
             if (placement.column() == column
@@ -94,6 +118,7 @@ record Winners(Site site) {
                 .compare(a.value(), b.value(), (x, y) -> tier(a) == Tier.LINKED ? Values.compare(x, y) : 0)
                 .compare(site.rank(relation, other.source()), site.rank(relation, one.source()))
                 .compare(other.source(), one.source())
+                .compare(a, b, (x, y) -> tier(a) == Tier.REAL ? rawTier(x).compareTo(rawTier(y)) : 0)
                 .compare(one.conversions(), other.conversions())
                 .result();
     }
@@ -130,15 +155,22 @@ record Winners(Site site) {
                         || (existence.row() != OriginRow.MENTIONED && !existence.is(Fact.RESTATED)));
     }
 
-    private static Tier tier(Placement placement) {
+    private Tier tier(Placement placement) {
+        boolean isName = tier(placement.fact().value()) == Tier.NAMED && !placement.is(Fact.DEFAULT);
         if (placement.is(Fact.RECALLED)) {
             return Tier.RECALLED;
+        } else if (isChosen(placement.fact()) || (namesCount && isName)) {
+            return Tier.REAL;
         } else if (!placement.isReal()) {
             return tier(placement.value());
         } else if (placement.is(Fact.DEFAULT)) {
             return Tier.DEFAULT;
         }
         return isLinked(placement.fact().value()) ? Tier.REAL_BY_BINDING : Tier.REAL;
+    }
+
+    private static Tier rawTier(Placement placement) {
+        return placement.isReal() ? Tier.REAL : tier(placement.value());
     }
 
     private static Tier tier(Value value) {
