@@ -64,3 +64,4 @@ These describe the core of commit 8910e27, in its own words and with classes tha
 | [slow-seeds](slow-seeds.md) | tiny networks that took minutes |
 | [cost-of-a-derived-row](cost-of-a-derived-row.md) | its profile |
 | [black-box-runs](black-box-runs.md) | its runs under faults |
+| [properties](properties.md) | judging edits without the exact meaning |
