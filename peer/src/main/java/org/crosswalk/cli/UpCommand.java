@@ -49,7 +49,7 @@ final class UpCommand implements Callable<Integer> {
             err.println("crosswalk: " + launch.warning());
         }
         List<String> elsewhere = launch.network().peers().keySet().stream()
-                .filter(peer -> Bundle.isElsewhere(network.folder, peer))
+                .filter(peer -> Bundle.isElsewhere(network.folder, peer, data.resolve(peer)))
                 .toList();
         if (only == null && !elsewhere.isEmpty()) {
             err.println("These have been given bundles, and start here only if --only names them: "
@@ -86,7 +86,7 @@ final class UpCommand implements Callable<Integer> {
                 ? only.stream().map(String::strip).toList()
                 : new Issuer(network.folder, definition)
                         .residents().stream()
-                                .filter(peer -> !Bundle.isElsewhere(network.folder, peer))
+                                .filter(peer -> !Bundle.isElsewhere(network.folder, peer, data.resolve(peer)))
                                 .toList();
     }
 }

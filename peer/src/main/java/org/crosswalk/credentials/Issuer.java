@@ -172,6 +172,11 @@ public final class Issuer {
         });
     }
 
+    /** A bundle has none. */
+    public static boolean hasAuthority(Path networkFolder) {
+        return Files.exists(networkFolder.resolve("secrets").resolve(AUTHORITY));
+    }
+
     /** The peers to start from this folder: all, unless it is one peer's bundle. */
     public Collection<String> residents() {
         return !Files.exists(authorityFolder) && issued().size() == 1

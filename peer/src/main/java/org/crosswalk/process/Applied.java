@@ -184,6 +184,10 @@ public record Applied(Path folder) {
         }
     }
 
+    boolean hasRunHere(String peer) {
+        return Files.exists(receiptFile(peer));
+    }
+
     boolean isRunning(String peer) throws IOException {
         Receipt receipt = receipt(peer);
         return receipt != null && receipt.isOfLiveProcess();

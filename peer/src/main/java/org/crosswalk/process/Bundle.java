@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.crosswalk.credentials.Credentials;
+import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.PrivateFiles;
 
 /** A network folder for one peer's machine: the definition that is in force, and that peer's secrets alone. */
@@ -46,13 +47,22 @@ public final class Bundle {
         }
     }
 
-    /** Whether the peer has been given a bundle since it last ran from this folder. */
-    public static boolean isElsewhere(Path network, String peer) {
-        return Files.exists(mark(network, peer));
+    /**
+     * Whether the peer has been given a bundle since it last ran from this folder. Earlier releases left no mark of that, but a
+     * peer that has run and has left no trace here has run elsewhere.
+     *
+     * @param data the peer's data folder on this machine
+     */
+    public static boolean isElsewhere(Path network, String peer, Path data) {
+        return Files.exists(mark(network, peer))
+                || (Issuer.hasAuthority(network)
+                        && Credentials.of(network, peer).hasRunBefore()
+                        && !new Applied(network).hasRunHere(peer)
+                        && !Files.exists(data));
     }
 
     static void noteRunningHere(Path network, String peer) throws IOException {
-        if (isElsewhere(network, peer)
+        if (Files.exists(mark(network, peer))
                 && Files.isWritable(Credentials.of(network, peer).folder())) {
             Files.delete(mark(network, peer));
         }

@@ -72,12 +72,17 @@ public final class Import {
                 }
             }
             if ((batch.size() >= batchRows && line >= lastNeeded) || batch.size() == RemoteTables.MAX_EDITS) {
-                commit(sheet.table);
+                commit(sheet.table, false);
+            } else if (batch.size() == batchRows && plan.upsert()) {
+                // The later rows that it refers to may be there already.
+                commit(sheet.table, true);
+            }
+            if (batch.isEmpty()) {
                 progress.show("Importing", passedRows, sheet.rows());
             }
         });
         if (!batch.isEmpty()) {
-            commit(sheet.table);
+            commit(sheet.table, false);
         }
     }
 
@@ -131,7 +136,7 @@ public final class Import {
                 + (transactions.isEmpty() ? "" : " No later row was; go on with --from-line " + (lastLine + 1) + ".");
     }
 
-    private synchronized void commit(Table table) throws IOException {
+    private synchronized void commit(Table table, boolean mayLackParents) throws IOException {
         if (stopped) {
             throw new IOException("the import was stopped");
         }
@@ -140,6 +145,9 @@ public final class Import {
                     .<Edit>map(cells -> plan.upsert() ? new Edit.Upsert(table, cells) : new Edit.Insert(table, cells))
                     .toList()));
         } catch (ApiException e) {
+            if (mayLackParents && e.code().equals("foreign_key")) {
+                return;
+            }
             throw new SheetException(blamed(table, e) + ": " + e.getMessage() + advice(e));
         } catch (IOException e) {
             inDoubt = e instanceof UnknownOutcomeException;

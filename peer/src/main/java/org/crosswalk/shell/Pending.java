@@ -2,6 +2,7 @@ package org.crosswalk.shell;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.crosswalk.client.RemoteTables;
@@ -119,6 +121,10 @@ final class Pending {
         return editsQueriedTable;
     }
 
+    boolean editsTableOf(ParseTree statement) {
+        return rows.keySet().stream().anyMatch(table -> Syntax.mentions(statement, table.name()) > 0);
+    }
+
     /** They make the peer refuse the edits if a row has changed since it was read. */
     List<Edit> expects() {
         return reads.expects();
@@ -152,7 +158,28 @@ final class Pending {
     /** The rows that have one of these values in these columns, as the transaction sees them. */
     List<List<Value>> rowsWith(RemoteTables remote, Table table, List<Integer> columns, Set<List<Value>> values)
             throws IOException {
-        return rowsWith(remote, table, columns, values, rowsOf(table));
+        // The pending rows are looked through here. Sent along, they would make a script of many statements take
+        // quadratic time.
+        Map<List<Value>, Step.Change> byKey = rows.getOrDefault(table, Map.of());
+        List<List<Value>> found = rowsWith(remote, table, columns, values, List.of());
+        found.removeIf(row -> byKey.containsKey(key(table, row)));
+        Set<List<Value>> fitted = values.stream()
+                .map(wanted -> IntStream.range(0, columns.size())
+                        .mapToObj(
+                                i -> table.columns().get(columns.get(i)).type().fitOrKeep(wanted.get(i)))
+                        .toList())
+                .collect(toSet());
+        List<Step.Change> candidates = byKey.values().stream()
+                .filter(change -> change.row() != null && fitted.contains(Writes.pick(change.row(), columns)))
+                .toList();
+        // Fitting may round, so the peer has the last word on those.
+        if (!candidates.isEmpty()) {
+            Set<List<Value>> keys = candidates.stream().map(Step.Change::key).collect(toSet());
+            rowsWith(remote, table, columns, values, candidates).stream()
+                    .filter(row -> keys.contains(key(table, row)))
+                    .forEach(found::add);
+        }
+        return found;
     }
 
     static List<List<Value>> rowsWith(

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.crosswalk.client.ApiException;
 import org.crosswalk.client.RemoteTables;
 import org.crosswalk.protocol.Edit;
@@ -77,29 +78,30 @@ final class Transaction {
             }
             // By chance, so that two who have met do not meet again.
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(pauseNs));
-            runAgain(areSeen, change);
+            runAgain(_ -> areSeen, change);
         }
     }
 
     /**
      * An expect says what a row was when it was edited, and an earlier query may have read it otherwise. Not so in a second run,
-     * if the edited rows are the same before and after its queries.
+     * if the edited rows are the same before and after its queries. What a query of other tables answers may have changed.
      */
     private boolean isSteady(boolean areSeen, String cause) throws IOException {
         if (!writes.pending.editsQueriedTable()) {
             return true;
         }
-        List<Edit> before = writes.pending.expects();
-        runAgain(areSeen, cause);
+        Pending first = writes.pending;
+        List<Edit> before = first.expects();
+        runAgain(ran -> areSeen && (ran.effect().message() != null || first.editsTableOf(ran.statement())), cause);
         return writes.pending.expects().equals(before);
     }
 
-    private void runAgain(boolean areSeen, String cause) throws IOException {
+    private void runAgain(Predicate<Ran> mustRepeat, String cause) throws IOException {
         List<Ran> before = statements;
         statements = new ArrayList<>();
         writes = new Writes(remote);
         for (Ran ran : before) {
-            if (!run(ran.statement(), ran.ids()).equals(ran.effect()) && areSeen) {
+            if (!run(ran.statement(), ran.ids()).equals(ran.effect()) && mustRepeat.test(ran)) {
                 throw new StatementException("nothing was committed: " + cause
                         + ". The statements would now answer otherwise, so run the transaction again");
             }

@@ -78,6 +78,18 @@ class ConcurrentShellsTest extends WithNumberedRows {
         assertThat(tallies()).containsExactly("1,1,seen", "2,0,");
     }
 
+    @Test
+    void norIsANewRowInATableThatWasOnlyCounted() throws IOException {
+        run(
+                "BEGIN",
+                "SELECT count(*) FROM student",
+                "SELECT n FROM tally WHERE id = 1",
+                "DELETE FROM tally WHERE id = 1");
+        other("INSERT INTO student (name) VALUES ('Ada')");
+        run("COMMIT");
+        assertThat(tallies()).containsExactly("2,0,");
+    }
+
     private void run(String... statements) throws IOException {
         for (String statement : statements) {
             shell.run(statement);

@@ -104,6 +104,9 @@ class StartsTest {
                 "--bundle",
                 folder.resolve("ada"));
         assertThat(run(0, "up", site.net(), "--data", site.data())).contains("0 started", "bundles", "ada");
+        // As an earlier release has left it.
+        Files.delete(site.net().resolve("secrets/ada/.elsewhere"));
+        assertThat(run(0, "up", site.net(), "--data", site.data())).contains("0 started", "bundles", "ada");
 
         network.mapping("north_students_south", DRAFT);
         run(0, "bundle", site.net(), "ada", folder.resolve("spare"));
