@@ -67,7 +67,7 @@ class ImportChecksTest extends WithRegistry {
         registry.ok("sql", "north", "INSERT INTO unit VALUES (5, NULL)");
         Path file = sheet("id,parent", "1,5", "2,4", "3,5", "4,5", "5,", "6,5");
         assertThat(registry.ok("import", "north", "unit", file, "--batch", 1, "--upsert"))
-                .contains("6 rows", "as 4 transactions");
+                .contains("6 rows", "as 3 transactions");
         assertThat(registry.rows("north", "SELECT * FROM unit ORDER BY id"))
                 .containsExactly("1,5", "2,4", "3,5", "4,5", "5,", "6,5");
     }

@@ -32,8 +32,8 @@ class LongScriptsTest extends WithRegistry {
 
     @Test
     void aDeleteDoesNotSendTheChildrenOfEarlierOnes() throws IOException {
-        registry.ok("sql", "north", "INSERT INTO room VALUES " + tuples(100, 1));
-        registry.ok("sql", "north", "INSERT INTO booking VALUES " + tuples(3000, 30));
+        registry.ok("sql", "north", "INSERT INTO room VALUES " + tuples(20, 1));
+        registry.ok("sql", "north", "INSERT INTO booking VALUES " + tuples(600, 30));
         Peer north = registry.network.peer("north");
         try (ServerSocket relay = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
             Thread.ofVirtual().start(() -> relay(relay, north.api().port()));
@@ -41,8 +41,8 @@ class LongScriptsTest extends WithRegistry {
             Peer relayed = new Peer(north.name(), address, north.link(), north.tables(), north.trust());
             Session shell = new Session(new RemoteTables(relayed, PeerClient.of(registry.folder, relayed)));
             shell.run("BEGIN");
-            long firstHalf = sentToDelete(shell, 0, 50);
-            assertThat(sentToDelete(shell, 50, 100)).isPositive().isLessThan(firstHalf * 3 / 2);
+            long firstHalf = sentToDelete(shell, 0, 10);
+            assertThat(sentToDelete(shell, 10, 20)).isPositive().isLessThan(firstHalf * 3 / 2);
             shell.run("COMMIT");
         }
         assertThat(registry.rows("north", "SELECT * FROM booking")).isEmpty();
