@@ -16,11 +16,19 @@ In a second case south held the renumbering of a course, and west lost south's r
 | Not for rows that were entered here | Right, since a delete of their parent is held while they show. But every own row would be sent twice |
 | Not for own rows whose parent was derived when they were written | Taken |
 
-**Fix.** Such entries carry a flag, and the rules that already take patches home without their parents take these too.
+**Fix.** Such entries carry a flag, and `plan.OwnRowRules` sends them without their parents. What a mapping takes from a parent, as a course with a surrogate id gives its code, is logged with the row (`log.RecalledRelatives`).
+What is made of that is a stand-in, which its own origin distrusts. Otherwise it would come back with a parent, and lift the hold.
 
-**Cost.** Those rows reach the first neighbour by two derivations. Rows that an earlier release logged have no flag.
+**What failed.**
 
-**Still open.** A parent that gives the head something, as a course with a surrogate id gives its code, must be read. The child would have to log a copy of those cells that can be joined
-and never shows. The same goes for a child that is itself derived. Such a row is not sent while the hold lasts. Its receipt names that hold, and `arrived` fails (`HeldParentsTest`).
+- A stand-in that counted as converted once more stopped at the first neighbour, but began a spell of its own when the parent ended. Home then held its own delete in place of the host's exam.
+  It now differs only in its suspects, and a fact with fewer of those covers one with more.
+- A logged code that the course no longer has would come back when the course ends, and put the grade under it. So what is recalled for own rows is finished once the cell has had another value.
 
-**Tests.** `4-a-hosts-exam-stays-at-home-under-a-held-parent`. Open: `1-a-grade-leaves-under-a-parent-whose-change-is-held`.
+**Cost.** Those rows reach the first neighbour by two or three derivations, and a value that only the parent gives travels a second time, as a default. The first row under a parent logs its cells.
+
+**Still open.** The row is not sent while the hold lasts if another peer has changed what the parent gives since the last own row was written under it, if an earlier release logged it, or if it is itself derived.
+Its receipt names that hold, and `arrived` fails (`HeldParentsTest`).
+
+**Tests.** `4-a-hosts-exam-stays-at-home-under-a-held-parent`, `1-a-grade-stays-under-a-parent-whose-change-is-held`, `1-a-hosts-exam-stays-at-home-without-the-ids-that-named-it`, `4-a-hosts-exam-holds-no-delete-elsewhere`.
+Open: `1-a-grade-stays-under-a-held-parent-that-was-renamed`.

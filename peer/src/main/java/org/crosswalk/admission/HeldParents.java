@@ -17,7 +17,7 @@ record HeldParents(Admission admission, Tables tables, List<Rule> rules) {
             Slot slot = reference.parentOf(tables.get(row));
             for (RowId parent : slot == null ? List.<RowId>of() : new Overlay(tables, tables::get).find(slot)) {
                 Stamp keeper = admission.inspect(parent).keeper();
-                if (keeper != null && isNeeded(reference, row)) {
+                if (keeper != null && isNeeded(reference, row, parent)) {
                     return keeper;
                 }
             }
@@ -25,7 +25,7 @@ record HeldParents(Admission admission, Tables tables, List<Rule> rules) {
         return null;
     }
 
-    private boolean isNeeded(Reference reference, RowId row) {
+    private boolean isNeeded(Reference reference, RowId row, RowId parent) {
         boolean mayGoAlone = admission.inspect(row).seen().stream()
                 .anyMatch(spell ->
                         spell.column() == Relation.EXISTS && spell.fact().is(Fact.UNDER_DERIVED_PARENT));
@@ -33,17 +33,28 @@ record HeldParents(Admission admission, Tables tables, List<Rule> rules) {
                 .filter(rule -> rule.target() != null && rule.group() == null && reads(rule, reference.child()))
                 .toList();
         return sending.stream()
-                .filter(rule -> !rule.isForPatches() && reads(rule, reference.parent()))
-                .anyMatch(rule -> !mayGoAlone
-                        || !columnsWithout(reference.parent(), rule, sending).containsAll(columns(rule)));
+                .filter(rule -> !rule.isRepetition() && reads(rule, reference.parent()))
+                .anyMatch(rule ->
+                        !mayGoAlone || !columnsWithout(parent, rule, sending).containsAll(columns(rule)));
     }
 
-    /** The columns that the repetitions of a rule give without reading a parent. */
-    private static List<Integer> columnsWithout(Relation parent, Rule rule, List<Rule> all) {
+    /** The columns that the repetitions of a rule give without reading a parent, or with what is recalled of it. */
+    private List<Integer> columnsWithout(RowId parent, Rule rule, List<Rule> all) {
         return all.stream()
-                .filter(other -> other.id() == rule.id() && other.mapping() == rule.mapping() && !reads(other, parent))
-                .flatMap(other -> columns(other).stream())
+                .filter(other -> other.id() == rule.id()
+                        && other.mapping() == rule.mapping()
+                        && other.carries() == Rule.Carries.OWN_ROWS)
+                .flatMap(other -> other.cells().stream().filter(cell -> outlives(parent, other, cell)))
+                .map(Rule.Cell::column)
                 .toList();
+    }
+
+    private boolean outlives(RowId parent, Rule rule, Rule.Cell cell) {
+        return cell.reads().stream()
+                .filter(read -> read.atom() != cell.carrier().atom()
+                        && rule.body().atoms().get(read.atom()).relation().equals(tables.relation(parent)))
+                .allMatch(read -> cell.recalled().contains(read)
+                        && admission.inspect(parent).isRecalled(read.column()));
     }
 
     private static List<Integer> columns(Rule rule) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.RecalledCells;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -74,6 +75,11 @@ public final class Inspection {
                 ? null
                 : existences.getFirst().end();
         return end == null ? null : end.stamp();
+    }
+
+    /** Whether the own rows under it can do without this cell. */
+    boolean isRecalled(int column) {
+        return view.sources.stream().anyMatch(source -> RecalledCells.forOwnRows(source.row, column) != null);
     }
 
     public boolean isOn(Spell spell) {

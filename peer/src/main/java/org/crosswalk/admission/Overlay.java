@@ -38,6 +38,18 @@ public final class Overlay {
         return found;
     }
 
+    /** Some of those, for a slot that may have very many. */
+    public List<RowId> findAtMost(Slot slot, int most) {
+        Set<RowId> found = new LinkedHashSet<>(findEntered(slot));
+        tables.visit(slot, row -> {
+            if (slot.holds(current.apply(row))) {
+                found.add(row);
+            }
+            return found.size() < most;
+        });
+        return List.copyOf(found);
+    }
+
     /** The same for a slot that no visible row is in, which spares the search. */
     List<RowId> findEntered(Slot slot) {
         return slot.isKey()

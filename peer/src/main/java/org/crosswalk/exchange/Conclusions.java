@@ -234,7 +234,7 @@ final class Conclusions {
         boolean returnsErasure = carrier.is(Fact.ERASURE)
                 && source.origin() == program.target
                 && program.target != context.policy().self();
-        Contributors others = contributions.of(carrier, restates, chosen, reads, count);
+        Contributors others = contributions.of(carrier, restates, rule.standsIn(cell.rule), chosen, reads, count);
         if (returnsErasure
                 || cell.rule.carriers().cycle().stopped().contains(source.origin())
                 || context.policy().distrusts(table, source, others)
@@ -244,7 +244,12 @@ final class Conclusions {
         }
         int depth = 0;
         boolean hasFailed = false;
+        // A parent's patch that is sent with a recalled child becomes a patch of that.
+        Fact patched = carrier;
         for (int i = 0; i < count; i++) {
+            patched = reads[i].recalls() && reads[i].slot() < 0 && reads[i].atom() == rule.driver()
+                    ? chosen[i].fact()
+                    : patched;
             depth = Math.max(depth, chosen[i].fact().depth());
             hasFailed |= chosen[i].fact().is(Fact.FAILED);
         }
@@ -281,13 +286,13 @@ final class Conclusions {
                 column,
                 failure != null ? failure : requireNonNull(value),
                 source,
-                isVouchedFor ? Stamp.LAST : carrier.reference(),
+                isVouchedFor ? Stamp.LAST : patched.reference(),
                 flags,
                 conversions,
                 depth,
                 restates || isVouchedFor
                         ? OriginRow.NONE
-                        : cell.isCarriedByGuard && !carrier.is(Fact.PATCH) ? OriginRow.MENTIONED : carrier.row(),
+                        : cell.isCarriedByGuard && !carrier.is(Fact.PATCH) ? OriginRow.MENTIONED : patched.row(),
                 others);
     }
 

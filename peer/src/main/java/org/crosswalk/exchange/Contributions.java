@@ -31,8 +31,11 @@ record Contributions(Policy policy, Program program) {
     }
 
     /** A gathered value stands for many edits, so it is held with none of them. */
-    Contributors of(Fact carrier, boolean isRestated, Premise[] chosen, Program.Read[] reads, int count) {
-        Contributors all = carrier.others();
+    Contributors of(
+            Fact carrier, boolean isRestated, boolean standsIn, Premise[] chosen, Program.Read[] reads, int count) {
+        Contributors all = standsIn
+                ? carrier.others().plus(Contributors.of(Set.of(), Set.of(Contributors.keptFrom(policy.self()))))
+                : carrier.others();
         for (int i = 0; i < count; i++) {
             all = all.plus(of(chosen[i].fact(), reads[i].part()));
         }
@@ -47,8 +50,10 @@ record Contributions(Policy policy, Program program) {
     }
 
     private Contributors of(Fact fact, Part part) {
-        if (part == Part.NONE || part == Part.GUARD || fact.is(Fact.DEFAULT | Fact.STOPGAP)) {
+        if (part == Part.NONE || part == Part.GUARD) {
             return Contributors.NONE;
+        } else if (fact.is(Fact.DEFAULT | Fact.STOPGAP)) {
+            return Contributors.of(Set.of(), fact.others().suspects());
         }
         int origin = fact.source().origin();
         boolean holds = part == Part.OPERAND && !fact.is(Fact.RESTATED);

@@ -20,8 +20,18 @@ public record Contributors(SortedSet<Stamp> transactions, SortedSet<Integer> sus
                 : new Contributors(ImmutableSortedSet.copyOf(transactions), ImmutableSortedSet.copyOf(suspects));
     }
 
+    /** The suspect of what {@linkplain org.crosswalk.plan.Rule#standsIn stands in} for a peer's row. That peer alone distrusts it. */
+    public static int keptFrom(int peer) {
+        return ~peer;
+    }
+
     boolean isEmpty() {
         return transactions.isEmpty() && suspects.isEmpty();
+    }
+
+    /** Whether the value was computed from a later edit than this one, whose author therefore cannot have seen it. */
+    public boolean hasOneAfter(Stamp transaction) {
+        return !transactions.isEmpty() && transaction.isBefore(transactions.last());
     }
 
     Contributors plus(Contributors more) {

@@ -42,7 +42,7 @@ public record Entry(
         UNDO,
         /** The default of a column that was added later. Reading the log adds it, so it is never stored. */
         LATE_DEFAULT,
-        /** What a cell showed that a patch needs on its way home, with the source of that as its reference. It never shows. */
+        /** What a cell showed that an edit needs on its way, with the source of that as its reference. It never shows. */
         RECALLED,
         /** A value that is {@link Fact#MOVED}. */
         MOVE
@@ -60,6 +60,11 @@ public record Entry(
     /** A value that is no patch, and begins a run. */
     public static Entry of(int column, Kind kind, Value value, Stamp transaction) {
         return new Entry(column, kind, value, transaction, false, false);
+    }
+
+    /** What is recalled {@linkplain Fact#isRecalledWhileCurrent while it is current}. Only an existence names a row. */
+    public static Entry recalling(int column, Value value, Stamp source, long row) {
+        return new Entry(column, Kind.RECALLED, value, source, false, false, row, true);
     }
 
     /** The marker that overrides a fact. */
@@ -107,8 +112,10 @@ public record Entry(
 
     /** The fact of an entry that {@linkplain #travels travels}, and is in this write of a transaction. */
     public Fact fact(Transaction transaction, int write) {
+        // Like an erasure, a recalled existence names a row, and does not say that it is there.
+        boolean isErasure = kind == Kind.ERASE || (kind == Kind.RECALLED && column == Relation.EXISTS);
         int flags = (isDefault() ? Fact.DEFAULT : 0)
-                | (kind == Kind.ERASE ? Fact.ERASURE | Fact.PATCH : 0)
+                | (isErasure ? Fact.ERASURE | Fact.PATCH : 0)
                 | (kind == Kind.RECALLED ? Fact.DEFAULT | Fact.RECALLED : 0)
                 | (patch ? Fact.PATCH : 0)
                 | (kind == Kind.MOVE ? Fact.MOVED : 0)

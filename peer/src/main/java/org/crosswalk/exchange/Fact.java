@@ -46,10 +46,10 @@ public record Fact(
     /** It was logged here as an update of a row that was entered here. What rules make of it is a plain value. */
     public static final int OWN_UPDATE = 1024;
 
-    /** It was logged here in an own row whose parent was not. Rules do not pass that on. */
+    /** It was logged here in an own row whose parent was not, or recalled for one. Rules do not pass that on. */
     public static final int UNDER_DERIVED_PARENT = 2048;
 
-    /** It was logged with a patch, as what its author saw in a cell that the patch needs. Only rules for patches read it. */
+    /** It was logged with an edit, as what its author saw in a cell that the edit needs on its way. Only repetitions of rules read it. */
     public static final int RECALLED = 4096;
 
     /** It was computed from several cells that it can flow back into, as a total from its parts. */
@@ -93,12 +93,9 @@ public record Fact(
         return (flags & any) != 0;
     }
 
-    /**
-     * Whether rules carry it without the parents that its row's foreign keys imply. A patch goes on counting when they have gone,
-     * and while an own row shows, any delete of them is held.
-     */
-    public boolean travelsWithoutParents() {
-        return is(PATCH | UNDER_DERIVED_PARENT) && !is(ERASURE);
+    /** Whether it is recalled only until its cell has another value, as a parent's are for the own rows under it. */
+    public boolean isRecalledWhileCurrent() {
+        return is(RECALLED) && is(UNDER_DERIVED_PARENT);
     }
 
     /** Whether it is a real value that somebody has entered in a column. */
@@ -169,7 +166,7 @@ public record Fact(
     /** Whether nothing can be observed of the other while this one is there, here or further on. */
     boolean dominates(Fact other) {
         if (depth > other.depth || conversions >= other.conversions) {
-            return depth <= other.depth && saysSame(other);
+            return depth <= other.depth && (saysSame(other) || hasFewerSuspects(other));
         }
         // Evidence binds a linked placeholder even in a worse copy, and a failed copy meets fewer reads.
         return speaksFor(other)
@@ -177,6 +174,12 @@ public record Fact(
                 && (others.isEmpty() || other.others.suspects().containsAll(others.suspects()))
                 && (!Policy.isLinked(other.value) || value.equals(other.value))
                 && (other.is(FAILED) || !is(FAILED));
+    }
+
+    private boolean hasFewerSuspects(Fact other) {
+        return others.suspects().size() < other.others.suspects().size()
+                && other.others.suspects().containsAll(others.suspects())
+                && withoutSuspects().saysSame(other.withoutSuspects());
     }
 
     // The generated methods go through method handles, which only the optimising compiler sees through.

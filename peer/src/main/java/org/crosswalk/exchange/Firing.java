@@ -3,7 +3,9 @@ package org.crosswalk.exchange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.crosswalk.plan.Relation;
+import org.crosswalk.plan.Rule;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
     private Program.Cell cell;
     private Mode mode = Mode.PLAIN;
     private int carrier;
-    private boolean lacksParents;
+    private final Rule.Carries carries;
 
     /** While own updates, or the patches of a joined row, are carried, one of the family whose turn it is. */
     private @Nullable Fact joinedPatch;
@@ -70,6 +72,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
     Firing(Program program, Rows store, Index index, Conclusions.Context context) {
         this.program = program;
         this.store = store;
+        carries = program.heads[0].rule.carries();
         matcher = new Matcher(program, store, index, this);
         conclusions = new Conclusions(program, context);
         contributions = new Contributions(context.policy(), program);
@@ -168,13 +171,12 @@ final class Firing implements Matcher.Sink, Choice.Step {
     }
 
     private void fire(Program.Head head) {
-        lacksParents = head.rule.isForPatches();
         int kinds = 0;
         boolean isPlain = false;
         List<Premise> carriers = premises(cell.reads[cell.carrier]);
         for (int i = 0; i < carriers.size(); i++) {
             Fact fact = carriers.get(i).fact();
-            if (lacksParents && !fact.travelsWithoutParents()) {
+            if (!isCarried(fact)) {
                 continue;
             }
             isPlain |= !fact.is(Fact.TIED);
@@ -186,7 +188,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
         if ((kinds & Fact.OWN_UPDATE) != 0) {
             chooseByFamily(carriers, Mode.OWN_UPDATE);
         }
-        if ((kinds & Fact.PATCH) != 0 && head.rule.isJoinedIn(cell.rule)) {
+        if ((kinds & Fact.PATCH) != 0 && (head.rule.isJoinedIn(cell.rule) || carries.needsOwnRecollections())) {
             chooseByFamily(carriers, Mode.PATCH);
         } else if ((kinds & Fact.PATCH) != 0) {
             choose(Mode.PATCH);
@@ -221,19 +223,24 @@ final class Firing implements Matcher.Sink, Choice.Step {
             reads[count] = read;
             carrier = i == cell.carrier ? count : carrier;
             // A patch or an erasure does not read the existence of its own row, unless it is a patch of a joined row.
-            if (mode == Mode.PLAIN
+            if (patch != null && read.recalls() && carries.needsOwnRecollections()) {
+                candidates[count++] = only(read, recalled -> recalled.source().equals(patch.source()));
+            } else if (mode == Mode.PLAIN
                     || i == cell.carrier
                     || read.slot() >= 0
                     || read.atom() != cell.reads[cell.carrier].atom()) {
                 candidates[count++] = candidates(read, i == cell.carrier);
-            } else if (patch != null) {
-                List<Premise> existences = premises(read).stream()
-                        .filter(each -> patch.belongsTo(each.fact()))
-                        .toList();
-                candidates[count++] = new Candidates(existences, new Reading(read, false, contributions));
+            } else if (patch != null && !carries.needsOwnRecollections()) {
+                candidates[count++] = only(read, patch::belongsTo);
             }
         }
         choice.make(candidates, count, this, rows[trigger].id, run);
+    }
+
+    private Candidates only(Program.Read read, Predicate<Fact> fits) {
+        return new Candidates(
+                premises(read).stream().filter(each -> fits.test(each.fact())).toList(),
+                new Reading(read, false, contributions));
     }
 
     private Candidates candidates(Program.Read read, boolean isCarrier) {
@@ -263,7 +270,10 @@ final class Firing implements Matcher.Sink, Choice.Step {
                 }
             }
             Premise.collect(row, row, read.column(), read.tests(), run, store, found);
-            found.removeIf(premise -> premise.fact().is(Fact.RECALLED) != read.recalls());
+            found.removeIf(premise -> premise.fact().is(Fact.RECALLED) != read.recalls()
+                    || (read.recalls()
+                            && carries.needsCurrentValues()
+                            && !premise.fact().isRecalledWhileCurrent()));
         }
         return found;
     }
@@ -284,11 +294,18 @@ final class Firing implements Matcher.Sink, Choice.Step {
             return false;
         }
         if (isCarrier) {
-            return mode == modeOf(fact)
-                    && (!lacksParents || fact.travelsWithoutParents())
-                    && (joinedPatch == null || joinedPatch.isOfFamily(fact));
+            return mode == modeOf(fact) && isCarried(fact) && (joinedPatch == null || joinedPatch.isOfFamily(fact));
         }
-        return !fact.is(Fact.ERASURE) || (mode == Mode.ERASURE && read.slot() < 0);
+        return !fact.is(Fact.ERASURE) || read.recalls() || (mode == Mode.ERASURE && read.slot() < 0);
+    }
+
+    private boolean isCarried(Fact fact) {
+        return switch (carries) {
+            case ALL -> true;
+            case PATCHES, PATCHES_WITH_CHILDREN -> modeOf(fact) == Mode.PATCH;
+            case PATCHES_OF_PARENTS -> modeOf(fact) == Mode.PATCH && OriginRow.isKnown(fact.row());
+            case OWN_ROWS -> fact.is(Fact.UNDER_DERIVED_PARENT);
+        };
     }
 
     private static Mode modeOf(Fact carrier) {

@@ -41,6 +41,7 @@ public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long ed
         return column == fact.column()
                 && aimsAt(fact)
                 && !OriginRow.areRivals(row, fact.row())
+                && !fact.others().hasOneAfter(at)
                 && !(fact.value() instanceof Value.Null && !fact.is(Fact.FAILED))
                 && (isUndo || !fact.is(Fact.ERASURE));
     }

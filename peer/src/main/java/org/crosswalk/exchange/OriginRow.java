@@ -26,7 +26,7 @@ public final class OriginRow {
         return row != NONE && row != MENTIONED;
     }
 
-    /** The id of the table of a row that {@linkplain #isKnown is known}. */
+    /** The id of the table of a row that {@linkplain #isKnown is known}, and else 0. */
     public static int table(long row) {
         return (int) (row >>> Integer.SIZE);
     }

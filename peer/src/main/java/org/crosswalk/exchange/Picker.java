@@ -82,6 +82,11 @@ final class Picker {
         order = order != 0 ? order : a.born.compareTo(b.born);
         order = order != 0 ? order : Integer.compare(a.fact.conversions(), b.fact.conversions());
         order = order != 0 ? order : Integer.compare(a.fact.depth(), b.fact.depth());
+        order = order != 0
+                ? order
+                : Integer.compare(
+                        a.fact.others().suspects().size(),
+                        b.fact.others().suspects().size());
         order = order != 0 ? order : Integer.compare(a.needs.length, b.needs.length);
         return order != 0 ? order : Integer.compare(a.witnessLength(), b.witnessLength());
     }

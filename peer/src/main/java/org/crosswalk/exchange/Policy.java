@@ -82,7 +82,10 @@ public final class Policy {
     /** Whether a table's peer distrusts the source of a fact for it, or another origin that has had a part in that. */
     public boolean distrusts(Relation table, Stamp source, Contributors others) {
         return distrusts(table, source.origin())
-                || (!others.isEmpty() && others.suspects().stream().anyMatch(origin -> distrusts(table, origin)));
+                || (!others.isEmpty()
+                        && others.suspects().stream()
+                                .anyMatch(origin -> distrusts(table, origin)
+                                        || origin == Contributors.keptFrom(Ids.of(table.peer()))));
     }
 
     /** The origins that any peer distrusts for any table. */

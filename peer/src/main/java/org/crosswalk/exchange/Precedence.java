@@ -16,7 +16,9 @@ final class Precedence {
 
     /** Whether either would give way to the same inputs. */
     static boolean areLevel(Fact one, Fact other) {
-        return LATEST_LAST.compare(one, other) == 0 && isUpdate(one) == isUpdate(other);
+        return LATEST_LAST.compare(one, other) == 0
+                && isUpdate(one) == isUpdate(other)
+                && (!isUpdate(one) || OriginRow.table(one.row()) == OriginRow.table(other.row()));
     }
 
     /** The place among the cell's inputs of the one that carries these premises. */
@@ -40,7 +42,8 @@ final class Precedence {
                             .contains((fact.is(Fact.RECALLED) ? fact.reference() : fact.source()).origin());
                     yield true;
                 }
-                case CHOOSER -> isUpdate(fact);
+                case CHOOSER ->
+                    isUpdate(fact) && !cell.carriers().cycle().flat().contains(OriginRow.table(fact.row()));
                 case ADDED -> haveReturned;
             };
             first = counts && LATEST_LAST.compare(fact, facts[first]) > 0 ? place : first;

@@ -209,7 +209,7 @@ final class Program {
             if (rule.target() == null
                     || groups.isEmpty()
                     || groups.getLast().getFirst().mapping() != rule.mapping()
-                    || groups.getLast().getFirst().isForPatches() != rule.isForPatches()
+                    || groups.getLast().getFirst().carries() != rule.carries()
                     || !groups.getLast().getFirst().body().equals(rule.body())) {
                 groups.add(new ArrayList<>());
             }

@@ -33,7 +33,7 @@ public final class Time implements Comparable<Time> {
 
     /** An erasure runs before the rest of its transaction, so it goes wherever its row had gone. */
     static Time ofEntry(Fact fact) {
-        return new Time(fact.source(), fact.is(Fact.ERASURE) ? -1 : 0);
+        return new Time(fact.source(), fact.is(Fact.ERASURE) && !fact.is(Fact.RECALLED) ? -1 : 0);
     }
 
     Time next() {

@@ -123,6 +123,7 @@ final class Timeline {
         Stamp transaction = floor;
         // An obstacle that goes when the fact is stopped, and comes back when it passes, rests on it.
         Set<Object> stops = new HashSet<>();
+        boolean isOutdated = false;
         if (isThere) {
             moments.add(new Moment(first, passes));
         }
@@ -130,8 +131,9 @@ final class Timeline {
             boolean passed = passes && isThere;
             if (!time.stamp().equals(transaction)) {
                 stops.clear();
+                isOutdated = isThere && !passes && own.fact().isRecalledWhileCurrent();
             }
-            passes = (isThere && found.equals(obstacle)) || time.phase() > Verdicts.MAX_PHASE
+            passes = (isThere && found.equals(obstacle)) || isOutdated || time.phase() > Verdicts.MAX_PHASE
                     ? passed
                     : (found == Obstacle.NONE || (passed && !canStop(found, stops, time)));
             if (passed && !passes) {

@@ -16,7 +16,7 @@ public record Transaction(Stamp stamp, List<Write> writes) {
             this(row, entries, 0);
         }
 
-        /** Whether it edits nothing, and only keeps what a patch has seen. */
+        /** Whether it edits nothing, and only keeps what an edit has seen. */
         public boolean isRecollection() {
             return !entries.isEmpty() && entries.stream().allMatch(entry -> entry.kind() == Entry.Kind.RECALLED);
         }

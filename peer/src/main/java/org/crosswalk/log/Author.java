@@ -82,7 +82,7 @@ public record Author(
         List<Transaction.Write> writes = new ArrayList<>(entries.size());
 
         entries.forEach((row, ofRow) -> writes.add(new Transaction.Write(row, ofRow)));
-        writes.addAll(recollections.of(editor.drafts, entries, stamp));
+        writes.addAll(recollections.of(editor, entries, stamp));
         Transaction applied = rehearsal.apply(new Transaction(stamp, writes), editor);
         runs.keep();
         return applied;

@@ -33,7 +33,7 @@ final class DerivedParents {
     /** The tables whose rows some rule can send without a parent. */
     static Set<Relation> childrenIn(Plan plan) {
         return plan.rules().stream()
-                .filter(Rule::isForPatches)
+                .filter(rule -> rule.carries() == Rule.Carries.OWN_ROWS)
                 .map(rule -> rule.body()
                         .atoms()
                         .get(rule.cells().getFirst().carrier().atom())

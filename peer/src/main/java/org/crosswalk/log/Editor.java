@@ -334,7 +334,8 @@ final class Editor {
         return draft;
     }
 
-    private @Nullable List<Value> get(RowId row) {
+    @Nullable
+    List<Value> get(RowId row) {
         Draft draft = drafts.get(row);
         return draft == null ? tables.get(row) : draft.after;
     }

@@ -1,10 +1,8 @@
 package org.crosswalk.log;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,11 +13,11 @@ import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
-import org.crosswalk.plan.Body;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
@@ -31,58 +29,60 @@ import org.jspecify.annotations.Nullable;
  * an enrolment ends. The grade must not go with them.
  */
 public final class Recollections {
-    private record Way(Body body, Rule.Cell cell) {}
-
     private record Cell(RowId row, int column) {}
 
     private final Exchange.Parts parts;
     private final Tables tables;
     private final Admission admission;
-    private final ListMultimap<Relation, Way> ways = ArrayListMultimap.create();
+    private final ListMultimap<Relation, RecallingCell> ways;
+    private final RecalledRelatives relatives;
 
     Recollections(Plan plan, Exchange.Parts parts, Tables tables, Admission admission) {
         this.parts = parts;
         this.tables = tables;
         this.admission = admission;
-        for (Rule rule : plan.rules()) {
-            rule.cells().stream()
-                    .filter(cell -> !cell.recalled().isEmpty())
-                    .forEach(cell -> ways.put(
-                            rule.body().atoms().get(cell.carrier().atom()).relation(), new Way(rule.body(), cell)));
-        }
+        ways = RecallingCell.in(plan, carries -> !carries.needsCurrentValues());
+        relatives = new RecalledRelatives(plan, parts, tables, admission);
     }
 
-    /** The writes that go with these entries of these drafts. */
-    List<Transaction.Write> of(Map<RowId, Draft> drafts, Map<RowId, List<Entry>> entries, Stamp stamp) {
+    /** The writes that go with these entries of an editor's drafts. */
+    List<Transaction.Write> of(Editor editor, Map<RowId, List<Entry>> entries, Stamp stamp) {
         Map<Cell, Entry> recalled = new LinkedHashMap<>();
+        Map<Cell, Entry> recalledAnew = new LinkedHashMap<>();
         entries.forEach((spelt, ofRow) -> {
-            List<Way> ofTable = spelt.isOfTable() ? ways.get(tables.relation(spelt)) : List.of();
-            for (Way way : ofTable) {
+            List<RecallingCell> ofTable = spelt.isOfTable() ? ways.get(tables.relation(spelt)) : List.of();
+            for (RecallingCell way : ofTable) {
                 if (ofRow.stream()
                         .anyMatch(entry -> isPatchOf(way.cell().carrier().column(), entry))) {
                     RowId id = admission.resolve(spelt);
-                    Draft draft = drafts.get(id);
+                    Draft draft = editor.drafts.get(id);
                     List<Value> row = draft == null ? null : draft.after;
                     if (row != null) {
-                        recallOwn(way, id, spelt, ofRow, stamp, recalled);
-                        recallParents(way, row, recalled);
+                        Map<Cell, Entry> into = way.rule().carries().needsOwnRecollections() ? recalledAnew : recalled;
+                        recallOwn(way, id, spelt, ofRow, stamp, into);
+                        way.forEachOfParents(
+                                way.edited(),
+                                row,
+                                tables::get,
+                                (parent, column) ->
+                                        recall(admission.inspect(parent).shown(column), into));
                     }
                 }
             }
         });
         Map<RowId, List<Entry>> byRow = new LinkedHashMap<>();
-        recalled.forEach((cell, entry) -> {
-            if (!isRecalled(cell, entry)) {
-                Draft.add(byRow, cell.row(), entry);
-            }
-        });
+        recalled.entrySet().removeIf(cell -> isRecalled(cell.getKey(), cell.getValue()));
+        recalled.putAll(recalledAnew);
+        recalled.forEach((cell, entry) -> Draft.add(byRow, cell.row(), entry));
         List<Transaction.Write> writes = new ArrayList<>();
         byRow.forEach((row, ofRow) -> writes.add(new Transaction.Write(row, ofRow)));
+        writes.addAll(relatives.of(editor, stamp));
         return writes;
     }
 
     /** The patched row's cells are recalled as the transaction leaves them. */
-    private void recallOwn(Way way, RowId id, RowId spelt, List<Entry> logged, Stamp stamp, Map<Cell, Entry> recalled) {
+    private void recallOwn(
+            RecallingCell way, RowId id, RowId spelt, List<Entry> logged, Stamp stamp, Map<Cell, Entry> recalled) {
         for (Rule.Read read : way.cell().recalled()) {
             if (read.atom() == way.cell().carrier().atom()) {
                 int column = read.column();
@@ -104,36 +104,21 @@ public final class Recollections {
         }
     }
 
-    private void recallParents(Way way, List<Value> patched, Map<Cell, Entry> recalled) {
-        List<Body.Atom> atoms = way.body().atoms();
-        Map<Integer, Value> slots = new HashMap<>();
-        bind(atoms.get(way.cell().carrier().atom()), patched, slots);
-        // Each parent comes after the row that refers to it.
-        for (Rule.Read read : way.cell().recalled()) {
-            Body.Atom atom = atoms.get(read.atom());
-            RowId id = read.atom() == way.cell().carrier().atom() ? null : rowOf(atom, slots);
-            List<Value> parent = id == null ? null : tables.get(id);
-            Spell shown =
-                    id == null || parent == null ? null : admission.inspect(id).shown(read.column());
-            if (shown != null && parent != null) {
-                bind(atom, parent, slots);
-                recall(shown, recalled);
-            }
-        }
-    }
-
-    /** What some peer distrusts must not come to it as this peer's. */
-    private void recall(Spell shown, Map<Cell, Entry> recalled) {
-        Fact fact = shown.fact();
-        int origin = fact.source().origin();
-        boolean isSuspect = !fact.others().suspects().isEmpty()
-                || (origin != parts.policy().self()
-                        && parts.policy().distrustedSomewhere().contains(origin));
-        if (!isSuspect && !fact.is(Fact.FAILED)) {
+    private void recall(@Nullable Spell shown, Map<Cell, Entry> recalled) {
+        if (shown != null && mayRecall(shown.fact(), parts.policy())) {
+            Fact fact = shown.fact();
             recalled.putIfAbsent(
                     new Cell(shown.spelt(), fact.column()),
                     Entry.of(fact.column(), Entry.Kind.RECALLED, fact.value(), fact.source()));
         }
+    }
+
+    /** What some peer distrusts must not come to it as this peer's. */
+    static boolean mayRecall(Fact fact, Policy policy) {
+        int origin = fact.source().origin();
+        return !fact.is(Fact.FAILED)
+                && fact.others().suspects().isEmpty()
+                && (origin == policy.self() || !policy.distrustedSomewhere().contains(origin));
     }
 
     /** Whether the latest that the cell recalls says the same, so that a course is not logged with each of its grades. */
@@ -142,7 +127,8 @@ public final class Recollections {
         return row.derivations().stream()
                 .filter(next -> next.isAtHome() && row.isLiving(next))
                 .map(Derivation::fact)
-                .filter(fact -> fact.is(Fact.RECALLED) && fact.column() == cell.column())
+                .filter(fact ->
+                        fact.is(Fact.RECALLED) && !fact.isRecalledWhileCurrent() && fact.column() == cell.column())
                 .max(Comparator.comparing(Fact::source))
                 .filter(fact -> fact.value().equals(entry.value()))
                 .isPresent();
@@ -150,21 +136,5 @@ public final class Recollections {
 
     private static boolean isPatchOf(int column, Entry entry) {
         return entry.column() == column && entry.isValue() && entry.patch();
-    }
-
-    private static void bind(Body.Atom atom, List<Value> row, Map<Integer, Value> slots) {
-        atom.slots().forEach(slot -> slots.putIfAbsent(slot, row.get(atom.columnOf(slot))));
-    }
-
-    private static @Nullable RowId rowOf(Body.Atom atom, Map<Integer, Value> slots) {
-        List<Value> key = new ArrayList<>();
-        for (int slot : atom.key()) {
-            Value value = slots.getOrDefault(slot, Value.NULL);
-            if (value instanceof Value.Null) {
-                return null;
-            }
-            key.add(atom.relation().type(atom.columnOf(slot)).fitOrKeep(value));
-        }
-        return RowId.of(atom.relation(), key);
     }
 }

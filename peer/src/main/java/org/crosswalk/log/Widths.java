@@ -40,7 +40,9 @@ final class Widths {
             for (int column = in.integer(); column < columns.size(); column++) {
                 Value value = catalogue.firstDefault(table, column);
                 for (Transaction.Write write : transaction.writes()) {
-                    if (write.row().owner() == table.id() && !(value instanceof Value.Null)) {
+                    if (write.row().owner() == table.id()
+                            && !write.isRecollection()
+                            && !(value instanceof Value.Null)) {
                         add(write.entries(), column, value, transaction.stamp());
                     }
                 }

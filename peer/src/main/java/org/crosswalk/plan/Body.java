@@ -8,8 +8,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Table;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
@@ -46,6 +48,20 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
                             && key.columns().stream()
                                     .map(this::slotOf)
                                     .allMatch(used -> used >= 0 && parent.columnOf(used) >= 0));
+        }
+
+        /** The foreign keys by which the body joins it with the other atom, and which name one row of that by its key. */
+        public Stream<Table.ForeignKey> keysTo(Atom parent) {
+            return relation.table().foreignKeys().stream()
+                    .filter(key -> key.parent().equals(parent.relation.table().name())
+                            && key.parentColumns()
+                                    .containsAll(parent.relation.table().key())
+                            && key.columns().stream()
+                                    .map(this::slotOf)
+                                    .toList()
+                                    .equals(key.parentColumns().stream()
+                                            .map(parent::slotOf)
+                                            .toList()));
         }
 
         /** The first column that has this slot, the key's before others, or -1. */
@@ -104,6 +120,23 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
             }
         }
         return null;
+    }
+
+    /** An atom, its parents and theirs, each after a child of it. */
+    public List<Integer> withParents(int first, Predicate<Atom> isFollowed) {
+        List<Integer> rows = new ArrayList<>(List.of(first));
+        for (int i = 0; i < rows.size(); i++) {
+            Atom child = atoms.get(rows.get(i));
+            for (int atom = 0; atom < atoms.size(); atom++) {
+                Atom parent = atoms.get(atom);
+                if (!rows.contains(atom)
+                        && isFollowed.test(parent)
+                        && child.keysTo(parent).findAny().isPresent()) {
+                    rows.add(atom);
+                }
+            }
+        }
+        return rows;
     }
 
     /** Whether a NULL in this slot fails a join or a constant. */

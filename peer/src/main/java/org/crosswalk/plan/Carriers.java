@@ -24,10 +24,17 @@ public record Carriers(List<Input> inputs, Cycle cycle) {
      *     parts of a total that they gave, or their own value under another key
      * @param combines whether it can flow back into several
      * @param withParts the origins whose parts may also come by another way, so that a guess at them counts only as a default
+     * @param flat where there are choosers, the tables that have the value in a column. A row that was entered in one of them takes
+     *     its own value to its next parent, so moving it makes no other value new
      */
     public record Cycle(
-            boolean exists, Set<Integer> returning, Set<Integer> stopped, boolean combines, Set<Integer> withParts) {
-        static final Cycle NONE = new Cycle(false, Set.of(), Set.of(), false, Set.of());
+            boolean exists,
+            Set<Integer> returning,
+            Set<Integer> stopped,
+            boolean combines,
+            Set<Integer> withParts,
+            Set<Integer> flat) {
+        static final Cycle NONE = new Cycle(false, Set.of(), Set.of(), false, Set.of(), Set.of());
     }
 
     static Carriers only(Rule.Read read) {

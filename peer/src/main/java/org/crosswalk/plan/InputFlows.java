@@ -73,18 +73,19 @@ final class InputFlows {
                 .toList();
         Predicate<Column> isInTarget = column -> column.relation().equals(head.relation());
         boolean splits = combined.contains(head);
+        // Under a chooser's stamp a value is not known when it comes home, which is harmless only if it comes
+        // unchanged.
+        boolean changes = changingCycles.contains(cycles.get(head));
+        List<Read> moves =
+                changes ? List.of() : choosers.stream().filter(returns.negate()).toList();
         Carriers.Cycle cycle = new Carriers.Cycle(
                 true,
                 added.isEmpty() ? Set.of() : onlyThrough(isInTarget, columns),
                 splits ? onlyThrough(isInTarget, columns) : changesKeys ? onlyThrough(head::equals, columns) : Set.of(),
                 columns.stream().filter(combined::contains).distinct().count() > 1,
-                splits ? peers(ancestors(List.of(head), columns::contains)) : Set.of());
-        // Under a chooser's stamp a value is not known when it comes home, which is harmless only if it comes
-        // unchanged.
-        return changingCycles.contains(cycles.get(head))
-                ? new Carriers(join(onCycle, added, Role.ADDED), cycle)
-                : new Carriers(
-                        join(onCycle, choosers.stream().filter(returns.negate()).toList(), Role.CHOOSER), cycle);
+                splits ? peers(ancestors(List.of(head), columns::contains)) : Set.of(),
+                moves.isEmpty() ? Set.of() : tablesOnCycleOf(head));
+        return new Carriers(changes ? join(onCycle, added, Role.ADDED) : join(onCycle, moves, Role.CHOOSER), cycle);
     }
 
     private void add(
@@ -130,6 +131,12 @@ final class InputFlows {
         return Sets.newHashSet(
                 Traverser.<Column>forGraph(column -> Sets.filter(inputsOf.get(column), isAvoided.negate()::test))
                         .breadthFirst(columns));
+    }
+
+    private Set<Integer> tablesOnCycleOf(Column head) {
+        return ImmutableSortedSet.copyOf(ancestors(List.of(head), column -> !shareCycle(column, head)).stream()
+                .map(column -> column.relation().id())
+                .toList());
     }
 
     private boolean shareCycle(Column input, Column head) {

@@ -22,7 +22,7 @@ public final class Namings {
             for (Rule rule : Plan.of(catalogue, source).rules()) {
                 Relation target = rule.target();
                 for (int i = 0;
-                        target != null && !rule.isForPatches() && i < rule.key().size();
+                        target != null && !rule.isRepetition() && i < rule.key().size();
                         i++) {
                     if (!(rule.key().get(i) instanceof Term.Computed)) {
                         ofColumn.put(

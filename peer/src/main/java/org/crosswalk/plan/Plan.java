@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Value;
@@ -54,8 +55,9 @@ public record Plan(
                 }
             }
         }
-        rules.addAll(
-                rules.stream().flatMap(rule -> PatchRules.of(rule).stream()).toList());
+        rules.addAll(rules.stream()
+                .flatMap(rule -> Stream.concat(PatchRules.of(rule, rules).stream(), OwnRowRules.of(rule).stream()))
+                .toList());
         List<Identifier> identifiers = identifiers(catalogue.relationsOf(peer), flows, echoes);
         identifiers.forEach(identifier -> rules.add(Offer.of(identifier)));
         drafts.byBody.values().stream()
@@ -104,6 +106,13 @@ public record Plan(
                 if (cell.term() instanceof Term.Computed term
                         && (isLookedUp(cell) || survivesNull(body, term.expression()))) {
                     slots.addAll(term.slots());
+                }
+                if (rule.carries().needsCurrentValues()) {
+                    // Or what was recalled would count again in a cell that has been cleared.
+                    cell.recalled().stream()
+                            .map(Rule.Read::slot)
+                            .filter(slot -> slot >= 0)
+                            .forEach(slots::add);
                 }
             }
             slots.stream()

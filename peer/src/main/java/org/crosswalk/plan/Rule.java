@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param ifPlaceholder if not empty, the rule fires only when one of these gives a placeholder
  * @param group if many matches can give one row, the slots that those share; else null
  * @param erases whether one head row stands for one body row, which is no mere part of it, so that a delete can travel
- * @param isForPatches whether it repeats another rule without what a patch may outlive, and carries only what travels without its parents
  * @param echoes if it closes a cycle that computes or translates keys, the origins whose rows can reach it only by way of its target
  */
 public record Rule(
@@ -29,7 +28,7 @@ public record Rule(
         List<Term> ifPlaceholder,
         @Nullable List<Integer> group,
         boolean erases,
-        boolean isForPatches,
+        Carries carries,
         Toll toll,
         Set<Integer> echoes) {
 
@@ -40,19 +39,25 @@ public record Rule(
     public Rule unconditional() {
         Body all = new Body(body.atoms(), List.of(), body.constants());
         return new Rule(
-                id,
-                mapping,
-                all,
-                target,
-                key,
-                cells,
-                structural,
-                ifPlaceholder,
-                group,
-                erases,
-                isForPatches,
-                toll,
-                echoes);
+                id, mapping, all, target, key, cells, structural, ifPlaceholder, group, erases, carries, toll, echoes);
+    }
+
+    /** The body row that the head row stands for. */
+    public int driver() {
+        return cells.getFirst().carrier().atom();
+    }
+
+    /** Whether it repeats another rule without what some facts may outlive, and carries only those. */
+    public boolean isRepetition() {
+        return carries != Carries.ALL;
+    }
+
+    /**
+     * Whether a cell's fact only stands in for the one that needs the parents. Nothing of it comes back, or it would keep
+     * those parents alive.
+     */
+    public boolean standsIn(Cell cell) {
+        return carries == Carries.OWN_ROWS && (!cell.recalled().isEmpty() || (cell.isDefault() && !cell.isStopgap()));
     }
 
     /**
@@ -60,8 +65,8 @@ public record Rule(
      * existence then says nothing of whether that row is still there.
      */
     public boolean isJoinedIn(Cell cell) {
-        return cell.sharing() == Sharing.ANY_SOURCE
-                || cell.carrier().atom() != cells.getFirst().carrier().atom();
+        return !isRepetition()
+                && (cell.sharing() == Sharing.ANY_SOURCE || cell.carrier().atom() != driver());
     }
 
     /** Whether a cell is shared, and takes its source from a row that only lets the match through, as an enrolment does. */
@@ -72,7 +77,17 @@ public record Rule(
 
     /** Whether a read takes only the values that win their cell, and not just the stopgaps that do. */
     public boolean tests(Cell cell, Read read) {
-        return read.slot() >= 0 && (structural.get(read.slot()) || cell.needsWinner() || !read.equals(cell.carrier()));
+        return read.slot() >= 0
+                && (structural.get(read.slot()) || cell.needsWinner() || !read.equals(cell.carrier()))
+                && !namesCorrectedParent(cell, read);
+    }
+
+    /** A correction stays with the parent that its author saw when its row moves on. A UNIQUE value may pass to another parent. */
+    private boolean namesCorrectedParent(Cell cell, Read read) {
+        return carries == Carries.PATCHES_OF_PARENTS
+                && cell.recalled().contains(read)
+                && Term.slotsOf(key).contains(read.slot())
+                && key.stream().allMatch(Term.Computed.class::isInstance);
     }
 
     /** What a read has to do with the new fact, besides carrying it. */
@@ -102,7 +117,7 @@ public record Rule(
      *
      * @param reads the cells of the body that it needs; the first is the carrier, whose source the new fact inherits
      * @param operands the cells that its value is computed from, unless it is invented
-     * @param recalled in a rule for patches, the reads that take what was logged with a patch and nothing else, children first
+     * @param recalled in a repetition, the reads that take what was logged with an edit and nothing else, children first
      * @param needsWinner whether a loser must not carry: it would be combined with winners, or outlast a winner that gives NULL
      * @param isStopgap whether it only fills a column that the mapping does not know, and so comes and goes with the existence
      */
@@ -125,6 +140,29 @@ public record Rule(
 
     /** One cell of one body atom, and the slot that it binds: -1 for the row's existence. */
     public record Read(int atom, int column, int slot) {}
+
+    /** Which facts can be its carriers. */
+    public enum Carries {
+        ALL,
+        /** Those that are no erasures. */
+        PATCHES,
+        /** The patches that name a row, where that row only repeats its parent's cell. */
+        PATCHES_OF_PARENTS,
+        /** The patches of a parent that travels with its children, whose existence is recalled too. */
+        PATCHES_WITH_CHILDREN,
+        /** What was logged in an own row under a derived parent. */
+        OWN_ROWS;
+
+        /** Whether a patch meets only what its own transaction has recalled. */
+        public boolean needsOwnRecollections() {
+            return this == PATCHES_OF_PARENTS || this == PATCHES_WITH_CHILDREN;
+        }
+
+        /** Whether it meets only what is recalled until its cell has another value. */
+        public boolean needsCurrentValues() {
+            return this == PATCHES_WITH_CHILDREN || this == OWN_ROWS;
+        }
+    }
 
     public enum Part {
         NONE,

@@ -12,7 +12,7 @@ public final class RuleText {
 
     public static String of(Rule whole) {
         Rule rule = whole.unconditional();
-        if (rule.isForPatches()) {
+        if (rule.isRepetition()) {
             return rule.toString();
         }
         List<String> cells = rule.cells().stream().map(RuleText::of).toList();

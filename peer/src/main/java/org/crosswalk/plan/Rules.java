@@ -86,7 +86,7 @@ final class Rules {
                 head.ifPlaceholder(),
                 group,
                 erases,
-                false,
+                Rule.Carries.ALL,
                 toll,
                 echoes);
     }
@@ -125,7 +125,7 @@ final class Rules {
                 List.of(),
                 null,
                 false,
-                false,
+                Rule.Carries.ALL,
                 Toll.NONE,
                 Set.of());
     }

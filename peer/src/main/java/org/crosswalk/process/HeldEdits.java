@@ -35,7 +35,7 @@ final class HeldEdits {
                     engine.log(stamp.clock() - 1, 1).stream()
                             .filter(transaction -> transaction.stamp().equals(stamp))
                             .flatMap(transaction -> transaction.writes().stream())
-                            .filter(write -> write.row().isOfTable())
+                            .filter(write -> write.row().isOfTable() && !write.isRecollection())
                             .forEach(write -> add(
                                     hold,
                                     catalogue.relation(write.row().owner()).table(),

@@ -132,6 +132,7 @@ final class Cuts {
         for (Marker marker : markers.getOrDefault(Aim.at(statement), List.of())) {
             if ((marker.kind() == Entry.Kind.UNDO || !fact.is(Fact.ERASURE))
                     && !OriginRow.areRivals(marker.originRow(), fact.row())
+                    && !fact.others().hasOneAfter(marker.transaction())
                     && !isUndone(new Aim(statement.row(), fact.column(), marker.transaction()))) {
                 cutting.add(marker.transaction());
             }

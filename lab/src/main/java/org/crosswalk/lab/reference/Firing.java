@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.crosswalk.exchange.Contributors;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
@@ -127,13 +128,15 @@ final class Firing {
                 cell.column(),
                 value,
                 source,
-                match.joinsPatch() ? Stamp.LAST : carrier.reference(),
+                match.joinsPatch() ? Stamp.LAST : match.patched().reference(),
                 flags,
                 carrier.conversions() + (converts ? 1 : 0),
                 0,
                 restates || match.joinsPatch()
                         ? OriginRow.NONE
-                        : rule.isCarriedByGuard(cell) && !carrier.is(Fact.PATCH) ? OriginRow.MENTIONED : carrier.row(),
+                        : rule.isCarriedByGuard(cell) && !carrier.is(Fact.PATCH)
+                                ? OriginRow.MENTIONED
+                                : match.patched().row(),
                 match.contributors(restates));
     }
 
@@ -157,11 +160,12 @@ final class Firing {
                 || depth > Rule.MAX_DEPTH
                 || fact.conversions() > Fact.MAX_CONVERSIONS
                 || Streams.concat(Stream.of(origin), fact.others().suspects().stream(), match.suspectGuards())
-                        .anyMatch(each -> catalogue
-                                .network()
-                                .peer(target.peer())
-                                .trust()
-                                .distrusts(target.table().name(), catalogue.peer(each)));
+                        .anyMatch(each -> each == Contributors.keptFrom(Ids.of(target.peer()))
+                                || catalogue
+                                        .network()
+                                        .peer(target.peer())
+                                        .trust()
+                                        .distrusts(target.table().name(), catalogue.peer(each)));
     }
 
     private Value inKey(Optional<Value> computed) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.crosswalk.exchange.Contributors;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Body;
 import org.crosswalk.plan.Carriers;
@@ -68,6 +69,15 @@ record Match(
         return carrier().is(Fact.PATCH) && !carrier().is(Fact.ERASURE) && rule.isJoinedIn(cell);
     }
 
+    /** The fact that gives the new one its reference and origin row: the recalled existence of the head's row, or the carrier. */
+    Fact patched() {
+        Rule.Read existence = new Rule.Read(rule.driver(), Relation.EXISTS, -1);
+        return cell.recalled().contains(existence)
+                ? Objects.requireNonNull(met.get(cell.reads().indexOf(existence)))
+                        .fact()
+                : carrier();
+    }
+
     /** Whether a condition cannot be computed. */
     boolean isUndecided() {
         return conditions().anyMatch(Optional::isEmpty);
@@ -81,6 +91,9 @@ record Match(
             transactions.addAll(more.transactions());
             origins.addAll(more.suspects());
         });
+        if (rule.standsIn(cell)) {
+            origins.add(Contributors.keptFrom(carrier().source().origin()));
+        }
         transactions.remove(carrier().source());
         origins.remove(carrier().source().origin());
         return Contributors.of(restates ? Set.of() : transactions, origins);
@@ -102,8 +115,10 @@ record Match(
 
     private Contributors adds(Rule.Read read, Fact fact) {
         Rule.Part part = rule.partOf(cell, read);
-        if (part == Rule.Part.NONE || fact.is(Fact.DEFAULT | Fact.STOPGAP)) {
+        if (part == Rule.Part.NONE) {
             return Contributors.NONE;
+        } else if (fact.is(Fact.DEFAULT | Fact.STOPGAP)) {
+            return Contributors.of(Set.of(), fact.others().suspects());
         }
         return Contributors.of(
                 part == Rule.Part.OPERAND && !fact.is(Fact.RESTATED)
@@ -209,7 +224,12 @@ record Match(
         return inputs.stream()
                 .filter(input -> switch (input.role()) {
                     case ALWAYS -> true;
-                    case CHOOSER -> ageOf(input).isUpdate();
+                    case CHOOSER ->
+                        ageOf(input).isUpdate()
+                                && !cell.carriers()
+                                        .cycle()
+                                        .flat()
+                                        .contains(ageOf(input).table());
                     case ADDED -> haveReturned;
                 })
                 .sorted(Comparator.comparing(this::ageOf, Reading.Age.LATEST_FIRST))
@@ -230,14 +250,12 @@ record Match(
         boolean isOfExistence = read.column() == Relation.EXISTS;
         if (fact.is(Fact.RECALLED) != cell.recalled().contains(read)) {
             return false;
-        } else if (isCarrier
-                && rule.isForPatches()
-                && (!fact.is(Fact.PATCH | Fact.UNDER_DERIVED_PARENT) || fact.is(Fact.ERASURE))) {
+        } else if (isCarrier ? !isCarried(fact) : fact.is(Fact.RECALLED) && !isRecalledForCarrier(fact)) {
             return false;
         } else if (fact.is(Fact.ERASURE)) {
             return isCarrier
                     ? !isOfExistence || (cell.column() == Relation.EXISTS && rule.erases())
-                    : isOfExistence && carrier().is(Fact.ERASURE);
+                    : isOfExistence && (carrier().is(Fact.ERASURE) || fact.is(Fact.RECALLED));
         } else if (isOfExistence) {
             boolean isOfPatchedRow = !isCarrier
                     && (joinsPatch() || carrier().is(Fact.OWN_UPDATE))
@@ -245,6 +263,22 @@ record Match(
             return isCarrier || (!fact.is(Fact.FAILED) && (!isOfPatchedRow || Winners.belongs(carrier(), fact)));
         }
         return reading.passes() || !(rule.tests(cell, read) || fact.is(Fact.STOPGAP));
+    }
+
+    private boolean isCarried(Fact fact) {
+        boolean isPatch = fact.is(Fact.PATCH) && !fact.is(Fact.ERASURE);
+        return switch (rule.carries()) {
+            case ALL -> true;
+            case PATCHES, PATCHES_WITH_CHILDREN -> isPatch;
+            case PATCHES_OF_PARENTS -> isPatch && OriginRow.isKnown(fact.row());
+            case OWN_ROWS -> fact.is(Fact.UNDER_DERIVED_PARENT);
+        };
+    }
+
+    private boolean isRecalledForCarrier(Fact recalled) {
+        return (!rule.carries().needsOwnRecollections()
+                        || recalled.source().equals(carrier().source()))
+                && (!rule.carries().needsCurrentValues() || recalled.isRecalledWhileCurrent());
     }
 
     private boolean bind(Rule.Read read, Placement placement, List<@Nullable Value> bound) {

@@ -3,6 +3,7 @@ package org.crosswalk.lab.reference;
 import java.util.Comparator;
 import org.crosswalk.exchange.Contributors;
 import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Relation;
@@ -22,7 +23,7 @@ record Reading(Placement placement, int depth, boolean passes) {
             Contributors adds) {}
 
     /** What decides which of several inputs carries a value. */
-    record Age(boolean isEntered, Stamp source, Stamp reference, boolean isUpdate) {
+    record Age(boolean isEntered, Stamp source, Stamp reference, boolean isUpdate, int table) {
         static final Comparator<Age> LATEST_FIRST = Comparator.comparing(Age::isEntered)
                 .thenComparing(Age::source)
                 .thenComparing(Age::reference)
@@ -45,7 +46,8 @@ record Reading(Placement placement, int depth, boolean passes) {
                 !fact().is(Fact.DEFAULT | Fact.STOPGAP),
                 fact().source(),
                 fact().reference(),
-                fact().is(Fact.REPLACING | Fact.PATCH));
+                fact().is(Fact.REPLACING | Fact.PATCH),
+                OriginRow.table(fact().row()));
     }
 
     Fact fact() {

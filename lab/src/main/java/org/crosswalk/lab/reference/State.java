@@ -6,8 +6,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.value.Value;
@@ -22,6 +25,10 @@ final class State {
     private final Map<Value, List<String>> introduced = new HashMap<>();
 
     private final SetMultimap<Statement, Tests.Obstacle> stops = HashMultimap.create();
+
+    /** What was recalled for own rows, and did not pass at the end of the last transaction. */
+    private Set<Statement> outdated = Set.of();
+
     private Facts before;
     private Tests tests;
     private History history;
@@ -42,6 +49,7 @@ final class State {
         introduced.putAll(earlier.introduced);
         before = earlier.before;
         tests = earlier.tests;
+        outdated = earlier.outdated;
         history = earlier.history;
     }
 
@@ -66,7 +74,7 @@ final class State {
     }
 
     boolean passes(Statement statement) {
-        return tests.passes(statement);
+        return tests.passes(statement) && !outdated.contains(statement);
     }
 
     List<String> introducedTo(Value placeholder) {
@@ -116,6 +124,11 @@ final class State {
     }
 
     void endTransaction(Stamp stamp) {
+        outdated = logged.stream()
+                .filter(own ->
+                        own.fact().isRecalledWhileCurrent() && !own.fact().is(Fact.ERASURE))
+                .filter(own -> before.has(own) && !passes(own))
+                .collect(Collectors.toSet());
         history = history.after(stamp, before, cuts, logged);
     }
 }

@@ -164,7 +164,7 @@ public final class AimedEdits {
     private static List<Column> joinedColumns(Network network, String peer) {
         List<Column> found = new ArrayList<>();
         for (Rule rule : Plan.of(new Catalogue(network), peer).rules().stream()
-                .filter(each -> !each.isForPatches())
+                .filter(each -> !each.isRepetition())
                 .toList()) {
             for (Body.Atom atom : rule.body().atoms()) {
                 atom.slots()
