@@ -16,6 +16,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
@@ -40,10 +41,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int HANDSHAKE_TICKS = 30;
 
     final long number;
+
+    /** The address of the other end, without its port. */
+    final String host;
+
     private final Links links;
     private final Keyring keyring;
     private final Channel channel;
     private final SslHandler tls;
+    private final boolean isIncoming;
 
     /** Known from the start if this end dialled, and otherwise from the certificate. The authority's courier is none. */
     private @Nullable Neighbour neighbour;
@@ -68,6 +74,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         this.channel = channel;
         this.neighbour = dialled;
         this.keyring = keyring;
+        isIncoming = dialled == null;
+        host = channel.remoteAddress() instanceof InetSocketAddress other ? other.getHostString() : "";
         SSLEngine engine = keyring.newTlsEngine(dialled != null);
         engine.setNeedClientAuth(true);
         tls = new SslHandler(engine);
@@ -131,6 +139,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     Neighbour heardFrom() {
         boolean isAccepted = certificate != null && keyring.objectionTo(certificate) == null;
         return isAccepted && theirRoster >= 0 && theirRoster <= Roster.numberOf(keyring.roster()) ? neighbour : null;
+    }
+
+    /** Whether the other end has dialled, and it is no link yet. */
+    boolean isCalling() {
+        return isIncoming && !adopted;
     }
 
     /** Takes the next step towards carrying frames, if it may. */

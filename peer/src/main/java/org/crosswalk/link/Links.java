@@ -3,10 +3,15 @@ package org.crosswalk.link;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -32,7 +37,7 @@ public final class Links {
     private static final Logger LOG = Logger.getLogger("link");
     private static final long TICK_MS = 500;
     private static final int ROSTER_PATIENCE_TICKS = 4;
-    private static final int MAX_HANDSHAKES = 1024;
+    static final int MAX_HANDSHAKES = 1024;
 
     private final Sockets sockets;
     private final Keyring keyring;
@@ -198,16 +203,30 @@ public final class Links {
     }
 
     private void attach(Channel channel, @Nullable Neighbour dialled) {
-        boolean isUnwanted = dialled == null
-                ? connections.size() >= neighbours.size() + MAX_HANDSHAKES
-                : !neighbours.containsValue(dialled);
-        if (receiver == null || isUnwanted) {
+        if (receiver == null || (dialled != null && !neighbours.containsValue(dialled))) {
             var _ = channel.close();
             return;
+        }
+        if (connections.size() >= MAX_HANDSHAKES) {
+            makeRoom();
         }
         Connection connection = new Connection(this, ++lastConnection, channel, keyring, dialled);
         connections.add(connection);
         connection.install();
+    }
+
+    /** Turning the newcomer away would let anybody keep neighbours out. So the oldest handshake ends, of the host that has the most. */
+    private void makeRoom() {
+        List<Connection> callers =
+                connections.stream().filter(Connection::isCalling).toList();
+        if (callers.size() >= MAX_HANDSHAKES) {
+            Multiset<String> hosts = HashMultiset.create(Lists.transform(callers, caller -> caller.host));
+            Collections.max(
+                            callers,
+                            Comparator.comparing((Connection caller) -> hosts.count(caller.host))
+                                    .thenComparing(caller -> -caller.number))
+                    .close("too many handshakes are under way");
+        }
     }
 
     /** Null for the authority's courier, which can bring nothing but a signed roster. */
