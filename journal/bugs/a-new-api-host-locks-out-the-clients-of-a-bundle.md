@@ -1,4 +1,4 @@
-# A new `api` host locks out the clients of a bundle (open)
+# A new `api` host locked out the clients of a bundle
 
 **Found by** the tester of guards.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The renewal names only the new host, in the certificate and in the authority's name constraints. `Keyring` serves the newest certificate, wherever the peer listens.
 
-**Not tried.** Naming both hosts until the peer has moved.
+**Fix.** The renewal of a peer that has run, or has a bundle, names its former hosts too, until the last certificate that was made for each has expired. The authority's constraints follow the certificates.
 
-**Test.** `NewHostTest.andAfterANewHost`, expected to fail.
+**Cost.** A peer can prove a host that it has left for up to 180 days longer than its old certificate could.
+
+**Test.** `NewHostTest`.

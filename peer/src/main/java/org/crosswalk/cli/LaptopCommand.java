@@ -99,7 +99,12 @@ final class LaptopCommand implements Callable<Integer> {
         if (isInForce) {
             applied.requireSafe(new Change(network.read(), next));
         }
-        new Issuer(folder, next).ensure(List.of(name));
+        Issuer issuer = new Issuer(folder, next);
+        if (issuer.hasRevoked(name)) {
+            throw new IllegalArgumentException(
+                    "nothing was written, because an earlier peer named " + name + " was revoked; choose another name");
+        }
+        issuer.ensure(List.of(name));
         Applied.writeFiles(folder, files);
         out.println(
                 "Wrote " + String.join(", ", files.keySet().stream().sorted().toList()) + " and secrets/" + name + ".");

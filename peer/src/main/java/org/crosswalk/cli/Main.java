@@ -80,7 +80,8 @@ public final class Main {
     }
 
     private static int failure(Exception problem, CommandLine command) {
-        command.getErr().println("crosswalk: " + describe(problem));
+        // It may quote a value that another peer has entered.
+        ("crosswalk: " + describe(problem)).lines().forEach(line -> Columns.line(line, command.getErr()));
         if (System.getenv("CROSSWALK_DEBUG") != null) {
             problem.printStackTrace(command.getErr());
         }

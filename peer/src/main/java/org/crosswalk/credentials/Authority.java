@@ -3,6 +3,7 @@ package org.crosswalk.credentials;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -14,12 +15,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.bouncycastle.asn1.DEROctetString;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +59,7 @@ final class Authority {
                         KEY,
                         Pem.of(keys.getPrivate()),
                         Credentials.AUTHORITY_CERTIFICATE,
-                        Pem.of(new Signer(keys, now).authority(Hosts.only(network))),
+                        Pem.of(new Signer(keys, now).authority(Hosts.only(Hosts.of(network)))),
                         Credentials.NETWORK_KEY,
                         newSecret(),
                         Credentials.REVOKED,
@@ -74,6 +79,11 @@ final class Authority {
 
     boolean hasIssuedTo(String peer) {
         return register.newest(peer) != null;
+    }
+
+    boolean hasRevoked(String peer) {
+        X509Certificate newest = register.newest(peer);
+        return newest != null && revoked.contains(newest);
     }
 
     /** Enters the certificate in a peer's folder, which the register may lack after a crash, or if it is an old copy. */
@@ -104,7 +114,7 @@ final class Authority {
 
     private void enter(X509Certificate found) throws GeneralSecurityException {
         List<X509Certificate> known = register.all(Tls.peerName(found));
-        boolean isNew = known.stream().map(Revoked::lineOf).noneMatch(Revoked.lineOf(found)::equals);
+        boolean isNew = known.stream().map(X509Certificate::getPublicKey).noneMatch(found.getPublicKey()::equals);
         if (isNew && (known.isEmpty() || !revoked.contains(found))) {
             found.verify(certificate.getPublicKey());
             register.add(found);
@@ -131,8 +141,9 @@ final class Authority {
     /** The files of a peer's folder that can be replaced: its tokens, and a key with a certificate for its name. */
     Map<String, String> issue(Peer peer) throws IOException, GeneralSecurityException {
         KeyPair keys = Signer.newPeerKeys();
-        X509Certificate issued =
-                signer.certificate(peer.name(), keys.getPublic(), Signer.newLine(), Hosts.nameOf(peer));
+        BigInteger first = signer.firstLineOf(peer.name());
+        BigInteger line = hasIssuedTo(peer.name()) || revoked.hasLine(first) ? Signer.newLine() : first;
+        X509Certificate issued = signer.certificate(peer.name(), keys.getPublic(), line, Hosts.nameOf(Hosts.of(peer)));
         register.add(issued);
         return Map.of(
                 Credentials.TOKEN, newSecret().strip(),
@@ -141,12 +152,23 @@ final class Authority {
                 Credentials.TLS_CERTIFICATE, Pem.of(issued));
     }
 
-    /** A renewal is for the same key, so nothing secret has to travel. */
-    void renew(Peer peer) throws IOException, GeneralSecurityException {
+    /**
+     * A renewal is for the same key, so nothing secret has to travel.
+     *
+     * @param mayListenStill whether the peer may still be at a former host, as a bundle is until it is changed. That is then named too,
+     *     until the last certificate that was made for it has expired
+     */
+    void renew(Peer peer, boolean mayListenStill) throws IOException, GeneralSecurityException {
         X509Certificate last = register.newest(peer.name());
         if (last != null && !revoked.contains(last)) {
-            register.add(
-                    signer.certificate(peer.name(), last.getPublicKey(), Revoked.lineOf(last), Hosts.nameOf(peer)));
+            Set<String> hosts = new LinkedHashSet<>(List.of(Hosts.of(peer)));
+            for (X509Certificate earlier : register.all(peer.name())) {
+                if (mayListenStill && Term.PEER.isWithin(earlier, signer.now()) && !revoked.contains(earlier)) {
+                    Hosts.namedIn(earlier).stream().findFirst().ifPresent(hosts::add);
+                }
+            }
+            GeneralName[] names = hosts.stream().map(Hosts::nameOf).toArray(GeneralName[]::new);
+            register.add(signer.certificate(peer.name(), last.getPublicKey(), Revoked.lineOf(last), names));
         }
     }
 
@@ -167,7 +189,18 @@ final class Authority {
         return !Term.AUTHORITY.isDue(certificate, signer.now())
                 && Arrays.equals(
                         certificate.getExtensionValue(Extension.nameConstraints.getId()),
-                        new DEROctetString(Hosts.only(network)).getEncoded());
+                        new DEROctetString(constraints(network)).getEncoded());
+    }
+
+    private NameConstraints constraints(Network network) throws IOException {
+        List<String> hosts = new ArrayList<>(Hosts.of(network));
+        for (String peer : network.peers().keySet()) {
+            X509Certificate newest = register.newest(peer);
+            if (newest != null && !revoked.contains(newest)) {
+                hosts.addAll(Hosts.namedIn(newest));
+            }
+        }
+        return Hosts.only(hosts);
     }
 
     @Nullable
@@ -178,7 +211,7 @@ final class Authority {
     Roster publish(Network network) throws IOException, GeneralSecurityException {
         saveRegister();
         if (!fits(network)) {
-            certificate = signer.authority(Hosts.only(network));
+            certificate = signer.authority(constraints(network));
         }
         List<X509Certificate> peers = new ArrayList<>();
         for (String peer : network.peers().keySet()) {

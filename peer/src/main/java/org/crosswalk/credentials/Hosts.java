@@ -24,19 +24,31 @@ final class Hosts {
 
     private Hosts() {}
 
-    static GeneralName nameOf(Peer peer) {
-        String host = plain(peer.api().host());
+    static String of(Peer peer) {
+        return plain(peer.api().host());
+    }
+
+    static List<String> of(Network network) {
+        return network.peers().values().stream().map(Hosts::of).toList();
+    }
+
+    static GeneralName nameOf(String host) {
         byte[] address = NetUtil.createByteArrayFromIpAddressString(host);
         return address == null ? new GeneralName(GeneralName.dNSName, host) : ip(address);
     }
 
     static boolean isNamedIn(X509Certificate certificate, Peer peer) throws IOException {
+        return namedIn(certificate).contains(of(peer));
+    }
+
+    /** The one that its peer had when it was made comes first. */
+    static List<String> namedIn(X509Certificate certificate) throws IOException {
         try {
             return Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of()).stream()
-                    .anyMatch(name -> plain(String.valueOf(name.get(1)))
-                            .equals(plain(peer.api().host())));
+                    .map(name -> plain(String.valueOf(name.get(1))))
+                    .toList();
         } catch (CertificateParsingException e) {
-            throw new IOException("the certificate of " + peer.name() + " is damaged", e);
+            throw new IOException("the certificate of " + Tls.peerName(certificate) + " is damaged", e);
         }
     }
 
@@ -44,12 +56,8 @@ final class Hosts {
      * Permits these hosts and no others. RFC 5280 leaves a kind of name free unless it is mentioned, and takes a domain to
      * include all below it, so both are ruled out in so many words.
      */
-    static NameConstraints only(Network network) {
-        List<String> hosts = network.peers().values().stream()
-                .map(peer -> plain(peer.api().host()))
-                .distinct()
-                .sorted()
-                .toList();
+    static NameConstraints only(List<String> named) {
+        List<String> hosts = named.stream().distinct().sorted().toList();
         List<GeneralName> domains = new ArrayList<>();
         List<GeneralName> addresses = new ArrayList<>();
         List<GeneralName> excluded = new ArrayList<>();

@@ -159,6 +159,11 @@ public final class Issuer {
         });
     }
 
+    /** Whether the peer's newest certificate is revoked. It may be one that has been retired. */
+    public boolean hasRevoked(String peer) throws IOException {
+        return Files.exists(authorityFolder) && withAuthority(() -> authority().hasRevoked(peer));
+    }
+
     /** TLS under the authority's name. */
     public SSLContext courier() throws IOException {
         return withAuthority(() -> authority().courier());
@@ -214,7 +219,8 @@ public final class Issuer {
     /** Every roster renews all who belong, so none of them has expired by the time at which it was signed. */
     private Roster renewAll(Authority authority) throws IOException, GeneralSecurityException {
         for (Peer peer : network.peers().values()) {
-            authority.renew(peer);
+            Credentials own = credentials(peer.name());
+            authority.renew(peer, !own.exist() || own.hasRunBefore());
         }
         Roster roster = authority.publish(network);
         IOException failure = null;

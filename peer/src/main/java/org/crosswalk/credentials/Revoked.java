@@ -49,7 +49,10 @@ public record Revoked(Set<BigInteger> serials) {
     }
 
     public boolean contains(X509Certificate certificate) {
-        BigInteger line = lineOf(certificate);
+        return hasLine(lineOf(certificate));
+    }
+
+    boolean hasLine(BigInteger line) {
         return serials.stream()
                 .anyMatch(serial -> serial.shiftRight(RENEWAL_BITS).equals(line));
     }

@@ -1,5 +1,8 @@
 package org.crosswalk.credentials;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
@@ -51,6 +54,17 @@ record Signer(KeyPair keys, Instant now) {
     /** See {@link Revoked}. */
     static BigInteger newLine() {
         return new BigInteger(63, RANDOM);
+    }
+
+    /** That of a peer's first key. An old copy of the authority, which does not know that key, still comes to the same line. */
+    BigInteger firstLineOf(String peer) {
+        return BigInteger.valueOf(Hashing.sha256()
+                        .newHasher()
+                        .putBytes(keys.getPublic().getEncoded())
+                        .putString(peer, UTF_8)
+                        .hash()
+                        .asLong()
+                >>> 1);
     }
 
     /** Every one has the same key and name, so a client that has an earlier one goes on working. */

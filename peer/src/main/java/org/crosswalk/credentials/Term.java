@@ -15,8 +15,14 @@ public record Term(Duration length) {
 
     /** One that lasts too long is due as well: it never expires, or was made when the clock was wrong. */
     public boolean isDue(X509Certificate certificate, Instant now) {
+        return !isWithin(certificate, now)
+                || left(certificate, now).compareTo(length.multipliedBy(2).dividedBy(3)) < 0;
+    }
+
+    /** Whether it has not expired, and will do so within this term. */
+    boolean isWithin(X509Certificate certificate, Instant now) {
         Duration left = left(certificate, now);
-        return left.compareTo(length.multipliedBy(2).dividedBy(3)) < 0 || left.compareTo(length.plus(CLOCK_SLACK)) > 0;
+        return left.isPositive() && left.compareTo(length.plus(CLOCK_SLACK)) <= 0;
     }
 
     /** What to tell the operator if it is overdue. */

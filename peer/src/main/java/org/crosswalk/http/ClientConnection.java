@@ -114,6 +114,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         shared = router.isShared(uri.rawPath());
         Route route = router.admit(head, uri.rawPath());
         try {
+            var _ = uri.path();
             var _ = uri.parameters();
         } catch (IllegalArgumentException _) {
             throw ApiError.malformed("the request's address has a bad % escape");

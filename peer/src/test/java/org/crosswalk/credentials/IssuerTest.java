@@ -26,7 +26,6 @@ import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IssuerTest {
     @TempDir
@@ -253,7 +252,6 @@ class IssuerTest {
     }
 
     @Test
-    @ExpectedToFail("an old copy of secrets/ gives a newer peer second keys, and revokes only those")
     void aPeerThatIsNewerThanTheCopyOfSecretsCanBeRevoked() throws Exception {
         Path secrets = network.folder().resolve("secrets");
         Path register = secrets.resolve("_authority/issued");
@@ -267,6 +265,15 @@ class IssuerTest {
         issuer(network).ensure(network.read().peers().keySet());
         issuer(network).revoke("ada");
         assertThat(new Keyring(north).objectionTo(real)).isNotNull();
+    }
+
+    @Test
+    void aLaptopThatIsAddedAfterARenewalByAClockFarAheadIsAccepted() throws IOException {
+        inDays(400).renew();
+        issuer(network.laptop("ada")).ensure(List.of("ada"));
+        assertThat(new Keyring(north)
+                        .objectionTo(Credentials.of(network.folder(), "ada").certificate()))
+                .isNull();
     }
 
     @Test

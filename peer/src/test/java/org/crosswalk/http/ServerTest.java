@@ -115,6 +115,7 @@ class ServerTest {
         assertThat(exchange(head("POST /size", token, "Content-Length: many\r\n")))
                 .contains(" 400 ");
         assertThat(exchange(head("GET /slow?a=%zz", token, CLOSE))).contains(" 400 ");
+        assertThat(exchange(head("GET /open/%zz", "", CLOSE))).contains(" 400 ");
         assertThat(exchange("hello\r\n\r\n")).contains(" 400 ");
     }
 
