@@ -52,7 +52,8 @@ final class Customs {
                 Value value = next.fact().is(Fact.FAILED) ? null : next.fact().value();
                 checkArgument(inlets.makes(sender, next.mapping(), table.id(), target.key(), column, value));
             } else {
-                checkArgument(next.mayBind(target));
+                // A binding that only follows its placeholder counts once a row of the sender's has named that.
+                checkArgument(next.mayBind(target) && (column != Fact.BINDING || inlets.binds(sender, next.mapping())));
             }
         }
     }

@@ -54,6 +54,10 @@ public final class Inlets {
     private final Catalogue catalogue;
     private final ListMultimap<Integer, Inlet> inlets = ArrayListMultimap.create();
     private final SetMultimap<Integer, Integer> tables = HashMultimap.create();
+
+    /** For each sender, its mappings that make placeholders which others may have to follow. */
+    private final SetMultimap<Integer, Integer> naming = HashMultimap.create();
+
     private final Map<Integer, Set<Integer>> origins = new HashMap<>();
     private final Supplier<SetMultimap<Integer, Integer>> sources = Suppliers.memoize(this::sources);
 
@@ -66,6 +70,9 @@ public final class Inlets {
                 for (Head head : Heads.of(mapping, Body.of(mapping, catalogue), catalogue, Inventor.Key::term)) {
                     tables.put(sender, head.relation().id());
                     inlets.put(Ids.of(mapping), Inlet.of(sender, head));
+                    if (head.terms().values().stream().anyMatch(Inlets::mayName)) {
+                        naming.put(sender, Ids.of(mapping));
+                    }
                 }
             }
         }
@@ -104,6 +111,17 @@ public final class Inlets {
             }
         }
         return false;
+    }
+
+    /** Whether a mapping of the sender's can find that a placeholder which it has made stands for another value. */
+    public boolean binds(int sender, int mapping) {
+        return naming.containsEntry(sender, mapping);
+    }
+
+    private static boolean mayName(Term term) {
+        return term.converts()
+                && !term.slots().isEmpty()
+                && !(term instanceof Term.Invented invented && invented.sort() == Names.Sort.LOOSE);
     }
 
     private SetMultimap<Integer, Integer> sources() {
