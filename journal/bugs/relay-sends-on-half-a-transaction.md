@@ -6,11 +6,11 @@
 
 **Cause.** A transaction travels in messages of 200 rows, and a relay runs its mappings on each as it comes. The exams met enrolments whose ends were in a later message.
 
-**Fix.** Where a piece of work makes several messages for a neighbour, all its ends go first, by themselves (`Dispatch.cut`). Only putting the rows that have ends first is not enough:
+**Fix.** Where a piece of work makes several messages for a neighbour, its ends go first (`Slicing`). Only putting the rows that have ends first is not enough:
 a corrected grade and a moved enrolment both have one.
 
-**Cost.** Rows that a transaction of over 200 rows updates are sent twice, once without their new values.
+**Cost.** Rows that a transaction of over 200 rows updates are sent twice, once without their new values, [but for those of one table](ends-ahead-of-their-replacements-let-a-loser-win.md).
 
 **Left.** The ends can still be late if they come by another route than the new rows, or in a later slice of a fan-out. A relay cannot wait for the seal before it sends, since the seal waits for the relay.
 
-**Test.** `RelayedHalfTest`.
+**Test.** `RelayedHalfTest`, whose case of two routes is expected to fail.

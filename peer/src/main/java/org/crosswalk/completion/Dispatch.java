@@ -2,14 +2,12 @@ package org.crosswalk.completion;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Stamp;
@@ -28,6 +26,7 @@ final class Dispatch {
     private final Turn turn;
     private final int self;
     private final FanOuts fanOuts;
+    private final Slicing slicing;
     final Launcher launcher;
 
     /** A laptop may not, since nobody waits for it. */
@@ -54,6 +53,7 @@ final class Dispatch {
         self = parts.policy().self();
         Catalogue catalogue = parts.catalogue();
         mayClaimItself = catalogue.network().peer(catalogue.peer(self)).link() != null;
+        slicing = new Slicing(catalogue, limits.rowsPerMessage());
         fanOuts = new FanOuts(parts.batch(), exchange, debts);
         launcher = new Launcher(parts.batch(), self, debts, limits.unsealedRows(), this::post, fanOuts);
         links.values()
@@ -142,32 +142,14 @@ final class Dispatch {
         List<Launcher.Letter> letters = new ArrayList<>(outgoing.size());
         for (Map.Entry<Integer, List<Delivery>> each : outgoing.entrySet()) {
             Link link = links.get(each.getKey());
-            for (List<Delivery> some : link == null ? List.<List<Delivery>>of() : cut(carrier, each.getValue())) {
+            for (List<Delivery> some :
+                    link == null ? List.<List<Delivery>>of() : slicing.cut(each.getValue(), carrier.isRepair())) {
                 letters.add(new Launcher.Letter(
                         each.getKey(),
                         Message.of(carrier, depth, requireNonNull(link).inventory(), some, parts.marks())));
             }
         }
         return letters;
-    }
-
-    /**
-     * The receiver runs its mappings on each message as it comes. So if there are several, all ends go first, or a new exam could
-     * meet an enrolment that the same transaction deletes, and be sent on. A repair brings whole histories, and needs no such order.
-     */
-    private List<List<Delivery>> cut(Stamp carrier, List<Delivery> deliveries) {
-        List<Delivery> ordered = deliveries;
-        if (deliveries.size() > limits.rowsPerMessage() && !carrier.isRepair()) {
-            ordered = Stream.concat(
-                            deliveries.stream()
-                                    .filter(each -> !each.ends().isEmpty())
-                                    .map(Delivery::onlyEnds),
-                            deliveries.stream()
-                                    .filter(each -> each.ends().isEmpty()
-                                            || !each.derivations().isEmpty()))
-                    .toList();
-        }
-        return Lists.partition(ordered, limits.rowsPerMessage());
     }
 
     private long post(Launcher.Letter letter) {

@@ -15,19 +15,14 @@ import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One transaction of several messages enters grades, and closes the filter that would let them through at a relay. */
 class RelayedHalfTest implements Observer {
     private static final int STUDENTS = 500;
 
-    private final Network network = Networks.of("""
-        CREATE TABLE exam (student INTEGER PRIMARY KEY, grade TEXT);
-        CREATE TABLE visit (student INTEGER PRIMARY KEY, campus TEXT);
-        """, """
-        mapping a: office.exam(student: s, grade: g) -> north.exam(student: s, grade: g).
-        mapping b: office.visit(student: s, campus: c) -> north.visit(student: s, campus: c).
-        mapping c: north.exam(student: s, grade: g), north.visit(student: s, campus: 'south') -> south.exam(student: s, grade: g).
-        """, "office", "north", "south");
+    private final Network network =
+            network("mapping b: office.visit(student: s, campus: c) -> north.visit(student: s, campus: c).");
     private final Table exam = Networks.table(network, "office", "exam");
     private final Table visit = Networks.table(network, "office", "visit");
     private final Cluster cluster = new Cluster(network, 1, Timing.USUAL, this);
@@ -36,22 +31,51 @@ class RelayedHalfTest implements Observer {
     @BeforeEach
     void enrol() {
         cluster.startAll();
-        commit(List.of(id -> insert(visit, id, "south")));
+        commit("office", List.of(id -> insert(visit, id, "south")));
     }
 
     @Test
     void newExamsDoNotMeetDeletedVisits() {
-        commit(List.of(id -> insert(exam, id, "private"), id -> delete(visit, id)));
+        commit("office", List.of(id -> insert(exam, id, "private"), id -> delete(visit, id)));
         assertThat(cluster.host("north").tables().rows("exam")).hasSize(STUDENTS);
         assertThat(toSouth.indexOf("private")).isNegative();
     }
 
     @Test
     void correctedExamsDoNotMeetMovedVisits() {
-        commit(List.of(id -> insert(exam, id, "public")));
+        commit("office", List.of(id -> insert(exam, id, "public")));
         assertThat(toSouth.indexOf("public")).isPositive();
-        commit(List.of(id -> update(exam, id, 1, "private"), id -> update(visit, id, 1, "west")));
+        commit("office", List.of(id -> update(exam, id, 1, "private"), id -> update(visit, id, 1, "west")));
         assertThat(cluster.host("south").tables().rows("exam")).isEmpty();
+        assertThat(toSouth.indexOf("private")).isNegative();
+    }
+
+    @Test
+    void aRowDoesNotEnterTheFilterBetweenAnEndAndItsReplacement() {
+        Table home = Networks.table(network, "north", "visit");
+        commit("office", List.of(id -> delete(visit, id)));
+        commit("north", List.of(id -> insert(home, id, "south")));
+        commit("office", List.of(id -> insert(visit, id, "west")));
+        commit("office", List.of(id -> insert(exam, id, "private")));
+        commit("office", List.of(id -> update(visit, id, 1, "east")));
+        assertThat(toSouth.indexOf("private")).isNegative();
+    }
+
+    @Test
+    @ExpectedToFail("a relay runs its mappings on what has come, and cannot know of an end that takes another route")
+    void norDoExamsMeetVisitsWhoseEndsTakeAnotherRoute() {
+        Cluster detour = new Cluster(network("""
+            mapping b: office.visit(student: s, campus: c) -> east.visit(student: s, campus: c).
+            mapping d: east.visit(student: s, campus: c) -> north.visit(student: s, campus: c).
+            """), 1, Timing.USUAL, this);
+        detour.startAll();
+        Table visits = detour.host("office").tables().peer().tables().get("visit");
+        Table exams = detour.host("office").tables().peer().tables().get("exam");
+        detour.commit("office", null, List.of(insert(visits, 1, "south")));
+        detour.runUntilQuiet();
+        detour.host("east").kill();
+        detour.commit("office", null, List.of(insert(exams, 1, "private"), delete(visits, 1)));
+        detour.runUntilQuiet();
         assertThat(toSouth.indexOf("private")).isNegative();
     }
 
@@ -62,10 +86,20 @@ class RelayedHalfTest implements Observer {
         }
     }
 
-    private void commit(List<IntFunction<Edit>> forEachStudent) {
+    private void commit(String origin, List<IntFunction<Edit>> forEachStudent) {
         Stream<Edit> edits = forEachStudent.stream()
                 .flatMap(edit -> IntStream.range(0, STUDENTS).mapToObj(edit));
-        cluster.commit("office", null, edits.toList());
+        cluster.commit(origin, null, edits.toList());
         cluster.runUntilQuiet();
+    }
+
+    private static Network network(String routeOfVisits) {
+        return Networks.of("""
+            CREATE TABLE exam (student INTEGER PRIMARY KEY, grade TEXT);
+            CREATE TABLE visit (student INTEGER PRIMARY KEY, campus TEXT);
+            """, """
+            mapping a: office.exam(student: s, grade: g) -> north.exam(student: s, grade: g).
+            mapping c: north.exam(student: s, grade: g), north.visit(student: s, campus: 'south') -> south.exam(student: s, grade: g).
+            """ + routeOfVisits, "office", "north", "south", "east");
     }
 }
