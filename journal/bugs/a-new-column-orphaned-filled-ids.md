@@ -12,6 +12,6 @@
 
 **Fix.** `Change.renamedIds` compares `Namings`. The preview names the columns, and `apply` needs `--rename-ids`. So nothing is lost unasked, but **the change itself still cannot be made without the loss**, and that stays open.
 
-**Cost.** `apply` compiles the rules of the changed mappings' sources twice more. It refuses even if nobody has filled or edited such a row, since it reads no data. A renaming that a changed cycle causes in a mapping which is itself unchanged is not looked for.
+**Cost.** `apply` compiles the rules of the changed mappings' sources twice more. It refuses even if nobody has filled or edited such a row, since it reads no data.
 
 **Tests.** `ChangeTest.aChangeThatRenamesInventedIdsIsRefusedUnlessForced`; `aMappingCanCarryOneMoreColumnAndKeepItsInventedIds` is expected to fail.

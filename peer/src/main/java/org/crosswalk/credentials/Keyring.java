@@ -46,6 +46,7 @@ public final class Keyring {
     private final Credentials credentials;
     private final X509Certificate authority;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final TokenKeys tokenKeys = new TokenKeys();
 
     private List<FileTime> readAt;
     private volatile @Nullable Roster roster;
@@ -53,9 +54,6 @@ public final class Keyring {
     private volatile Tokens tokens = new Tokens(null, null);
     private volatile Proof proof;
     private volatile boolean isReplaced;
-
-    /** Those that it had when it heard that it was replaced. Its new files may be copied here one by one, and the tokens last. */
-    private volatile Tokens withdrawn = new Tokens(null, null);
 
     public Keyring(Credentials credentials) throws IOException {
         this.credentials = credentials;
@@ -100,7 +98,7 @@ public final class Keyring {
             LOG.warning("the new roster holds, but is not saved: " + e);
             proof = proofFor(proof.certificate(), proof.key());
         }
-        noteIfReplaced(tokens);
+        noteIfReplaced();
         listeners.forEach(Runnable::run);
         return Roster.numberOf(offered);
     }
@@ -136,7 +134,7 @@ public final class Keyring {
 
     /** How long this takes does not depend on how much of the token is right. */
     public Access access(String token) {
-        if (isReplaced || matches(token, withdrawn.write()) || matches(token, withdrawn.read())) {
+        if (isReplaced || tokenKeys.isOfReplacedKey(token)) {
             return Access.NONE;
         }
         Tokens now = tokens;
@@ -206,12 +204,13 @@ public final class Keyring {
     /** No damaged file keeps a token in force, and no damaged token delays the rest. */
     private void readFiles() throws IOException {
         List<IOException> failures = new ArrayList<>();
-        Tokens before = tokens;
         tokens = new Tokens(readToken(Credentials.TOKEN, failures), readToken(Credentials.READ_TOKEN, failures));
         try {
             readRefusals();
             proof = proofFor(credentials.certificate(), readKey());
-            noteIfReplaced(before);
+            tokenKeys.seen(certificate().getPublicKey(), Credentials.TOKEN, tokens.write());
+            tokenKeys.seen(certificate().getPublicKey(), Credentials.READ_TOKEN, tokens.read());
+            noteIfReplaced();
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw Tls.damaged(credentials.folder(), e);
         }
@@ -264,14 +263,14 @@ public final class Keyring {
                 newest, key, Tls.forPeer(key, newest, authority, true), Tls.forPeer(key, newest, authority, false));
     }
 
-    private void noteIfReplaced(Tokens inForce) throws GeneralSecurityException {
+    private void noteIfReplaced() throws GeneralSecurityException {
         Roster known = roster;
         X509Certificate own = certificate();
         X509Certificate listed = known == null ? null : known.certificateOf(Tls.peerName(own));
         boolean isNow =
                 isRevoked(own) && listed != null && !listed.getPublicKey().equals(own.getPublicKey());
-        if (isNow && !isReplaced) {
-            withdrawn = inForce;
+        if (isNow) {
+            tokenKeys.replaced(own.getPublicKey());
         }
         isReplaced = isNow;
     }

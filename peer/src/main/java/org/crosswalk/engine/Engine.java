@@ -177,6 +177,9 @@ public final class Engine {
         hasTurned = true;
         // The first turn is at 1 ms, so that what was found on disk is older.
         setTime(nowMs - startMs + 1, wallMs);
+        if (isSweepingRuns()) {
+            core.workspace.runSweep.work();
+        }
         doLargeWork();
         while (!events.isEmpty()) {
             events.remove().run();
@@ -351,9 +354,14 @@ public final class Engine {
         }
     }
 
+    /** Edits wait for this. A peer that recovers refuses them, and has not got its rows yet. */
+    private boolean isSweepingRuns() {
+        return !core.recovery.isRecovering() && core.workspace.runSweep.isOwed();
+    }
+
     private boolean isSubmissionDue() {
         Submission next = submissions.peek();
-        return next != null && next.awaited.stream().noneMatch(other -> awaits(next, other));
+        return next != null && !isSweepingRuns() && next.awaited.stream().noneMatch(other -> awaits(next, other));
     }
 
     /** With no connection nothing can come. */
@@ -367,14 +375,14 @@ public final class Engine {
     }
 
     private boolean hasWork() {
-        return isSubmissionDue() || !largeSubmissions.isEmpty() || large.isDue();
+        return isSubmissionDue() || isSweepingRuns() || !largeSubmissions.isEmpty() || large.isDue();
     }
 
     /** A job reads the store and goes by the last decision of what shows, so it comes before all that changes those. */
     private void doLargeWork() {
         boolean wasAdmitting = large.admit(timeMs);
         Submission next = largeSubmissions.peek();
-        if (next != null && !wasAdmitting) {
+        if (next != null && !wasAdmitting && !isSweepingRuns()) {
             Outcome outcome = core.recovery.isRecovering() ? commit(next) : large.commit(next.id, next.edits, wallMs);
             if (outcome != null) {
                 answers.add(new Ready.Answer(largeSubmissions.remove().request, outcome));

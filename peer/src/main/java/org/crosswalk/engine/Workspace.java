@@ -18,6 +18,7 @@ import org.crosswalk.exchange.Transaction;
 import org.crosswalk.log.Author;
 import org.crosswalk.log.Log;
 import org.crosswalk.log.RefusedException;
+import org.crosswalk.log.RunSweep;
 import org.crosswalk.log.Runs;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
@@ -63,6 +64,7 @@ final class Workspace {
     final Holds holds;
     final Tables tables;
     final Admission admission;
+    final RunSweep runSweep;
 
     private final String self;
     private final Author author;
@@ -85,14 +87,9 @@ final class Workspace {
         holds = new Holds(catalogue, batch);
         tables = new Tables(parts, self);
         admission = new Admission(parts, tables, holds);
-        author = new Author(
-                self,
-                parts,
-                tables,
-                admission,
-                new Runs(batch, admission, setup.flows(), self),
-                setup.plan(),
-                setup.names());
+        Runs runs = new Runs(batch, admission, setup.flows(), self);
+        runSweep = new RunSweep(runs, parts, self);
+        author = new Author(self, parts, tables, admission, runs, setup.plan(), setup.names());
         ids = new IdMaker(setup.idBlocks(), peerKey, nonce);
     }
 

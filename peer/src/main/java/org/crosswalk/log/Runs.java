@@ -14,7 +14,9 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Inspection;
+import org.crosswalk.admission.Spell;
 import org.crosswalk.exchange.Entry;
+import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.CellFlows;
@@ -45,7 +47,7 @@ public final class Runs {
     /** The rows that have these values in these columns. {@code common} are their values in the common columns of the cell. */
     private record Group(int table, int column, List<Value> common, List<Integer> columns, List<Value> values) {
         Encoder key() {
-            Encoder key = Space.RUN.key().fixed32(table).number(column + 1).tuple(common);
+            Encoder key = prefix(table).number(column + 1).tuple(common);
             return values.size() == common.size()
                     ? key
                     : key.octet(NARROWER)
@@ -107,6 +109,14 @@ public final class Runs {
                 flows.get().gatherings(), cell -> cell.table().peer().equals(self))));
     }
 
+    static Encoder prefix(int table) {
+        return Space.RUN.key().fixed32(table);
+    }
+
+    Map<CellFlows.Cell, Gatherings> gatherings() {
+        return gatherings.get();
+    }
+
     void begin() {
         stated.clear();
         contradicted.clear();
@@ -132,6 +142,42 @@ public final class Runs {
             }
         }
         return dates;
+    }
+
+    /**
+     * Takes what a row shows of this peer's statements, with the dates that were logged. A group has the value that was said last.
+     * It is as old as its oldest row, so that the edits of it at other peers belong to the rows that join it.
+     */
+    void recall(Relation table, RowId row) {
+        Inspection inspection = admission.inspect(row);
+        List<Value> values = inspection.values();
+        for (Spell spell : inspection.seen()) {
+            Gatherings ways = gatherings().get(new CellFlows.Cell(table, spell.column()));
+            if (values == null
+                    || ways == null
+                    || !spell.isEnteredHere()
+                    || spell.fact().is(Fact.PATCH)) {
+                continue;
+            }
+            Statement statement = new Statement(
+                    row, spell.column(), values, ways, spell.fact().reference());
+            if (spell.column() == Relation.EXISTS || statement.value().equals(spell.value())) {
+                ways.each().forEach(columns -> joined.add(new Member(statement.group(columns), row)));
+                ways.each().forEach(columns -> recall(statement, statement.group(columns)));
+                recall(statement, statement.group(ways.common()));
+            }
+        }
+    }
+
+    private void recall(Statement statement, Group group) {
+        Run known = known(group);
+        Stamp since = statement.transaction();
+        if (known == null
+                || (statement.column() == Relation.EXISTS
+                        ? since.isBefore(known.since())
+                        : known.since().isBefore(since))) {
+            stated.put(group, statement.begin(since));
+        }
     }
 
     /** Keeps what the transaction has stated. */

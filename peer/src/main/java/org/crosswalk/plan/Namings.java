@@ -3,11 +3,11 @@ package org.crosswalk.plan;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
-import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 
 /** What the placeholders in keys are named by, in a form that two definitions can be compared in. */
@@ -15,21 +15,26 @@ public final class Namings {
     /** By {@code peer.table.column}. */
     private final SetMultimap<String, Object> ofColumn = HashMultimap.create();
 
-    /** Of the rules that these peers run. */
-    public Namings(Network network, Collection<String> sources) {
+    /** Of the whole network, since an id is named otherwise on a cycle, and any mapping may close one. */
+    public Namings(Network network) {
         Catalogue catalogue = new Catalogue(network);
-        for (String source : sources) {
-            for (Rule rule : Plan.of(catalogue, source).rules()) {
-                Relation target = rule.target();
-                for (int i = 0;
-                        target != null && !rule.isRepetition() && i < rule.key().size();
-                        i++) {
-                    if (!(rule.key().get(i) instanceof Term.Computed)) {
-                        ofColumn.put(
-                                target.name(target.table().key().get(i)),
-                                naming(rule.key().get(i), rule.body()));
-                    }
-                }
+        Drafts drafts = catalogue.drafts();
+        Echoes echoes = new Echoes(drafts.flows, drafts.inventedKeys);
+        for (Mapping mapping : network.mappings()) {
+            Body body = Body.of(mapping, catalogue);
+            Heads.of(mapping, body, catalogue, echoes).stream()
+                    .filter(head -> drafts.flows.fires(body, head))
+                    .forEach(head -> add(head, body));
+        }
+    }
+
+    private void add(Head head, Body body) {
+        Relation target = head.relation();
+        for (int i = 0; i < head.key().size(); i++) {
+            if (!(head.key().get(i) instanceof Term.Computed)) {
+                ofColumn.put(
+                        target.name(target.table().key().get(i)),
+                        naming(head.key().get(i), body));
             }
         }
     }

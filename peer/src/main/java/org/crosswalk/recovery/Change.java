@@ -106,17 +106,9 @@ public record Change(Network before, Network after) {
 
     /** The key columns whose invented ids get other placeholders. Edits and fills stay with the old ones, and so leave their rows. */
     public SortedSet<String> renamedIds() {
-        Set<String> mappings = Set.copyOf(mappings().all().toList());
-        Set<String> tables = tables().changed();
-        Set<String> sources = allMappings()
-                .filter(mapping -> mappings.contains(mapping.name())
-                        || names(mapping.target(), mapping.head()).stream().anyMatch(tables::contains))
-                .map(Mapping::source)
-                .filter(staying()::contains)
-                .collect(Collectors.toSet());
-        return sources.isEmpty()
+        return mappings().all().findAny().isEmpty() && tables().changed().isEmpty()
                 ? new TreeSet<>()
-                : new Namings(before, sources).replacedIn(new Namings(after, sources));
+                : new Namings(before).replacedIn(new Namings(after));
     }
 
     /** The peers that go through their rows before they answer again. */

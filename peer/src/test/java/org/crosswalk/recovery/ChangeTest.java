@@ -51,6 +51,15 @@ class ChangeTest {
     }
 
     @Test
+    void aMappingThatClosesOrOpensACycleRenamesTheIdsOnIt() {
+        String out = "mapping people: north.student(id: s, name: n) -> south.person(id: p, number: s, name: n).";
+        String back = "mapping back: south.person(number: s, name: n) -> north.student(id: s, name: n).";
+
+        assertThat(new Change(people(out), people(out + back)).renamedIds()).containsExactly("south.person.id");
+        assertThat(new Change(people(out + back), people(out)).renamedIds()).containsExactly("south.person.id");
+    }
+
+    @Test
     @ExpectedToFail("a placeholder's name has the number of its variable in it")
     void aMappingCanCarryOneMoreColumnAndKeepItsInventedIds() {
         String wider = PEOPLE.replace("name: n", "name: n, email: e");
@@ -61,7 +70,8 @@ class ChangeTest {
         return NetworkReader.read(Map.of(
                 "peers/north/schema.sql", "CREATE TABLE student (id INTEGER PRIMARY KEY, name TEXT, email TEXT);",
                 "peers/north/peer.toml", "api = \"north:1\"\nlink = \"north:2\"",
-                "peers/south/schema.sql", "CREATE TABLE person (id INTEGER PRIMARY KEY, name TEXT, email TEXT);",
+                "peers/south/schema.sql",
+                        "CREATE TABLE person (id INTEGER PRIMARY KEY, name TEXT, email TEXT, number INTEGER);",
                 "peers/south/peer.toml", "api = \"south:1\"",
                 "mappings/all.map", mappings));
     }

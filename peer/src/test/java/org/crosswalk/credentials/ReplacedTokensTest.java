@@ -1,0 +1,75 @@
+package org.crosswalk.credentials;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import org.crosswalk.credentials.Keyring.Access;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.process.Bundle;
+import org.crosswalk.process.TestNetwork;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** In whatever order a replaced peer's files come, its new tokens work in the end and its old ones never do. */
+class ReplacedTokensTest {
+    @TempDir
+    Path folder;
+
+    private Credentials old;
+    private Credentials fresh;
+    private Credentials running;
+    private Keyring keyring;
+    private byte[] roster;
+    private long copies;
+
+    @BeforeEach
+    void replace() throws Exception {
+        Path net = new TestNetwork(folder.resolve("net")).campus("north").folder();
+        Issuer issuer = new Issuer(net, NetworkReader.read(net));
+        issuer.ensure(List.of("north"));
+        Bundle.write(net, "north", folder.resolve("old"));
+        Bundle.write(net, "north", folder.resolve("running"));
+        old = Credentials.of(folder.resolve("old"), "north");
+        running = Credentials.of(folder.resolve("running"), "north");
+        fresh = Credentials.of(net, "north");
+        keyring = new Keyring(running);
+        issuer.replace("north");
+        roster = issuer.dispatch().roster().bytes();
+    }
+
+    @Test
+    void theTokenComesBeforeTheRoster() throws Exception {
+        copy(fresh, "token");
+        keyring.learn(roster);
+        copy(fresh, "tls.key", "tls.crt");
+
+        assertThat(keyring.access(fresh.token())).isEqualTo(Access.WRITE);
+        assertThat(keyring.access(old.readToken())).isEqualTo(Access.NONE);
+    }
+
+    @Test
+    void anOldCopyIsPutBackInBetween() throws Exception {
+        keyring.learn(roster);
+        copy(fresh, "tls.key", "tls.crt", "token");
+        copy(old, "tls.key", "tls.crt", "token");
+        assertThat(keyring.access(old.token())).isEqualTo(Access.NONE);
+
+        copy(fresh, "tls.key", "tls.crt");
+        assertThat(keyring.access(old.token())).isEqualTo(Access.NONE);
+        copy(fresh, "token");
+        assertThat(keyring.access(fresh.token())).isEqualTo(Access.WRITE);
+    }
+
+    private void copy(Credentials from, String... files) throws Exception {
+        for (String file : files) {
+            Path copy = Files.copy(from.folder().resolve(file), running.folder().resolve(file), REPLACE_EXISTING);
+            Files.setLastModifiedTime(copy, FileTime.fromMillis(++copies * 1000));
+        }
+        keyring.refresh();
+    }
+}
