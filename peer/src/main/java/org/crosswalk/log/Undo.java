@@ -53,7 +53,9 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
                     edit.transaction() + " has left nothing to undo" + (edit.table() == null ? "" : " in that row"));
         }
         return rehearsal.apply(new Transaction(stamp, writes), (_, run) -> {
-            run.newlyHeld().forEach(held -> refuseFor(requireNonNull(admission.holdOn(held)), held.equals(stamp)));
+            run.newlyHeld()
+                    .forEach(held -> refuseFor(
+                            requireNonNull(admission.holdOn(held)), held.equals(stamp) && mayComeBack(writes)));
             writes.forEach(write -> requireKeyFree(write, undone.stamp(), stamp));
             return null;
         });
@@ -146,9 +148,18 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
         return table.describe(table.key(), admission.resolve(row).key());
     }
 
-    /** A value that lost upstream to the undone one is back only once the undo has been there, so a gap is waited out. */
-    private static void refuseFor(Hold hold, boolean isOnUndo) {
-        if (!isOnUndo || !hold.reason().equals(Violation.Reason.NOT_NULL.code())) {
+    private boolean mayComeBack(List<Transaction.Write> writes) {
+        return writes.stream()
+                .map(Transaction.Write::row)
+                .filter(RowId::isOfTable)
+                .map(row -> parts.catalogue().relation(row.owner()).table())
+                .distinct()
+                .anyMatch(table -> parts.catalogue().network().leadsBack(self, table));
+    }
+
+    /** On a cycle, a value that lost upstream to the undone one is back only once the undo has been there, so a gap is waited out. */
+    private static void refuseFor(Hold hold, boolean mayBeFilled) {
+        if (!mayBeFilled || !hold.reason().equals(Violation.Reason.NOT_NULL.code())) {
             throw new RefusedException(hold.reason(), hold.message());
         }
     }
