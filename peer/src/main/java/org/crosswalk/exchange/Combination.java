@@ -55,6 +55,20 @@ final class Combination {
         return ends == null;
     }
 
+    /** Those that are due, unless it {@link #derives}. */
+    List<End> ends() {
+        return ends == null ? List.of() : ends;
+    }
+
+    /** For ends: from when on some lead had no member, before the fresh ones came. */
+    Time diedBefore() {
+        Time died = Time.NEVER;
+        for (int i = 0; i < count; i++) {
+            died = died.min(leads[i].died);
+        }
+        return died;
+    }
+
     /** The array may be longer than {@link #count}. */
     Premise[] premises() {
         return premises;

@@ -56,6 +56,7 @@ public final class Exchange {
     private final Bindings bindings;
     private final Following following;
     private final Stops stops;
+    private final MappingStarts starts;
     private final Lives lives;
     private final Sightings sightings;
     private final Parents parents;
@@ -85,6 +86,7 @@ public final class Exchange {
         bindings = new Bindings(parts, plan, cuts);
         following = new Following(parts, picker, bindings);
         stops = new Stops(parts.batch());
+        starts = new MappingStarts(parts.batch());
         lives = new Lives(parts);
         sightings = new Sightings(parts.batch(), names);
         parents = new Parents(parts.catalogue(), name, parts.batch(), names);
@@ -92,7 +94,7 @@ public final class Exchange {
         Conclusions.Context context =
                 new Conclusions.Context(parts.catalogue(), names, parts.policy(), stops, following);
         firings = programs.stream()
-                .map(program -> new Firing(program, rows, parts.index(), context))
+                .map(program -> new Firing(program, rows, parts.index(), starts, context))
                 .toList();
         local = triggers(target -> target == self);
         remote = triggers(target -> target != self);
@@ -427,6 +429,7 @@ public final class Exchange {
                 }
             }
         }
+        starts.reachBack(row, delivery.ends);
         lives.liftForgotten(row, delivery, before, work);
         for (int i = 0; i < delivery.derivations.size(); i++) {
             accept(row, delivery.derivations.get(i), work);

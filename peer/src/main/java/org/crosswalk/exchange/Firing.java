@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import org.crosswalk.plan.DeadEnds;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
 import org.crosswalk.value.Value;
@@ -23,6 +24,11 @@ final class Firing implements Matcher.Sink, Choice.Step {
     private final Matcher matcher;
     private final Conclusions conclusions;
     private final Contributions contributions;
+    private final DeadEnds deadEnds;
+
+    /** Null if the target is this peer. */
+    private final @Nullable Withholding withholding;
+
     private final List<List<Premise>> lists = new ArrayList<>();
     private final boolean[] isListed;
     private final @Nullable Candidates[] sorted;
@@ -42,10 +48,11 @@ final class Firing implements Matcher.Sink, Choice.Step {
     private Program.Cell cell;
     private Mode mode = Mode.PLAIN;
     private int carrier;
+    private Rule rule;
     private final Rule.Carries carries;
 
-    /** While own updates, or the patches of a joined row, are carried, one of the family whose turn it is. */
-    private @Nullable Fact joinedPatch;
+    /** While own updates or patches are carried, one of the family whose turn it is. */
+    private @Nullable Fact family;
 
     /**
      * One pass over changed rows.
@@ -69,13 +76,17 @@ final class Firing implements Matcher.Sink, Choice.Step {
     }
 
     @SuppressWarnings("NullAway") // Each call begins by setting the run and the cell.
-    Firing(Program program, Rows store, Index index, Conclusions.Context context) {
+    Firing(Program program, Rows store, Index index, MappingStarts starts, Conclusions.Context context) {
         this.program = program;
         this.store = store;
         carries = program.heads[0].rule.carries();
         matcher = new Matcher(program, store, index, this);
         conclusions = new Conclusions(program, context);
         contributions = new Contributions(context.policy(), program);
+        withholding = program.target == context.policy().self()
+                ? null
+                : new Withholding(context.catalogue(), starts, program.mapping);
+        deadEnds = new DeadEnds(context.catalogue());
         isListed = new boolean[program.listCount()];
         for (int i = 0; i < isListed.length; i++) {
             lists.add(new ArrayList<>(2));
@@ -155,7 +166,11 @@ final class Firing implements Matcher.Sink, Choice.Step {
 
     @Override
     public void draw(Combination combination) {
-        conclusions.draw(cell, combination, reads, slots, run);
+        if (withholding == null
+                || !withholding.applies(
+                        combination, rule, cell.rule, mode == Mode.ERASURE, rows[trigger].id, run.work())) {
+            conclusions.draw(cell, combination, reads, slots, run);
+        }
     }
 
     private boolean isFoundByAnother(Row[] matched) {
@@ -171,6 +186,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
     }
 
     private void fire(Program.Head head) {
+        rule = head.rule;
         int kinds = 0;
         boolean isPlain = false;
         List<Premise> carriers = premises(cell.reads[cell.carrier]);
@@ -188,10 +204,8 @@ final class Firing implements Matcher.Sink, Choice.Step {
         if ((kinds & Fact.OWN_UPDATE) != 0) {
             chooseByFamily(carriers, Mode.OWN_UPDATE);
         }
-        if ((kinds & Fact.PATCH) != 0 && (head.rule.isJoinedIn(cell.rule) || carries.needsOwnRecollections())) {
+        if ((kinds & Fact.PATCH) != 0) {
             chooseByFamily(carriers, Mode.PATCH);
-        } else if ((kinds & Fact.PATCH) != 0) {
-            choose(Mode.PATCH);
         }
         boolean isOfExistence = cell.reads[cell.carrier].column() == Relation.EXISTS;
         if ((kinds & Fact.ERASURE) != 0
@@ -200,29 +214,29 @@ final class Firing implements Matcher.Sink, Choice.Step {
         }
     }
 
-    /** Each needs an existence that it belongs to, so one existence can stand for another only for one family at a time. */
+    /** Each may need an existence that it belongs to, so one existence can stand for another only for one family at a time. */
     private void chooseByFamily(List<Premise> carriers, Mode wanted) {
         List<Fact> families = new ArrayList<>(1);
         for (Premise next : carriers) {
             Fact fact = next.fact();
             if (modeOf(fact) == wanted && families.stream().noneMatch(fact::isOfFamily)) {
                 families.add(fact);
-                joinedPatch = fact;
+                family = fact;
                 choose(wanted);
             }
         }
-        joinedPatch = null;
+        family = null;
     }
 
     private void choose(Mode next) {
         mode = next;
-        Fact patch = joinedPatch;
+        Fact patch = family;
         int count = 0;
         for (int i = 0; i < cell.reads.length; i++) {
             Program.Read read = cell.reads[i];
             reads[count] = read;
             carrier = i == cell.carrier ? count : carrier;
-            // A patch or an erasure does not read the existence of its own row, unless it is a patch of a joined row.
+            // An erasure does not read the existence of its own row, and nor do most patches.
             if (patch != null && read.recalls() && carries.needsOwnRecollections()) {
                 candidates[count++] = only(read, recalled -> recalled.source().equals(patch.source()));
             } else if (mode == Mode.PLAIN
@@ -230,8 +244,12 @@ final class Firing implements Matcher.Sink, Choice.Step {
                     || read.slot() >= 0
                     || read.atom() != cell.reads[cell.carrier].atom()) {
                 candidates[count++] = candidates(read, i == cell.carrier);
-            } else if (patch != null && !carries.needsOwnRecollections()) {
+            } else if (patch != null && (patch.is(Fact.OWN_UPDATE) || rule.isJoinedIn(cell.rule))) {
                 candidates[count++] = only(read, patch::belongsTo);
+            } else if (patch != null && needsRow(patch)) {
+                candidates[count++] = only(
+                        read,
+                        row -> patch.belongsTo(row) && (!rule.isRepetition() || row.is(Fact.UNDER_DERIVED_PARENT)));
             }
         }
         choice.make(candidates, count, this, rows[trigger].id, run);
@@ -241,6 +259,10 @@ final class Firing implements Matcher.Sink, Choice.Step {
         return new Candidates(
                 premises(read).stream().filter(each -> fits.test(each.fact())).toList(),
                 new Reading(read, false, contributions));
+    }
+
+    private boolean needsRow(Fact patch) {
+        return OriginRow.isKnown(patch.row()) && deadEnds.needsRow(rule, cell.rule, OriginRow.table(patch.row()));
     }
 
     private Candidates candidates(Program.Read read, boolean isCarrier) {
@@ -294,14 +316,17 @@ final class Firing implements Matcher.Sink, Choice.Step {
             return false;
         }
         if (isCarrier) {
-            return mode == modeOf(fact) && isCarried(fact) && (joinedPatch == null || joinedPatch.isOfFamily(fact));
+            return mode == modeOf(fact) && isCarried(fact) && (family == null || family.isOfFamily(fact));
         }
         return !fact.is(Fact.ERASURE) || read.recalls() || (mode == Mode.ERASURE && read.slot() < 0);
     }
 
     private boolean isCarried(Fact fact) {
         return switch (carries) {
-            case ALL -> true;
+            case ALL ->
+                !fact.is(Fact.ERASURE)
+                        || !deadEnds.stopsErasure(
+                                rule, cell.rule, fact.reference().origin());
             case PATCHES, PATCHES_WITH_CHILDREN -> modeOf(fact) == Mode.PATCH;
             case PATCHES_OF_PARENTS -> modeOf(fact) == Mode.PATCH && OriginRow.isKnown(fact.row());
             case OWN_ROWS -> fact.is(Fact.UNDER_DERIVED_PARENT);

@@ -38,6 +38,8 @@ public final class Catalogue {
     private final Supplier<Drafts> drafts = Suppliers.memoize(() -> new Drafts(this));
     private final Supplier<Map<Relation, Spill>> spills = Suppliers.memoize(() -> Spill.of(this));
     private final Supplier<Subjects> subjects = Suppliers.memoize(() -> new Subjects(this));
+    private final Supplier<Set<CellFlows.Cell>> keepingTraces =
+            Suppliers.memoize(() -> new CellFlows(this).keepingTraces());
 
     public Catalogue(Network network) {
         this(network, FirstDefaults.NONE);
@@ -76,6 +78,11 @@ public final class Catalogue {
     /** Null for a table that is not routed by subject. */
     public @Nullable Spill spillOf(Relation table) {
         return spills.get().get(table);
+    }
+
+    /** Whether a fact in this cell may change any table although it ends in the transaction that brings it. */
+    public boolean keepsTraces(Relation table, int column) {
+        return keepingTraces.get().contains(new CellFlows.Cell(table, column));
     }
 
     Drafts drafts() {

@@ -1,5 +1,6 @@
 package org.crosswalk.plan;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -11,6 +12,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +85,29 @@ public final class CellFlows {
     public boolean decides(Cell from, Relation to) {
         return deciding.computeIfAbsent(to, _ -> byPremises.of(byTests.next(byPremises.of(cellsOf(to)).stream())))
                 .contains(from);
+    }
+
+    /**
+     * The cells in which a fact may leave a trace although it ends in the transaction that brings it. It may sway a verdict that feeds
+     * itself round a cycle, introduce a placeholder, or take one over.
+     */
+    Set<Cell> keepingTraces() {
+        SetMultimap<Relation, Relation> fed = HashMultimap.create();
+        makings.forEach((cell, all) -> all.forEach(
+                making -> making.rule().body().atoms().forEach(atom -> fed.put(atom.relation(), cell.table()))));
+        // What is left leads to a cycle.
+        for (boolean hasShrunk = true; hasShrunk; ) {
+            Set<Relation> feeding = Set.copyOf(fed.keySet());
+            hasShrunk = fed.values().retainAll(feeding);
+        }
+        List<Relation> tables = catalogue.relations().stream()
+                .filter(table ->
+                        fed.containsKey(table) || bindable(table).findAny().isPresent())
+                .toList();
+        Stream<Cell> existences = tables.stream().map(table -> new Cell(table, Relation.EXISTS));
+        Stream<Cell> onCycles = byPremises.of(fed.keySet().stream().flatMap(CellFlows::cellsOf)).stream();
+        return byPremises.of(Stream.concat(existences, byTests.next(onCycles))).stream()
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     public boolean reaches(Cell from, Relation to) {

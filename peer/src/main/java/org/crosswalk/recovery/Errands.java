@@ -2,7 +2,9 @@ package org.crosswalk.recovery;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.crosswalk.exchange.Derivation;
@@ -21,6 +23,7 @@ final class Errands {
     private static final int GIVEN = 3;
     private static final int SWEEP = 4;
     private static final int REVISED = 5;
+    private static final int STARTS = 8;
 
     private final Recovery.Parts parts;
     private final Pages pages;
@@ -80,6 +83,14 @@ final class Errands {
                 .number(wish);
     }
 
+    /** Says when mappings were added, by their ids. */
+    static Encoder starts(Map<Integer, Long> starts) {
+        Encoder out = new Encoder().octet(STARTS);
+        return out.list(
+                List.copyOf(starts.entrySet()),
+                start -> out.fixed32(start.getKey()).number(start.getValue()));
+    }
+
     BooleanSupplier read(Neighbour sender, Stamp carrier, int depth, Decoder in) {
         int kind = in.octet();
         checkArgument(carrier.isRepair() && carrier.origin() == sender.id);
@@ -104,6 +115,10 @@ final class Errands {
                 int inventory = in.integer();
                 long wish = in.number();
                 yield atOnce(() -> revision.given(sender, definition, inventory, wish));
+            }
+            case STARTS -> {
+                Map<Integer, Long> starts = ImmutableMap.copyOf(in.list(() -> Map.entry(in.fixed32(), in.number())));
+                yield atOnce(() -> new Starts(parts).hear(sender, starts, rebuild.stage() == Stage.GATHERING));
             }
             default -> throw new IllegalArgumentException("there is no errand of kind " + kind);
         };

@@ -100,6 +100,7 @@ final class LinkRevision {
             neighbour.set(Fact.IS_OWED_INVENTORY, 0);
             neighbour.set(Fact.IS_GIVING, 1);
             link.setInventory(link.inventory() + 1);
+            new Starts(parts).tell(neighbour);
             queue.begin();
         } else if (queue.isListing()) {
             queue.list(shared -> new RowWalk(shared, tablesRead()::contains), this::prepare);

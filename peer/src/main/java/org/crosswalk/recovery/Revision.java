@@ -43,6 +43,9 @@ final class Revision {
         Rulebook old = Rulebook.stored(batch);
         Rulebook now = Rulebook.of(parts.shared(), parts.plan(), self);
         if (!now.equals(old)) {
+            if (old != null) {
+                new Starts(parts).plan(old, now);
+            }
             // A peer that has started over makes everything anew.
             if (old != null && Rebuild.stage(batch) == Stage.READY) {
                 long wish = nonce >>> 1 | 1;

@@ -1,5 +1,6 @@
 package org.crosswalk.recovery;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,7 @@ import org.crosswalk.exchange.Exchange;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.DeadEnds;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Inlets;
 import org.crosswalk.plan.Plan;
@@ -71,6 +73,7 @@ record Rulebook(SortedMap<Topic, SortedSet<Long>> hashes) {
     static Rulebook of(Exchange.Parts parts, Plan plan, String self) {
         Catalogue catalogue = parts.catalogue();
         Rulebook book = new Rulebook(new TreeMap<>());
+        DeadEnds deadEnds = new DeadEnds(catalogue);
         for (Rule rule : plan.rules()) {
             book.add(Kind.MAPPING, rule.mapping(), List.of(MEANING, rule));
             Relation target = rule.target();
@@ -80,6 +83,10 @@ record Rulebook(SortedMap<Topic, SortedSet<Long>> hashes) {
                         .filter(origin -> peer.trust().distrusts(target.table().name(), origin))
                         .toList();
                 book.add(Kind.GIVES, Ids.of(peer.name()), List.of(MEANING, rule, distrusted));
+                if (rule.cells().stream().anyMatch(cell -> deadEnds.leadsIntoOne(rule, cell))) {
+                    List<Boolean> cells = Lists.transform(rule.cells(), cell -> deadEnds.leadsIntoOne(rule, cell));
+                    book.add(Kind.GIVES, Ids.of(peer.name()), List.of(rule, cells));
+                }
                 if (rule.joinsOrigins()) {
                     book.add(Kind.GIVES, Ids.of(peer.name()), parts.policy().distrustedSomewhere());
                 }

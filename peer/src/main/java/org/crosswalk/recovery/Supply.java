@@ -72,6 +72,7 @@ final class Supply {
                 neighbour.set(Neighbour.Fact.IS_OWED_DEPOSITS, 0);
                 Lists.partition(memory.keptFor(neighbour.id), SHOWINGS_AT_A_TIME)
                         .forEach(some -> completion.post(neighbour.link, carrier, Errands.remind(some)));
+                new Starts(parts).tell(neighbour);
                 job.walk = new RowWalk(parts.shared());
             } else {
                 job.returnedUpTo = deposits.getLast().clock();

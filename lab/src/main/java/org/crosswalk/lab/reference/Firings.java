@@ -14,9 +14,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.crosswalk.exchange.Fact;
+import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.network.Peer;
 import org.crosswalk.plan.Body;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.DeadEnds;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
@@ -36,6 +39,7 @@ final class Firings {
 
     private final Catalogue catalogue;
     private final Names names;
+    private final DeadEnds deadEnds;
     private final Budget budget;
     private final Set<Integer> suspects = new HashSet<>();
     private final IdentityHashMap<Rule, Memory> memories = new IdentityHashMap<>();
@@ -52,6 +56,7 @@ final class Firings {
     Firings(Catalogue catalogue, Names names, Budget budget) {
         this.catalogue = catalogue;
         this.names = names;
+        deadEnds = new DeadEnds(catalogue);
         this.budget = budget;
         catalogue.network().peers().values().stream()
                 .map(Peer::trust)
@@ -89,11 +94,39 @@ final class Firings {
 
     private List<Firing.Made> made(Rule rule, List<Row> choice) {
         Set<Firing.Made> made = new LinkedHashSet<>();
-        for (Match match : Match.all(rule, choice, suspects, budget)) {
+        for (Match match : Match.all(rule, choice, suspects, budget).stream()
+                .flatMap(each -> confined(each, choice))
+                .toList()) {
             made.addAll(byMatch.computeIfAbsent(match.cell(), _ -> new HashMap<>())
                     .computeIfAbsent(match.met(), _ -> made(match)));
         }
         return List.copyOf(made);
+    }
+
+    /** Leaves out an erasure that can erase nothing, and has a patch read its row's existence where it needs that. */
+    private Stream<Match> confined(Match match, List<Row> choice) {
+        Rule rule = match.rule();
+        Rule.Cell cell = match.cell();
+        Fact carrier = match.carrier();
+        if (carrier.is(Fact.ERASURE)) {
+            return deadEnds.stopsErasure(rule, cell, carrier.reference().origin()) ? Stream.of() : Stream.of(match);
+        }
+        int unread = match.met().indexOf(null);
+        if (unread < 0
+                || !OriginRow.isKnown(carrier.row())
+                || !deadEnds.needsRow(rule, cell, OriginRow.table(carrier.row()))) {
+            return Stream.of(match);
+        }
+        return choice.get(cell.carrier().atom()).readings().stream()
+                .filter(row -> row.fact().column() == Relation.EXISTS
+                        && !row.fact().is(Fact.ERASURE | Fact.FAILED | Fact.RECALLED)
+                        && Winners.belongs(carrier, row.fact())
+                        && (!rule.isRepetition() || row.fact().is(Fact.UNDER_DERIVED_PARENT)))
+                .map(existence -> {
+                    List<@Nullable Reading> met = new ArrayList<>(match.met());
+                    met.set(unread, existence);
+                    return new Match(rule, cell, met, match.slots(), suspects);
+                });
     }
 
     private List<Firing.Made> made(Match match) {

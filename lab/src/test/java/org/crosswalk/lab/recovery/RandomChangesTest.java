@@ -17,6 +17,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.crosswalk.definition.DefinitionException;
+import org.crosswalk.exchange.MappingStarts;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.reference.Meaning;
 import org.crosswalk.lab.reference.Reference;
@@ -38,17 +39,22 @@ import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.network.Trust;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.recovery.Change;
+import org.crosswalk.store.Batch;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Random networks whose peers start over in the midst of edits and power cuts must end as the reference says. */
+/**
+ * Random networks whose peers start over in the midst of edits and power cuts must end as the reference says. That runs each mapping
+ * on the whole past, so they come as mappings do that are put back, unless a test says otherwise.
+ */
 class RandomChangesTest {
     private static final int SEEDS = Integer.getInteger("crosswalk.seeds", 20);
     private static final int LESSENINGS = 12;
@@ -65,6 +71,11 @@ class RandomChangesTest {
     @Test
     void mappingsAreAddedUnderLoad() {
         plays().forEach(Play::addMappings);
+    }
+
+    @Test
+    void mappingsThatAreSparedThePastGiveTheSameWhereNothingIsHeld() {
+        plays().forEach(Play::addNewMappings);
     }
 
     @Test
@@ -120,6 +131,7 @@ class RandomChangesTest {
         private final Network whole;
         private final Cluster cluster;
         private final List<Host> hosts;
+        private boolean areMappingsNew;
 
         Play(long seed) {
             this.seed = seed;
@@ -197,6 +209,11 @@ class RandomChangesTest {
                 struck.wipe();
                 struck.start();
             }
+        }
+
+        void addNewMappings() {
+            areMappingsNew = true;
+            addMappings();
         }
 
         void addMappings() {
@@ -333,11 +350,22 @@ class RandomChangesTest {
         private void redefine(Host host, Network network) {
             if (network.peers().containsKey(host.name())) {
                 host.redefine(network);
+                if (!areMappingsNew) {
+                    putBack(network, host);
+                }
                 host.start();
             } else {
                 host.kill();
             }
             edit(2);
+        }
+
+        private static void putBack(Network network, Host host) {
+            MappingStarts starts = new MappingStarts(new Batch(host.disk()));
+            network.mappings().stream()
+                    .filter(mapping -> mapping.source().equals(host.name()))
+                    .forEach(mapping -> starts.set(Ids.of(mapping), MappingStarts.ALWAYS));
+            starts.batch().commit();
         }
 
         /** The network without some of its mappings and trust policies, some parts of those and some constraints, and perhaps a peer. */
@@ -421,6 +449,10 @@ class RandomChangesTest {
                 String where = "seed " + seed + " at " + host.name();
                 assertThat(status.state()).as(where).isEqualTo("ready");
                 assertThat(status.behind()).as(where).isEmpty();
+                if (areMappingsNew && !meaning.held().isEmpty()) {
+                    // A hold keeps old values, and this peer may never have been sent those.
+                    continue;
+                }
                 for (String table : network.peer(host.name()).tables().keySet()) {
                     assertThat(host.tables().rows(table))
                             .as(where + "." + table)

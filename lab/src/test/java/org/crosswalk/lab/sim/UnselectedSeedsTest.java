@@ -1,100 +1,131 @@
 package org.crosswalk.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.crosswalk.lab.sim.Networks.delete;
 import static org.crosswalk.lab.sim.Networks.insert;
-import static org.crosswalk.lab.sim.Networks.update;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeSet;
-import org.crosswalk.network.Table;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.crosswalk.protocol.Edit;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Two origins commit random transactions, some of several messages. The notes that south is sent are exactly those that a
- * whole transaction has left on a student of Law while the mapping was in force.
+ * Two origins commit random transactions on each other's rows, some of several messages. A filtered campus, one behind a join and a
+ * filtered laptop each get their mappings at some time, and disks are lost. Each of the three is sent every key and note that a whole
+ * transaction has left in its selection since then. It is sent no other, but for the notes that those have beaten.
  */
 class UnselectedSeedsTest {
-    private record Student(String note, String faculty) {}
+    /** {@code notes} has the latest of each origin. */
+    private record Student(String origin, String note, String faculty, Map<String, String> notes) {}
 
-    private static final int TRANSACTIONS = 12;
-    private static final int STUDENTS_PER_ORIGIN = 300;
+    private static final int TRANSACTIONS = 16;
+    private static final int STUDENTS = 260;
+    private static final Map<String, String> MAPPINGS =
+            new TreeMap<>(Map.of("south", Wiretap.LAW, "west", Wiretap.VISITORS, "laptop", Wiretap.LAPTOP));
 
-    private final Map<Integer, Student> students = new HashMap<>();
-    private final Set<String> selected = new TreeSet<>();
+    private final Map<String, Student> students = new HashMap<>();
+
+    /** By student, the origin of her visit. */
+    private final Map<String, String> visits = new HashMap<>();
+
+    private final Set<String> mapped = new HashSet<>();
+    private final SetMultimap<String, String> due = TreeMultimap.create();
+    private final SetMultimap<String, String> allowed = TreeMultimap.create();
     private int notes;
 
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("crosswalk.seeds", 4));
+    }
+
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
-    void whereEachOriginEditsItsOwnRows(long seed) {
-        assertThat(play(seed, false, 0)).isEqualTo(selected);
-    }
-
-    @Test
-    @ExpectedToFail("another origin's edits are sent although the filter does not select them")
-    void whereTheyEditEachOthers() {
-        assertThat(play(1, true, 0)).isEqualTo(selected);
-    }
-
-    @Test
-    @ExpectedToFail("a new mapping is run on the whole history of each row")
-    void whereTheMappingComesLater() {
-        assertThat(play(1, false, TRANSACTIONS / 2)).isEqualTo(selected);
-    }
-
-    private Set<String> play(long seed, boolean sharesRows, int mappedFrom) {
+    @MethodSource("seeds")
+    void onlyWhatIsSelectedCrossesALink(long seed) {
         Random random = new Random(seed);
-        Wiretap net = new Wiretap(Wiretap.NOBODY, seed);
+        Map<String, Integer> starts = new TreeMap<>();
+        MAPPINGS.keySet().forEach(target -> starts.put(target, random.nextInt(TRANSACTIONS * 3 / 4)));
+        Wiretap net = new Wiretap("", String.join("", MAPPINGS.values()), seed);
         for (int turn = 0; turn < TRANSACTIONS; turn++) {
-            if (turn == mappedFrom) {
-                net.select(Wiretap.LAW);
-                noteSelected();
+            for (String target : MAPPINGS.keySet()) {
+                if (starts.get(target) == turn) {
+                    mapped.add(target);
+                    net.define(
+                            String.join("", mapped.stream().map(MAPPINGS::get).toList()));
+                    noteSelected();
+                }
             }
-            String origin = turn % 2 == 0 ? "north" : "office";
-            Table table = net.table(origin, "student");
-            int first = sharesRows ? 0 : turn % 2 * STUDENTS_PER_ORIGIN;
-            int size = turn % 3 == 0 ? STUDENTS_PER_ORIGIN : 1 + random.nextInt(20);
+            String origin = random.nextBoolean() ? "north" : "office";
             List<Edit> edits = new ArrayList<>();
-            for (int id = first; id < first + size; id++) {
-                edits.addAll(edit(table, id, random, !sharesRows));
+            for (int id = turn % 5 == 0 ? STUDENTS : 1 + random.nextInt(20); id > 0; id--) {
+                edits.addAll(editStudent(net, origin, "<<student" + id + ">>", random));
+                edits.addAll(editVisit(net, origin, "<<student" + id + ">>", random));
             }
             net.commit(origin, edits.toArray(Edit[]::new));
-            if (turn >= mappedFrom) {
-                noteSelected();
+            noteSelected();
+            if (random.nextInt(5) == 0) {
+                net.loseDisk(
+                        List.of("office", "north", "south", "west", "laptop").get(random.nextInt(5)));
             }
         }
-        assertThat(selected).isNotEmpty();
-        return net.sentToSouth;
+        for (String target : MAPPINGS.keySet()) {
+            assertThat(due.get(target))
+                    .as("what is due to " + target)
+                    .isNotEmpty()
+                    .isSubsetOf(net.sentTo(target));
+            assertThat(net.sentTo(target)).as("what " + target + " is sent").isSubsetOf(allowed.get(target));
+        }
     }
 
-    private List<Edit> edit(Table table, int id, Random random, boolean mayDelete) {
-        Student old = students.get(id);
-        if (old != null && mayDelete && random.nextInt(4) == 0) {
-            students.remove(id);
-            return List.of(delete(table, id));
+    private List<Edit> editStudent(Wiretap net, String origin, String key, Random random) {
+        Student old = students.get(key);
+        if (old != null && old.origin().equals(origin) && random.nextInt(3) == 0) {
+            students.remove(key);
+            return List.of(net.delete(origin, "student", key));
         }
         String note = old == null || random.nextBoolean() ? "<<" + ++notes + ">>" : old.note();
         String faculty = random.nextBoolean() ? "Law" : "Arts";
-        students.put(id, new Student(note, faculty));
         if (old == null) {
-            return List.of(insert(table, id, note, faculty));
+            students.put(key, new Student(origin, note, faculty, new HashMap<>(Map.of(origin, note))));
+            return List.of(insert(net.table(origin, "student"), key, note, faculty));
         }
-        Edit move = update(table, id, Wiretap.FACULTY, faculty);
-        return note.equals(old.note()) ? List.of(move) : List.of(update(table, id, Wiretap.NOTE, note), move);
+        students.put(key, new Student(old.origin(), note, faculty, old.notes()));
+        Edit move = net.update(origin, key, Wiretap.FACULTY, faculty);
+        if (note.equals(old.note())) {
+            return List.of(move);
+        }
+        old.notes().put(origin, note);
+        return List.of(net.update(origin, key, Wiretap.NOTE, note), move);
+    }
+
+    private List<Edit> editVisit(Wiretap net, String origin, String key, Random random) {
+        if (random.nextBoolean()) {
+            return List.of();
+        }
+        if (visits.putIfAbsent(key, origin) == null) {
+            return List.of(insert(net.table(origin, "visit"), key));
+        }
+        return visits.remove(key, origin) ? List.of(net.delete(origin, "visit", key)) : List.of();
     }
 
     private void noteSelected() {
-        students.values().stream()
-                .filter(student -> student.faculty().equals("Law"))
-                .forEach(student -> selected.add(student.note()));
+        for (String target : mapped) {
+            students.forEach((key, student) -> {
+                if (target.equals("west")
+                        ? visits.containsKey(key)
+                        : student.faculty().equals("Law")) {
+                    due.putAll(target, List.of(key, student.note()));
+                    allowed.put(target, key);
+                    allowed.putAll(target, student.notes().values());
+                }
+            });
+        }
     }
 }

@@ -1,50 +1,171 @@
 package org.crosswalk.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.crosswalk.lab.sim.Networks.delete;
-import static org.crosswalk.lab.sim.Networks.insert;
-import static org.crosswalk.lab.sim.Networks.update;
 import static org.crosswalk.lab.sim.Wiretap.FACULTY;
+import static org.crosswalk.lab.sim.Wiretap.LAPTOP;
+import static org.crosswalk.lab.sim.Wiretap.LAW;
 import static org.crosswalk.lab.sim.Wiretap.NOTE;
+import static org.crosswalk.lab.sim.Wiretap.VISITORS;
 
+import java.util.List;
 import java.util.Set;
-import org.crosswalk.network.Table;
+import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** South is sent only what its mapping selects. Each story is told twice: without the step that makes it leak, and with it. */
+/** A target is sent only what its mapping selects. */
 class UnselectedValuesTest {
-    @Test
-    void aNewMappingSendsNoHistoryFromOutsideItsFilter() {
-        assertThat(newMappingAfterAPastIn("Arts")).containsExactly("<<present>>");
+    private static final String WEST_IN_A_MESH =
+            VISITORS + "mapping on: west.student(id: s, note: n) -> south.student(id: s, note: n).\n";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "office"})
+    void aNewMappingSendsNothingOfThePast(String origin) {
+        Wiretap net = withAPast(origin, "", LAW + LAPTOP);
+        net.define(LAW + LAPTOP);
+        assertThat(net.sentTo("south")).containsExactly("<<present>>");
+        assertThat(net.sentTo("laptop")).containsExactly("<<present>>");
     }
 
     @Test
-    @ExpectedToFail("a new mapping is run on the whole history of each row")
-    void norFromInsideIt() {
-        assertThat(newMappingAfterAPastIn("Law")).containsExactly("<<present>>");
+    void norAfterEitherEndHasLostItsDisk() {
+        Wiretap net = withAPast("office", "", LAW);
+        net.define(LAW);
+        List.of("south", "north", "south", "office").forEach(net::loseDisk);
+        assertThat(net.sentTo("south")).containsExactly("<<present>>");
+        assertThat(notesAt("south", net)).containsExactly("<<present>>");
     }
 
     @Test
-    void aValueThatIsEnteredAsItsRowLeavesTheFilterStays() {
-        assertThat(rowIsMovedAndNotedAt("north")).containsExactly("<<public>>");
+    void norWhenItIsRenamedOrItsColumnsChange() {
+        Wiretap net = withAPast("office", "", LAW);
+        net.define(LAW);
+        net.define(LAW.replace("law:", "jurists:"));
+        net.define(LAW.replace("law:", "jurists:").replace("note: n).", "note: n, faculty: 'Law')."));
+        assertThat(net.sentTo("south")).containsExactly("<<present>>");
     }
 
     @Test
-    @ExpectedToFail("another origin's new value is joined with the filter's value that the same transaction replaces")
-    void alsoIfAnotherPeerEntersIt() {
-        assertThat(rowIsMovedAndNotedAt("office")).containsExactly("<<public>>");
+    void norWhenAMappingFurtherUpIsReplaced() {
+        String first =
+                "mapping up: west.student(id: s, note: n, faculty: f) -> north.student(id: s, note: n, faculty: f).\n";
+        Wiretap net = withAPast("west", first, first + LAW);
+        net.define(first + LAW);
+        net.define(first.replace("up:", "again:") + LAW);
+        assertThat(net.sentTo("south")).containsExactly("<<present>>");
     }
 
     @Test
-    void aDeletedRowStaysWhenAJoinOpens() {
-        assertThat(joinOpensOnADeletedRowCorrectedAt("north")).containsExactly("<<public>>");
+    @ExpectedToFail("a changed mapping gives its whole past again, since the target may hold a delete of it")
+    void norWhenAFilterIsWidened() {
+        Wiretap net = withAPast("north", LAW.replace("'Law'", "'Arts'"), LAW);
+        net.define(LAW);
+        assertThat(net.sentTo("south")).containsExactly("<<present>>");
     }
 
     @Test
-    @ExpectedToFail("another origin's correction outlives its row, and a later match carries it")
-    void alsoIfAnotherPeerHadCorrectedIt() {
-        assertThat(joinOpensOnADeletedRowCorrectedAt("office")).containsExactly("<<public>>");
+    @ExpectedToFail("what a stuck transaction has ended is sent, or the new target would wait for the absent peer")
+    void norWhatWasDeletedWhileACampusIsAway() {
+        Wiretap net = new Wiretap("", LAW, 1);
+        net.insert("north", "student", "ada", "<<deleted>>", "Law");
+        net.insert("north", "student", "bo", "<<present>>", "Law");
+        net.setOffline("office", true);
+        net.commit("north", net.delete("north", "student", "ada"));
+        net.define(LAW);
+        assertThat(net.sentTo("south")).containsExactly("<<present>>");
+    }
+
+    @Test
+    void anAbsentLaptopDoesNotHaveThatEffect() {
+        Wiretap net = new Wiretap(LAPTOP, LAPTOP + LAW, 1);
+        net.insert("north", "student", "ada", "<<deleted>>", "Law");
+        net.insert("north", "student", "bo", "<<present>>", "Law");
+        net.setOffline("laptop", true);
+        net.commit("north", net.delete("north", "student", "ada"));
+        net.define(LAPTOP + LAW);
+        assertThat(net.sentTo("south")).containsExactly("<<present>>");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRowWhoseDeleteIsHeldOutlastsChangesAndLostDisks(boolean isDeletedEarlierOffline) {
+        Wiretap net = new Wiretap("", LAW, 1);
+        net.insert("office", "student", "ada", "<<kept>>", "Law");
+        if (isDeletedEarlierOffline) {
+            net.setOffline("office", true);
+            net.commit("office", net.delete("office", "student", "ada"));
+            net.insert("north", "student", "bo", "<<later>>", "Arts");
+        }
+        net.define(LAW);
+        net.insert("south", "card", "ada");
+        if (isDeletedEarlierOffline) {
+            net.setOffline("office", false);
+        } else {
+            net.commit("office", net.delete("office", "student", "ada"));
+        }
+        for (Runnable event : List.<Runnable>of(
+                () -> net.loseDisk("north"),
+                () -> net.define(LAW.replace("law:", "jurists:")),
+                () -> net.loseDisk("south"))) {
+            event.run();
+            assertThat(notesAt("south", net)).containsExactly("<<kept>>");
+            assertThat(net.host("south").tables().rows("card")).hasSize(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "office"})
+    void aValueThatIsEnteredAsItsRowLeavesTheFilterStays(String editor) {
+        Wiretap net = new Wiretap(LAW);
+        net.insert("north", "student", "ada", "<<public>>", "Law");
+        net.commit(
+                editor, net.update(editor, "ada", FACULTY, "Medicine"), net.update(editor, "ada", NOTE, "<<private>>"));
+        net.loseDisk("south");
+        net.loseDisk("north");
+        assertThat(net.sentTo("south")).containsExactly("<<public>>");
+    }
+
+    @Test
+    void itComesIfALateTransactionShowsThatTheRowNeverLeft() {
+        Wiretap net = new Wiretap(LAW + LAPTOP);
+        net.insert("north", "student", "ada", "first", "Law");
+        net.setOffline("laptop", true);
+        net.commit(
+                "office",
+                net.update("office", "ada", FACULTY, "Medicine"),
+                net.update("office", "ada", NOTE, "second"));
+        net.commit("laptop", net.update("laptop", "ada", FACULTY, "Law"));
+        net.setOffline("laptop", false);
+        assertThat(notesAt("south", net)).containsExactly("second");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"north, north", "north, office", "office, north", "office, office"})
+    void aDeletedRowStaysWhenAJoinOpens(String origin, String editor) {
+        assertThat(joinOpensOnADeletedRow(VISITORS, origin, editor)).containsExactly("<<public>>");
+    }
+
+    @Test
+    void alsoAtItsOriginIfTheTargetPassesRowsOn() {
+        assertThat(joinOpensOnADeletedRow(WEST_IN_A_MESH, "north", "office")).containsExactly("<<public>>");
+    }
+
+    @Test
+    @ExpectedToFail("a correction outlives its row, and goes wherever that may be by another route")
+    void alsoAtARelayThen() {
+        assertThat(joinOpensOnADeletedRow(WEST_IN_A_MESH, "office", "north")).containsExactly("<<public>>");
+    }
+
+    @Test
+    void aRowThatIsHiddenHereStaysWhenAJoinOpens() {
+        Wiretap net = new Wiretap(VISITORS);
+        net.insert("office", "student", "<<key>>", "<<private>>", "Law");
+        net.commit("north", net.delete("north", "student", "<<key>>"));
+        net.insert("north", "visit", "<<key>>");
+        assertThat(net.sentTo("west")).isEmpty();
     }
 
     @Test
@@ -58,49 +179,44 @@ class UnselectedValuesTest {
         assertThat(filterOpensOnAValueReplacedAt("office")).containsExactly("<<public>>");
     }
 
-    private static Set<String> newMappingAfterAPastIn(String faculty) {
-        Wiretap net = new Wiretap(Wiretap.NOBODY, 1);
-        Table student = net.table("north", "student");
+    private static Wiretap withAPast(String origin, String mappings, String later) {
+        Wiretap net = new Wiretap(mappings, later, 1);
+        net.insert(origin, "student", "<<deleted>>", "<<a>>", "Law");
+        net.insert(origin, "student", "<<corrected>>", "<<b>>", "Law");
+        net.insert(origin, "student", "<<moved>>", "<<c>>", "Law");
+        net.insert(origin, "student", "ada", "<<former>>", "Law");
+        net.commit("north", net.update("north", "<<corrected>>", NOTE, "<<d>>"));
+        net.commit("north", net.update("north", "<<moved>>", FACULTY, "Medicine"));
         net.commit(
-                "north",
-                insert(student, 1, "<<deleted>>", faculty),
-                insert(student, 2, "<<moved>>", faculty),
-                insert(student, 3, "<<former>>", faculty));
-        net.commit(
-                "north",
-                delete(student, 1),
-                update(student, 2, FACULTY, "Medicine"),
-                update(student, 3, NOTE, "<<present>>"),
-                update(student, 3, FACULTY, "Law"));
-        net.select(Wiretap.LAW);
-        return net.sentToSouth;
+                origin,
+                net.delete(origin, "student", "<<deleted>>"),
+                net.delete(origin, "student", "<<corrected>>"),
+                net.update(origin, "ada", NOTE, "<<present>>"));
+        return net;
     }
 
-    private static Set<String> rowIsMovedAndNotedAt(String editor) {
-        Wiretap net = new Wiretap(Wiretap.LAW, 1);
-        Table edited = net.table(editor, "student");
-        net.commit("north", insert(net.table("north", "student"), 1, "<<public>>", "Law"));
-        net.commit(editor, update(edited, 1, FACULTY, "Medicine"), update(edited, 1, NOTE, "<<private>>"));
-        return net.sentToSouth;
-    }
-
-    private static Set<String> joinOpensOnADeletedRowCorrectedAt(String editor) {
-        Wiretap net = new Wiretap("north.student(id: s, note: n), north.visit(student: s)", 1);
-        Table student = net.table("north", "student");
-        Table visit = net.table("north", "visit");
-        net.commit("north", insert(student, 1, "<<first>>", "Law"), insert(student, 2, "<<public>>", "Law"));
-        net.commit(editor, update(net.table(editor, "student"), 1, NOTE, "<<private>>"));
-        net.commit("north", delete(student, 1));
-        net.commit("north", insert(visit, 1), insert(visit, 2));
-        return net.sentToSouth;
+    private static Set<String> joinOpensOnADeletedRow(String mappings, String origin, String editor) {
+        Wiretap net = new Wiretap(mappings);
+        net.insert(origin, "student", "<<key>>", "<<first>>", "Law");
+        net.insert(origin, "student", "bo", "<<public>>", "Law");
+        net.commit(editor, net.update(editor, "<<key>>", NOTE, "<<private>>"));
+        net.commit(origin, net.delete(origin, "student", "<<key>>"));
+        net.insert("north", "visit", "<<key>>");
+        net.insert("north", "visit", "bo");
+        return net.sentTo("west");
     }
 
     private static Set<String> filterOpensOnAValueReplacedAt(String editor) {
-        Wiretap net = new Wiretap(Wiretap.LAW, 1);
-        Table student = net.table("north", "student");
-        net.commit("north", insert(student, 1, "<<private>>", "Medicine"));
-        net.commit(editor, update(net.table(editor, "student"), 1, NOTE, "<<public>>"));
-        net.commit("north", update(student, 1, FACULTY, "Law"));
-        return net.sentToSouth;
+        Wiretap net = new Wiretap(LAW);
+        net.insert("north", "student", "ada", "<<private>>", "Medicine");
+        net.commit(editor, net.update(editor, "ada", NOTE, "<<public>>"));
+        net.commit("north", net.update("north", "ada", FACULTY, "Law"));
+        return net.sentTo("south");
+    }
+
+    private static List<String> notesAt(String peer, Wiretap net) {
+        return net.host(peer).tables().rows("student").values().stream()
+                .map(row -> ((Value.Text) row.get(NOTE)).value())
+                .toList();
     }
 }

@@ -1,70 +1,114 @@
 package org.crosswalk.lab.sim;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Outcome;
 
-/** The office and north share students, and north sends some to south. Notes each text such as {@code <<name>>} that south is sent. */
+/** The office and north share students and visits, and north sends some on. Notes each text such as {@code <<name>>} that a peer is sent. */
 final class Wiretap implements Observer {
-    static final String LAW = "north.student(id: s, note: n, faculty: 'Law')";
-    static final String NOBODY = "north.student(id: s, note: n, faculty: 'none')";
+    static final String LAW =
+            "mapping law: north.student(id: s, note: n, faculty: 'Law') -> south.student(id: s, note: n).\n";
+    static final String VISITORS =
+            "mapping visitors: north.student(id: s, note: n), north.visit(student: s) -> west.student(id: s, note: n).\n";
+    static final String LAPTOP = """
+        mapping out: north.student(id: s, note: n, faculty: f), f = 'Law' -> laptop.student(id: s, note: n, faculty: f).
+        mapping back: laptop.student(id: s, note: n, faculty: f) -> north.student(id: s, note: n, faculty: f).
+        """;
     static final int NOTE = 1;
     static final int FACULTY = 2;
 
     private static final Pattern MARKED = Pattern.compile("<<\\w+>>");
 
-    final Set<String> sentToSouth = new TreeSet<>();
+    private final SetMultimap<String, String> sent = TreeMultimap.create();
     private final Cluster cluster;
+    private final Network whole;
 
-    /** @param selection the body of the mapping to south */
-    Wiretap(String selection, long seed) {
-        cluster = new Cluster(network(selection), seed, Timing.USUAL, this);
-        cluster.startAll();
-        cluster.runUntilQuiet();
+    /** It begins with the first mappings, and may later have neighbours as by the second. */
+    Wiretap(String mappings, String later, long seed) {
+        whole = network(later);
+        cluster = new Cluster(whole, seed, Timing.USUAL, this);
+        define(mappings);
+    }
+
+    Wiretap(String mappings) {
+        this(mappings, mappings, 1);
+    }
+
+    Set<String> sentTo(String peer) {
+        return sent.get(peer);
+    }
+
+    Host host(String peer) {
+        return cluster.host(peer);
+    }
+
+    void insert(String peer, String table, Object... values) {
+        commit(peer, Networks.insert(table(peer, table), values));
     }
 
     Table table(String peer, String name) {
-        return Networks.table(network(NOBODY), peer, name);
+        return Networks.table(whole, peer, name);
+    }
+
+    Edit update(String peer, String student, int column, String value) {
+        return new Edit.Update(
+                table(peer, "student"), List.of(Networks.value(student)), Map.of(column, Networks.value(value)));
+    }
+
+    Edit delete(String peer, String table, String key) {
+        return new Edit.Delete(table(peer, table), List.of(Networks.value(key)));
     }
 
     void commit(String peer, Edit... edits) {
-        cluster.commit(peer, null, List.of(edits));
+        assertThat(cluster.commit(peer, null, List.of(edits))).isInstanceOf(Outcome.Committed.class);
         cluster.runUntilQuiet();
     }
 
-    void select(String selection) {
+    void define(String mappings) {
         for (Host host : cluster.hosts()) {
-            host.redefine(network(selection));
+            host.redefine(network(mappings));
             host.start();
         }
         cluster.runUntilQuiet();
     }
 
-    @Override
-    public void sent(String from, String to, byte[] frame) {
-        if (to.equals("south")) {
-            MARKED.matcher(new String(frame, ISO_8859_1)).results().forEach(text -> sentToSouth.add(text.group()));
-        }
+    void setOffline(String peer, boolean isOffline) {
+        host(peer).setOffline(isOffline);
+        cluster.runUntilQuiet();
     }
 
-    private static Network network(String selection) {
-        return Networks.of(
-                """
-            CREATE TABLE student (id INTEGER PRIMARY KEY, note TEXT, faculty TEXT);
-            CREATE TABLE visit (student INTEGER PRIMARY KEY);
-            """,
-                """
+    void loseDisk(String peer) {
+        host(peer).wipe();
+        host(peer).start();
+        cluster.runUntilQuiet();
+    }
+
+    @Override
+    public void sent(String from, String to, byte[] frame) {
+        MARKED.matcher(new String(frame, ISO_8859_1)).results().forEach(text -> sent.put(to, text.group()));
+    }
+
+    /** A card keeps its student at the peer that has it, since no mapping reads it. */
+    private static Network network(String mappings) {
+        return Networks.of("""
+            CREATE TABLE student (id TEXT PRIMARY KEY, note TEXT, faculty TEXT);
+            CREATE TABLE visit (student TEXT PRIMARY KEY);
+            CREATE TABLE card (student TEXT PRIMARY KEY REFERENCES student);
+            """, """
             mapping a: office.student(id: s, note: n, faculty: f) -> north.student(id: s, note: n, faculty: f).
             mapping b: north.student(id: s, note: n, faculty: f) -> office.student(id: s, note: n, faculty: f).
-            """ + "mapping c: " + selection + " -> south.student(id: s, note: n).",
-                "office",
-                "north",
-                "south");
+            mapping c: office.visit(student: s) -> north.visit(student: s).
+            mapping d: north.visit(student: s) -> office.visit(student: s).
+            """ + mappings, "office", "north", "south", "west", "laptop");
     }
 }
