@@ -3,6 +3,7 @@ package org.crosswalk.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
@@ -47,6 +48,12 @@ final class ApplyCommand implements Callable<Integer> {
         Sources sources = Sources.checked(network.folder);
         Network next = sources.read();
         if (replaced.isEmpty()) {
+            if (next.peers().keySet().stream()
+                    .anyMatch(peer -> Credentials.of(network.folder, peer).hasRunBefore())) {
+                throw new IOException(
+                        network.folder + " has lost its .applied, so no change can be checked, and nothing was changed."
+                                + " Put that file back, or run 'crosswalk up', which puts the folder into force as it is");
+            }
             out.println("No peer has run from " + network.folder + ", so there is nothing to change.");
             return 0;
         }

@@ -38,11 +38,18 @@ final class BackupEndpoint implements Route.Endpoint {
             return CompletableFuture.completedFuture(Reply.Stream.empty(TYPE));
         }
         CompletableFuture<Reply> reply = new CompletableFuture<>();
-        var _ = worker.run(() -> send(reply)).exceptionally(problem -> {
+        var _ = worker.run(() -> sendAlone(reply)).exceptionally(problem -> {
             LOG.warning("a backup failed: " + problem.getMessage());
             return reply.completeExceptionally(problem);
         });
         return reply;
+    }
+
+    /** After a change of definition, the endpoint that this one replaces may still be using the scratch folder. */
+    private boolean sendAlone(CompletableFuture<Reply> reply) throws IOException {
+        synchronized (keeper.data().scratchLock()) {
+            return send(reply);
+        }
     }
 
     private boolean send(CompletableFuture<Reply> reply) throws IOException {

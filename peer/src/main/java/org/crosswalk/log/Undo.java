@@ -95,7 +95,9 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
         if (entry.kind() == Entry.Kind.UNDO) {
             throw refusal(id + " is an undo itself; make the edit again instead");
         }
-        if (entry.kind() == Entry.Kind.ERASE) {
+        // A retired origin accepts nothing.
+        if (entry.kind() == Entry.Kind.ERASE
+                && parts.catalogue().hasPeer(entry.reference().origin())) {
             String origin = parts.catalogue().peer(entry.reference().origin());
             Trust trust = parts.catalogue().network().peer(origin).trust();
             if (tablesOf(entry, origin).stream()

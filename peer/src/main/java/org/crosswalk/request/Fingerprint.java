@@ -6,6 +6,8 @@ import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Value;
@@ -27,27 +29,40 @@ final class Fingerprint {
     private static Encoder encode(Edit edit) {
         Encoder out = new Encoder();
         return switch (edit) {
-            case Edit.Insert(var table, var cells) -> cells(out.octet('i').text(table.name()), cells);
-            case Edit.Upsert(var table, var cells) -> cells(out.octet('p').text(table.name()), cells);
+            case Edit.Insert(var table, var cells) ->
+                cells(table, out.octet('i').text(table.name()), cells);
+            case Edit.Upsert(var table, var cells) ->
+                cells(table, out.octet('p').text(table.name()), cells);
             case Edit.Update(var table, var key, var cells) ->
-                cells(out.octet('u').text(table.name()).values(key), cells);
+                cells(table, out.octet('u').text(table.name()).values(fitted(table, key)), cells);
             case Edit.Delete(var table, var key) ->
-                out.octet('d').text(table.name()).values(key);
+                out.octet('d').text(table.name()).values(fitted(table, key));
             case Edit.Expect(var table, var key, var cells) ->
                 cells == null
-                        ? out.octet('a').text(table.name()).values(key)
-                        : cells(out.octet('e').text(table.name()).values(key), cells);
+                        ? out.octet('a').text(table.name()).values(fitted(table, key))
+                        : cells(table, out.octet('e').text(table.name()).values(fitted(table, key)), cells);
             case Edit.Undo(var transaction, var table, var key) ->
                 out.octet('z')
                         .text(transaction)
                         .text(table == null ? "" : table.name())
-                        .values(key);
+                        .values(table == null ? key : fitted(table, key));
         };
     }
 
-    private static Encoder cells(Encoder out, Map<Integer, Value> cells) {
+    private static Encoder cells(Table table, Encoder out, Map<Integer, Value> cells) {
         return out.list(
                 new TreeMap<>(cells).entrySet(),
-                cell -> out.number(cell.getKey()).value(cell.getValue()));
+                cell -> out.number(cell.getKey()).value(fitted(table, cell.getKey(), cell.getValue())));
+    }
+
+    private static List<Value> fitted(Table table, List<Value> key) {
+        return IntStream.range(0, key.size())
+                .mapToObj(i -> fitted(table, table.key().get(i), key.get(i)))
+                .toList();
+    }
+
+    /** A number in a key or an expect is not rounded, but it counts as rounded here, as it does in the hashes that are stored. */
+    private static Value fitted(Table table, int column, Value value) {
+        return table.columns().get(column).type().fitOrKeep(value);
     }
 }

@@ -35,6 +35,7 @@ public final class DataFolder implements AutoCloseable {
     private final FileChannel lock;
     private final FileStore disk;
     private final long reserveBytes;
+    private final Object scratchLock = new Object();
     private boolean hasHadStore;
 
     private DataFolder(Path path, FileChannel lock) throws IOException {
@@ -183,6 +184,11 @@ public final class DataFolder implements AutoCloseable {
     /** The copy of the tables that serves queries, which can be made again from the store. */
     public Path tables() {
         return path.resolve(TABLES);
+    }
+
+    /** Whoever uses the scratch folder of a running peer holds this. */
+    public Object scratchLock() {
+        return scratchLock;
     }
 
     /** Clears the place where a store is put together for a backup or from one, and returns a free path in it. */

@@ -116,6 +116,18 @@ class StartsTest {
     }
 
     @Test
+    void applyFailsWithoutItsRecordOfWhatIsInForce() throws Exception {
+        Files.delete(site.net().resolve(".applied"));
+        network.mapping("north_students_south", DRAFT);
+        assertThat(run(1, "apply", site.net())).contains("has lost its .applied", "nothing was changed");
+
+        site.up();
+        run(0, "apply", site.net());
+        site.settle();
+        assertThat(site.students("south")).isEqualTo(1);
+    }
+
+    @Test
     void aRestoreIntoTheFolderOfUpIsWhatUpStarts() throws Exception {
         Path backup = folder.resolve("north.zip");
         site.kill("south");
