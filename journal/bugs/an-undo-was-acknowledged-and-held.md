@@ -6,6 +6,6 @@
 
 **Cause.** On a cycle, the value that an undo uncovers may have lost upstream, and is back only once the undo has been there. So an undo was never refused for `NOT NULL`, also where nothing can come back.
 
-**Fix.** It is let through only if mappings lead from one of its tables back to this peer. Where they do and no value comes, it is still held, since the peer cannot know that beforehand.
+**Fix.** It is let through only if an undone cell can decide what comes to that table, as by a filter on a cycle. Asking only whether any mapping leads back left the bug on two-way copies. Where one can and no value comes, it is still held, since the peer cannot know that beforehand.
 
-**Test.** `3-an-undo-that-would-leave-a-null-is-refused`.
+**Tests.** `3-an-undo-that-would-leave-a-null-is-refused`, `3-an-undo-that-leaves-no-value-is-refused-on-a-cycle`.

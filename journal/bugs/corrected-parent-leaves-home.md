@@ -16,6 +16,7 @@ The other way round, north corrected a course that south had entered, and tidied
 
 - Reading the parent's key from the child as it is now let a stale patch rename the next student's faculty. The key is logged with that very patch.
 - Testing that key took the correction away when the student moved, or when her number was used again. It is tested only where it names an invented id, since a `UNIQUE` value can pass to another row.
+- An edit of the next row under the key spared the old patch, but not its echo, whose marker cut the patch as well.
 
 **Not built.** Keeping a tombstone when a child is deleted would log nothing for most patches, but does not help when an enrolment ends.
 

@@ -18,4 +18,7 @@ So the rule for patches reads nothing but recalled values there, from the start.
 
 **Cost.** Such a patch is sent by both rules, and the first correction under each parent logs a few more entries. A correction that was logged by an earlier release has none, and still goes with its ids.
 
+**Found later,** by the tester of operations: nothing was logged of a code whose origin any peer distrusted, even one with no mapping. It is logged now, and what is made of it is distrusted with that origin
+(`4-a-grade-stays-at-home-though-a-peer-distrusts-that-campus`).
+
 **Tests.** `4-a-grade-stays-at-home-when-the-enrolment-ends`, `4-a-grade-stays-at-home-without-the-ids-that-named-it`.

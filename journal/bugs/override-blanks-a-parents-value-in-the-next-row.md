@@ -1,12 +1,15 @@
-# An override blanks a parent's value in the next row under its key
+# An override blanked a parent's value in the next row under its key
 
 **Found by** the writer of the tests for open bugs, in a control for edits from before an upgrade.
 
-**How it showed.** North keeps the faculty on the student, and south on each exam. South corrects the faculty of an exam. North deletes that exam, and enters a new one under its key, or moves another there.
-South then shows NULL as its faculty, which nobody entered, and holds nothing. Clearing the cell does the same. Clearing the grade, which comes from the exam itself, does not.
+**How it showed.** North keeps the faculty on the student, and south on each exam. South corrected the faculty of an exam. North deleted that exam, and entered a new one under its key.
+South then showed NULL as its faculty.
 
-**Cause.** Read from the semantics, and not traced: the correction goes stale with its row, but its marker cuts what the student's transaction has said in that cell, and the new exam takes its faculty from that same transaction.
+**Cause.** The correction goes stale with its row, but its marker cuts what the student's transaction has said in that cell, and the new exam takes its faculty from that same transaction.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** A correction that beats a joined value at every peer anyway logs no marker for it (`Policy.leavesAsLoser`). `why` still calls the value replaced.
 
-**Test.** The known gap `4-a-new-row-gets-the-parents-value-that-was-overridden-in-the-old-one`.
+**Still open.** A NULL needs its marker, and so does a correction of a value whose origin some peer ranks higher. To tie those to their row, a joined value would have to name the child that it came with.
+That changes the facts of stored tokens, and was not built.
+
+**Tests.** `4-a-new-row-gets-the-parents-value-that-was-overridden-in-the-old-one`. Open: `4-a-new-row-gets-the-parents-value-that-was-cleared-in-the-old-one`.

@@ -103,6 +103,9 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
             if (shown.fact().outranks(spell.fact(), true) || isEcho(spell, shown)) {
                 return null;
             }
+            if (hasReplaced(shown, spell)) {
+                return overridden(spell.fact(), shown.fact().source());
+            }
             return shown.value().equals(spell.value())
                     ? new Explanation.Fate(Explanation.State.AGREES, null, null)
                     : new Explanation.Fate(
@@ -165,6 +168,15 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
                         name(renamer),
                         name(renamer)
                                 + " has renamed, replaced or deleted the row that it was made in; make the edit again where it belongs, and undo this one");
+    }
+
+    /** Whether it is an own patch whose author saw a value, and has left that in the cell. */
+    private boolean hasReplaced(Spell shown, Spell seen) {
+        Fact patch = shown.fact();
+        return shown.isEnteredHere()
+                && patch.is(Fact.PATCH)
+                && !patch.reference().isBefore(seen.fact().source())
+                && parts.policy().leavesAsLoser(seen.fact(), patch.row());
     }
 
     private Explanation.Fate overridden(Fact fact, Stamp cutter) {

@@ -52,11 +52,11 @@ record Contributions(Policy policy, Program program) {
     private Contributors of(Fact fact, Part part) {
         if (part == Part.NONE || part == Part.GUARD) {
             return Contributors.NONE;
-        } else if (fact.is(Fact.DEFAULT | Fact.STOPGAP)) {
+        } else if (fact.is(Fact.DEFAULT | Fact.STOPGAP) && !fact.is(Fact.RECALLED)) {
             return Contributors.of(Set.of(), fact.others().suspects());
         }
-        int origin = fact.source().origin();
-        boolean holds = part == Part.OPERAND && !fact.is(Fact.RESTATED);
+        int origin = fact.enteredIn().origin();
+        boolean holds = part == Part.OPERAND && !fact.is(Fact.RESTATED | Fact.RECALLED);
         return Contributors.of(
                         holds ? Set.of(fact.source()) : Set.of(),
                         policy.isDistrustedSomewhere(origin) ? Set.of(origin) : Set.of())
@@ -67,6 +67,6 @@ record Contributions(Policy policy, Program program) {
     }
 
     private boolean isDistrusted(Fact fact, Relation table) {
-        return policy.distrusts(table, fact.source(), fact.others());
+        return policy.distrusts(table, fact.enteredIn(), fact.others());
     }
 }

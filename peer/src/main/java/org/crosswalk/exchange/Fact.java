@@ -98,6 +98,11 @@ public record Fact(
         return is(RECALLED) && is(UNDER_DERIVED_PARENT);
     }
 
+    /** The transaction that entered its value, which for a recalled one is not its source. */
+    public Stamp enteredIn() {
+        return is(RECALLED) ? reference : source;
+    }
+
     /** Whether it is a real value that somebody has entered in a column. */
     public boolean statesValue() {
         return column != Relation.EXISTS && value.isReal() && !is(DEFAULT | STOPGAP);

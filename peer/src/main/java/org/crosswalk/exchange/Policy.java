@@ -1,7 +1,9 @@
 package org.crosswalk.exchange;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -33,6 +35,7 @@ public final class Policy {
     private final int self;
     private final Trust trust;
     private final Set<Integer> distrustedSomewhere = new TreeSet<>();
+    private final Map<Integer, Boolean> outranking = new HashMap<>();
     private final boolean isRanked;
     private final boolean mayErase;
 
@@ -91,6 +94,31 @@ public final class Policy {
     /** The origins that any peer distrusts for any table. */
     public Set<Integer> distrustedSomewhere() {
         return Collections.unmodifiableSet(distrustedSomewhere);
+    }
+
+    /**
+     * Whether an own patch of an origin row only beats a value, and logs no marker for it. That would end it also for the peers that
+     * distrust the patch. And a value from a joined row would be missing in the next row under the same key.
+     */
+    public boolean leavesAsLoser(Fact fact, long patched) {
+        boolean isJoinedIn = OriginRow.isKnown(patched) && OriginRow.table(fact.row()) != OriginRow.table(patched);
+        return fact.statesValue()
+                && !fact.is(Fact.FAILED)
+                && !isOwn(fact.source())
+                && (isDistrustedSomewhere(self)
+                        || (isJoinedIn && !outranksSelfAnywhere(fact.source().origin())));
+    }
+
+    private boolean outranksSelfAnywhere(int origin) {
+        String own = catalogue.peer(self);
+        String other = catalogue.peer(origin);
+        return outranking.computeIfAbsent(
+                origin,
+                _ -> catalogue.network().peers().values().stream()
+                        .anyMatch(peer -> catalogue.relationsOf(peer.name()).stream()
+                                .map(relation -> relation.table().name())
+                                .anyMatch(table -> peer.trust().rank(table, other)
+                                        > peer.trust().rank(table, own))));
     }
 
     boolean acceptsDeletes(int table, Stamp stamp) {

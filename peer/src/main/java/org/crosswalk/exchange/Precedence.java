@@ -39,7 +39,7 @@ final class Precedence {
                     haveReturned &= cell.carriers()
                             .cycle()
                             .returning()
-                            .contains((fact.is(Fact.RECALLED) ? fact.reference() : fact.source()).origin());
+                            .contains(fact.enteredIn().origin());
                     yield true;
                 }
                 case CHOOSER ->

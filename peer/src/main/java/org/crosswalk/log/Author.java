@@ -59,7 +59,7 @@ public record Author(
         List<Edit> edits = request.changes();
         Rehearsal rehearsal = new Rehearsal(parts, tables, admission, stage);
         if (edits.size() == 1 && edits.getFirst() instanceof Edit.Undo undo) {
-            return new Undo(self, parts, admission).apply(undo, stamp, rehearsal);
+            return new Undo(self, parts, tables, admission).apply(undo, stamp, rehearsal);
         }
         Editor editor = new Editor(tables, admission, new Fills(parts, admission));
         request.forEachChange((table, key) -> editor.get(relation(table), key), edit -> {
@@ -69,7 +69,7 @@ public record Author(
             editor.apply(relation(ofRow.table()), ofRow);
         });
         editor.checkRestrictions();
-        editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor));
+        editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor, this::isWrittenByOwnMappings));
         Map<RowId, List<Entry>> entries = new LinkedHashMap<>();
         DerivedParents parents = new DerivedParents(sentWithoutParents, tables, parts.rows(), editor);
         editor.drafts.values().forEach(draft -> draft.isUnderDerivedParent = parents.hasOne(draft));
@@ -86,6 +86,14 @@ public record Author(
         Transaction applied = rehearsal.apply(new Transaction(stamp, writes), editor);
         runs.keep();
         return applied;
+    }
+
+    private boolean isWrittenByOwnMappings(Relation table) {
+        return parts.catalogue().network().mappings().stream()
+                .filter(mapping ->
+                        mapping.source().equals(self) && mapping.target().equals(self))
+                .anyMatch(mapping ->
+                        mapping.head().stream().anyMatch(atom -> atom.table().equals(table.table())));
     }
 
     private Relation relation(Table table) {

@@ -3,6 +3,7 @@ package org.crosswalk.log;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.crosswalk.admission.Overlay;
 import org.crosswalk.admission.Reference;
 import org.crosswalk.admission.Slot;
@@ -25,7 +26,8 @@ final class Checks {
         }
     }
 
-    static void draft(RowId id, Draft draft, Tables tables, Editor editor) {
+    /** A parent in a table that {@code mayBeDerived} from the same transaction is looked for only once that has run. */
+    static void draft(RowId id, Draft draft, Tables tables, Editor editor, Predicate<Relation> mayBeDerived) {
         Overlay overlay = editor.overlay;
         Relation relation = draft.relation;
         if (draft.after != null) {
@@ -44,7 +46,10 @@ final class Checks {
         }
         for (Reference reference : tables.toParents(relation)) {
             Slot parent = reference.parentOf(draft.after);
-            if (parent != null && overlay.find(parent).isEmpty() && !editor.isFilledIn(parent)) {
+            if (parent != null
+                    && overlay.find(parent).isEmpty()
+                    && !editor.isFilledIn(parent)
+                    && !mayBeDerived.test(reference.parent())) {
                 throw new RefusedException(Violation.orphan(reference, parent.values()));
             }
         }

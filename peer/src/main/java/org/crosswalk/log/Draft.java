@@ -93,8 +93,14 @@ final class Draft {
             existence = spell.column() == Relation.EXISTS && isBetterHome(spell, existence, id) ? spell : existence;
         }
         boolean isOwnRow = existence != null && existence.isEnteredHere();
+        boolean isPatch = !isInserted && !isOwnRow;
+        long patched = isInserted || existence == null ? OriginRow.NONE : originRow(existence, seen, visible);
         boolean unbinds = row == null || changesUnique();
         BitSet overridden = new BitSet();
+        List<Fact> kept = seen.stream()
+                .filter(spell -> isPatchOfAnotherRow(spell, visible, stamp))
+                .map(Spell::fact)
+                .toList();
         for (Spell spell : seen) {
             // The rows that an own id has drawn here go back to their placeholder when that id is deleted, or gets
             // other UNIQUE values. Its own echo does not.
@@ -104,11 +110,17 @@ final class Draft {
                     && existence.spelt().equals(id)
                     && !spell.spelt().equals(id)
                     && !spell.fact().source().equals(existence.fact().source());
-            if (!leaves && !isPatchOfAnotherRow(spell, visible, stamp) && overrides(spell, row)) {
+            if (!leaves && !isAmongOrEchoOf(kept, spell.fact()) && overrides(spell, row)) {
                 boolean isRemote = !policy.isOwn(spell.fact().source());
                 boolean erases =
                         spell.column() == Relation.EXISTS ? row == null : !isInserted && clears(spell.column());
-                add(entries, spell.spelt(), Entry.ending(spell.fact(), erases && policy.mayErase() && isRemote));
+                boolean isOnlyBeaten = isPatch
+                        && row != null
+                        && policy.leavesAsLoser(spell.fact(), patched)
+                        && row.get(spell.column()).isReal();
+                if (!isOnlyBeaten) {
+                    add(entries, spell.spelt(), Entry.ending(spell.fact(), erases && policy.mayErase() && isRemote));
+                }
                 overridden.set(spell.column() + 1, overridden.get(spell.column() + 1) || isRemote);
             }
         }
@@ -116,8 +128,6 @@ final class Draft {
             return;
         }
         RowId home = isInserted || existence == null ? id : existence.spelt();
-        boolean isPatch = !isInserted && !isOwnRow;
-        long patched = isInserted || existence == null ? OriginRow.NONE : originRow(existence, seen, visible);
         List<Integer> valued = IntStream.range(isInserted ? Relation.EXISTS : 0, row.size())
                 .filter(column -> column == Relation.EXISTS
                         || ((isInserted || written.get(column)) && relation.keyPosition(column) < 0 && !clears(column)))
@@ -203,6 +213,14 @@ final class Draft {
         return spell.isEnteredHere()
                 && spell.fact().is(Fact.PATCH)
                 && (before == null ? spell.fact().reference().isBefore(stamp) : visible.isStale(spell));
+    }
+
+    /** A marker for the echo of a patch would cut the patch too. */
+    private static boolean isAmongOrEchoOf(List<Fact> patches, Fact fact) {
+        return fact.is(Fact.PATCH)
+                && patches.stream()
+                        .anyMatch(patch -> patch.column() == fact.column()
+                                && patch.source().equals(fact.source()));
     }
 
     private boolean overrides(Spell spell, @Nullable List<Value> row) {

@@ -171,7 +171,7 @@ final class RecalledRelatives {
             return isExistence ? null : Entry.recalling(cell.column(), valueOf(cell, editor), stamp, OriginRow.NONE);
         }
         Fact fact = shown.fact();
-        return Recollections.mayRecall(fact, parts.policy()) && (!isExistence || OriginRow.isKnown(fact.row()))
+        return Recollections.mayRecall(fact) && (!isExistence || OriginRow.isKnown(fact.row()))
                 ? Entry.recalling(
                         cell.column(), valueOf(cell, editor), fact.source(), isExistence ? fact.row() : OriginRow.NONE)
                 : null;

@@ -13,7 +13,6 @@ import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Fact;
-import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
@@ -105,7 +104,7 @@ public final class Recollections {
     }
 
     private void recall(@Nullable Spell shown, Map<Cell, Entry> recalled) {
-        if (shown != null && mayRecall(shown.fact(), parts.policy())) {
+        if (shown != null && mayRecall(shown.fact())) {
             Fact fact = shown.fact();
             recalled.putIfAbsent(
                     new Cell(shown.spelt(), fact.column()),
@@ -113,12 +112,9 @@ public final class Recollections {
         }
     }
 
-    /** What some peer distrusts must not come to it as this peer's. */
-    static boolean mayRecall(Fact fact, Policy policy) {
-        int origin = fact.source().origin();
-        return !fact.is(Fact.FAILED)
-                && fact.others().suspects().isEmpty()
-                && (origin == policy.self() || !policy.distrustedSomewhere().contains(origin));
+    /** What some peer distrusts must not come to it as this peer's, and an entry names only the source of what it recalls. */
+    static boolean mayRecall(Fact fact) {
+        return !fact.is(Fact.FAILED) && fact.others().suspects().isEmpty();
     }
 
     /** Whether the latest that the cell recalls says the same, so that a course is not logged with each of its grades. */

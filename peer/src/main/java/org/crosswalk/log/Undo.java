@@ -3,9 +3,17 @@ package org.crosswalk.log;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.crosswalk.admission.Admission;
+import org.crosswalk.admission.Overlay;
+import org.crosswalk.admission.Reference;
+import org.crosswalk.admission.Slot;
 import org.crosswalk.admission.Spell;
+import org.crosswalk.admission.Tables;
 import org.crosswalk.admission.Violation;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Exchange;
@@ -16,13 +24,15 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.network.Table;
 import org.crosswalk.network.Trust;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.CellFlows;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.value.Value;
 
 /** Takes back a logged transaction: its values end, and what it overrode or deleted counts again. */
-record Undo(String self, Exchange.Parts parts, Admission admission) {
+record Undo(String self, Exchange.Parts parts, Tables tables, Admission admission) {
     static final String REFUSED = "cannot_undo";
 
     /** Returns the transaction {@code stamp} that it has made of the edit, unless that is refused. */
@@ -52,13 +62,58 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
             throw refusal(
                     edit.transaction() + " has left nothing to undo" + (edit.table() == null ? "" : " in that row"));
         }
-        return rehearsal.apply(new Transaction(stamp, writes), (_, run) -> {
-            run.newlyHeld()
-                    .forEach(held -> refuseFor(
-                            requireNonNull(admission.holdOn(held)), held.equals(stamp) && mayComeBack(writes)));
+        Map<RowId, List<Entry>> echoes = new LinkedHashMap<>();
+        writes.stream()
+                .filter(write -> write.row().isOfTable())
+                .forEach(write -> addEchoedChildren(admission.resolve(write.row()), undone.stamp(), echoes));
+        return rehearsal.apply(new Transaction(stamp, writes).with(echoes), (_, run) -> {
+            for (Stamp held : run.newlyHeld()) {
+                Hold hold = requireNonNull(admission.holdOn(held));
+                if (!held.equals(stamp) || !mayBeFilledFromUpstream(hold, writes)) {
+                    throw new RefusedException(hold.reason(), hold.message());
+                }
+            }
             writes.forEach(write -> requireKeyFree(write, undone.stamp(), stamp));
             return null;
         });
+    }
+
+    /**
+     * An inserted row can come back from a neighbour with children, as a student does with an empty address. They would go only once
+     * the undo has been there, and until then stand in its way.
+     */
+    private void addEchoedChildren(RowId parent, Stamp undone, Map<RowId, List<Entry>> markers) {
+        Set<Long> origins = originRowsIfOnlyOf(undone, parent);
+        for (Reference reference :
+                origins.isEmpty() ? List.<Reference>of() : tables.toChildren(tables.relation(parent))) {
+            Slot slot = reference.childrenOf(tables.get(parent));
+            for (RowId child : slot == null ? List.<RowId>of() : new Overlay(tables, tables::get).find(slot)) {
+                Set<Long> its = originRowsIfOnlyOf(undone, child);
+                List<Spell> existences = existences(child);
+                if (!its.isEmpty()
+                        && origins.containsAll(its)
+                        && existences.stream()
+                                .noneMatch(spell -> spell.isEnteredHere() || markers.containsKey(spell.spelt()))) {
+                    existences.forEach(spell -> Draft.add(
+                            markers, spell.spelt(), Entry.of(Relation.EXISTS, Entry.Kind.UNDO, Value.NULL, undone)));
+                    addEchoedChildren(child, undone, markers);
+                }
+            }
+        }
+    }
+
+    /** The rows of a transaction that a row comes of; none if it has any other support. */
+    private Set<Long> originRowsIfOnlyOf(Stamp transaction, RowId row) {
+        List<Fact> facts = existences(row).stream().map(Spell::fact).toList();
+        return facts.stream().allMatch(fact -> fact.source().equals(transaction) && OriginRow.isKnown(fact.row()))
+                ? facts.stream().map(Fact::row).collect(Collectors.toSet())
+                : Set.of();
+    }
+
+    private List<Spell> existences(RowId row) {
+        return admission.inspect(row).seen().stream()
+                .filter(spell -> spell.column() == Relation.EXISTS)
+                .toList();
     }
 
     private Transaction find(String id) {
@@ -122,9 +177,7 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
         if (write.entries().stream().noneMatch(entry -> entry.column() == Relation.EXISTS)) {
             return;
         }
-        List<Spell> existences = admission.inspect(admission.resolve(write.row())).seen().stream()
-                .filter(spell -> spell.column() == Relation.EXISTS)
-                .toList();
+        List<Spell> existences = existences(admission.resolve(write.row()));
         List<Fact> revived = existences.stream()
                 .filter(spell -> spell.start().stamp().equals(undo))
                 .map(Spell::fact)
@@ -150,20 +203,19 @@ record Undo(String self, Exchange.Parts parts, Admission admission) {
         return table.describe(table.key(), admission.resolve(row).key());
     }
 
-    private boolean mayComeBack(List<Transaction.Write> writes) {
-        return writes.stream()
-                .map(Transaction.Write::row)
-                .filter(RowId::isOfTable)
-                .map(row -> parts.catalogue().relation(row.owner()).table())
-                .distinct()
-                .anyMatch(table -> parts.catalogue().network().leadsBack(self, table));
-    }
-
-    /** On a cycle, a value that lost upstream to the undone one is back only once the undo has been there, so a gap is waited out. */
-    private static void refuseFor(Hold hold, boolean mayBeFilled) {
-        if (!mayBeFilled || !hold.reason().equals(Violation.Reason.NOT_NULL.code())) {
-            throw new RefusedException(hold.reason(), hold.message());
+    /** A value that lost upstream to the undone one is back only once the undo has been there, so a gap is waited out. */
+    private boolean mayBeFilledFromUpstream(Hold hold, List<Transaction.Write> writes) {
+        if (!hold.reason().equals(Violation.Reason.NOT_NULL.code())) {
+            return false;
         }
+        Catalogue catalogue = parts.catalogue();
+        CellFlows flows = new CellFlows(catalogue);
+        Relation held = catalogue.relation(self, hold.table().name());
+        return writes.stream()
+                .anyMatch(write -> !write.row().isOfTable()
+                        || write.entries().stream()
+                                .anyMatch(entry -> flows.decides(
+                                        new CellFlows.Cell(tables.relation(write.row()), entry.column()), held)));
     }
 
     private static RefusedException refusal(String message) {

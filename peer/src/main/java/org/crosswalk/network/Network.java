@@ -1,9 +1,5 @@
 package org.crosswalk.network;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Multimap;
-import com.google.common.collect.Streams;
-import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -27,23 +23,6 @@ public record Network(SortedMap<String, Peer> peers, List<Mapping> mappings) {
                 .filter(atom -> atom.table().name().equals(table.name()))
                 .flatMap(atom -> atom.terms().stream())
                 .anyMatch(term -> term.column() == column);
-    }
-
-    /** Whether mappings lead from a table to another peer, and from there back to this one. */
-    public boolean leadsBack(String peer, Table table) {
-        record Place(String peer, String table) {}
-        Multimap<Place, Place> feeds = HashMultimap.create();
-        for (Mapping mapping : mappings) {
-            mapping.body()
-                    .forEach(from -> mapping.head()
-                            .forEach(to -> feeds.put(
-                                    new Place(mapping.source(), from.table().name()),
-                                    new Place(mapping.target(), to.table().name()))));
-        }
-        return Streams.stream(Traverser.<Place>forGraph(feeds::get).breadthFirst(new Place(peer, table.name())))
-                .filter(place -> !place.peer().equals(peer))
-                .anyMatch(place ->
-                        feeds.get(place).stream().anyMatch(next -> next.peer().equals(peer)));
     }
 
     /** The other peers that share a mapping with this one, in either direction. */

@@ -117,16 +117,16 @@ record Match(
         Rule.Part part = rule.partOf(cell, read);
         if (part == Rule.Part.NONE) {
             return Contributors.NONE;
-        } else if (fact.is(Fact.DEFAULT | Fact.STOPGAP)) {
+        } else if (fact.is(Fact.DEFAULT | Fact.STOPGAP) && !fact.is(Fact.RECALLED)) {
             return Contributors.of(Set.of(), fact.others().suspects());
         }
         return Contributors.of(
-                part == Rule.Part.OPERAND && !fact.is(Fact.RESTATED)
+                part == Rule.Part.OPERAND && !fact.is(Fact.RESTATED | Fact.RECALLED)
                         ? Sets.union(fact.others().transactions(), Set.of(fact.source()))
                         : Set.of(),
                 Sets.union(
                         fact.others().suspects(),
-                        Sets.intersection(Set.of(fact.source().origin()), suspects)));
+                        Sets.intersection(Set.of(fact.enteredIn().origin()), suspects)));
     }
 
     Stream<Reading> readings() {
