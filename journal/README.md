@@ -11,6 +11,7 @@ One page for each key decision: the problem, what was tried, what failed, and wh
 | [one-ticked-thread](one-ticked-thread.md) | the engine's thread, its tick and its log |
 | [speed-of-the-second-core](speed-of-the-second-core.md) | what a derived row costs, and the targets that are missed |
 | [large-work](large-work.md) | large transactions and fan-outs, in slices |
+| [steps-of-any-size](steps-of-any-size.md) | showing more rows at once than fit in the heap |
 | [revising-in-place](revising-in-place.md) | following a change of definition |
 | [knots](knots.md) | cycles that invent and bind ids, and what they cost |
 | [leads](leads.md) | choosing among premises without multiplying their histories, and the bytes of a witness |

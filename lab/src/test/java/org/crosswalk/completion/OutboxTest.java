@@ -24,7 +24,7 @@ class OutboxTest {
     private final MemoryStore store = new MemoryStore();
     private Batch batch = new Batch(store);
     private Debts debts = new Debts();
-    private Outbox outbox = new Outbox(batch, 9, WINDOW * BYTES, debts);
+    private Outbox outbox = new Outbox(batch, 9, WINDOW * BYTES, debts, false);
     private long lastNumber;
     private long taken;
 
@@ -146,7 +146,7 @@ class OutboxTest {
         batch.commit();
         batch = new Batch(store);
         debts = new Debts();
-        outbox = new Outbox(batch, 9, WINDOW * BYTES, debts);
+        outbox = new Outbox(batch, 9, WINDOW * BYTES, debts, false);
         outbox.rewind();
         taken = 0;
     }

@@ -38,6 +38,11 @@ public final class Admission {
     public record Result(
             SortedSet<Stamp> transactions, List<Step.Change> changes, Set<Stamp> lifted, List<Stamp> newlyHeld) {}
 
+    /** Is told of each change, with the row as it has shown so far. */
+    public interface Listener {
+        void changing(Step.Change change, @Nullable List<Value> before);
+    }
+
     private final Exchange.Parts parts;
     private final Holds holds;
     private final Disputes disputes;
@@ -56,6 +61,10 @@ public final class Admission {
 
     /** Decides the holds around the rows whose history has grown, and changes the tables. */
     public Result admit(Map<RowId, Opening.Opened> opened) {
+        return admit(opened, (_, _) -> {});
+    }
+
+    public Result admit(Map<RowId, Opening.Opened> opened, Listener listener) {
         Map<Stamp, List<RowId>> named = new HashMap<>();
         Histories histories = new Histories(court);
         List<RowId> causes = new ArrayList<>();
@@ -87,7 +96,7 @@ public final class Admission {
                 ? List.of()
                 : record(Verdict.of(trial, parts.catalogue(), parts.policy()), wereHeld);
         wereHeld.forEach(holds::remove);
-        Map<RowId, Step.Change> changes = court.tables().show(views);
+        Map<RowId, Step.Change> changes = court.tables().show(views, listener);
         Orphans orphans = new Orphans(court);
         for (View view : views.values()) {
             boolean collides = view.hasLosers()
@@ -109,6 +118,11 @@ public final class Admission {
         Map<RowId, Opening.Opened> opened = new LinkedHashMap<>();
         rows.stream().map(Row::id).filter(RowId::isOfTable).forEach(row -> opened.put(row, new Opening.Opened()));
         return admit(opened);
+    }
+
+    /** Whether a step may name it as shown. */
+    public boolean mayBeNamed(Stamp transaction) {
+        return !transaction.isRepair() && (parts.policy().isOwn(transaction) || holds.get(transaction) == null);
     }
 
     /** Takes note of what another has stored, on a branch that is merged. */
@@ -277,7 +291,7 @@ public final class Admission {
         }
         SortedSet<Stamp> shown = new TreeSet<>();
         for (Stamp stamp : found) {
-            if (!stamp.isRepair() && (parts.policy().isOwn(stamp) || holds.get(stamp) == null)) {
+            if (mayBeNamed(stamp)) {
                 shown.add(stamp);
             }
         }

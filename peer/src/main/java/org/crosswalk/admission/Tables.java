@@ -192,7 +192,7 @@ public final class Tables {
     }
 
     /** Makes these rows show as given, and returns what that changes. */
-    Map<RowId, Step.Change> show(Map<RowId, View> views) {
+    Map<RowId, Step.Change> show(Map<RowId, View> views, Admission.Listener listener) {
         Map<RowId, Step.Change> changes = new LinkedHashMap<>();
         // Rows may swap their UNIQUE values, so all leave their slots before any enters.
         views.forEach((row, view) -> {
@@ -202,6 +202,7 @@ public final class Tables {
             }
         });
         changes.forEach((row, change) -> {
+            listener.changing(change, get(row));
             index(row, change.row(), get(row), true);
             batch.count(PLACEHOLDERS, placeholders(change.row()) - placeholders(get(row)));
             rows.show(rows.get(row), change.row());

@@ -49,7 +49,9 @@ final class Claims implements Board.Listener {
         boolean[] hasClaimed = {false};
         link.outbox.claim(isStuck, message -> {
             hasClaimed[0] = true;
-            if (!link.isLaptop && !board.marks.isStable(message.carrier())) {
+            if (link.isLaptop) {
+                link.earlierMarks.count(message);
+            } else if (!board.marks.isStable(message.carrier())) {
                 List<Part> parts = Part.of(message.carrier(), message.deliveries(), tags);
                 // A message of scouts alone is stuck too, but concerns nobody. An errand may do anything.
                 parts = parts.isEmpty() && !message.isErrand()
@@ -59,6 +61,7 @@ final class Claims implements Board.Listener {
                         new Claim(message.carrier(), self, link.id, message.number(), message.depth(), 0, parts), null);
             }
         });
+        link.earlierMarks.noteIfDue(board, self);
         if (isStuck) {
             link.giveUp();
             List<Claim> taken = List.copyOf(link.taken);

@@ -65,6 +65,9 @@ final class Framer {
         }
         connection.feed.addNews(frame);
         connection.gossip.addInterests(frame);
+        if (link.isLaptop && sends) {
+            frame.marks.addAll(link.earlierMarks.takeUpTo(link.outbox.sentUpTo()));
+        }
         if (link.mayHearBoard()) {
             connection.gossip.addNews(frame);
         }
@@ -94,6 +97,8 @@ final class Framer {
                             stamp -> Sets.union(
                                     new LinkedHashSet<>(shownRows.apply(stamp)), visibility.hiddenRows(stamp)));
         }
+        // The rows as they are now may have more than was stable then.
+        link.earlierMarks.dropAll();
         List<Delivery> deliveries = link.translator.translate(old.carrier(), old.deliveries());
         Message next = Message.of(old.carrier(), old.depth(), old.inventory(), deliveries, parts.marks());
         // It is made of the rows as they are now, in which a repair may have replaced what the transaction brought.

@@ -130,7 +130,9 @@ final class Intake {
             visibility.add(under, result.arrivals(), List.of());
             dispatch.commit(under, result);
         } else {
-            dispatch.spread(carrier, message.depth() + 1, result);
+            // A recovery ends by showing all rows, so those of a supply need no list.
+            boolean isSupply = finishing.isGathering() && carrier.equals(Stamp.sealedRepair(link.id));
+            dispatch.spread(carrier, message.depth() + 1, isSupply ? withoutArrivals(result) : result);
         }
         for (Stamp need : finishing.isGathering() ? message.needs() : List.<Stamp>of()) {
             visibility.add(need, result.arrivals(), List.of());
@@ -140,6 +142,11 @@ final class Intake {
             result.arrivals().forEach(row -> listUnderItsTransactions(row, under));
         }
         taken(link, connection, message, !isDetached);
+    }
+
+    private static Exchange.Result withoutArrivals(Exchange.Result result) {
+        return new Exchange.Result(
+                result.outgoing(), result.reliances(), List.of(), result.earlier(), result.unfinished());
     }
 
     /** A new rule may be the live route that excuses the stuck part of a transaction, and the repair may be after that. */

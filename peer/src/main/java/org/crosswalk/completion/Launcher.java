@@ -107,8 +107,8 @@ final class Launcher {
         flight.launchedAtMs = flight.last.isEmpty() ? nowMs : flight.launchedAtMs;
         for (Letter letter : letters) {
             flight.last.put(letter.neighbour(), post.send(letter));
-            flight.rows += letter.message().rows();
-            rows += letter.message().rows();
+            flight.rows += letter.message().weight();
+            rows += letter.message().weight();
         }
     }
 
@@ -262,7 +262,7 @@ final class Launcher {
     }
 
     private static int rowsOf(List<Letter> letters) {
-        return letters.stream().mapToInt(letter -> letter.message().rows()).sum();
+        return letters.stream().mapToInt(letter -> letter.message().weight()).sum();
     }
 
     private void launch(long clock, List<Letter> letters, long nowMs) {

@@ -68,6 +68,9 @@ public final class Link {
 
     final Wills wills;
 
+    /** Only a laptop's link has any. */
+    final EarlierMarks earlierMarks;
+
     /** This peer's claims at which the neighbour is working. */
     final Set<Claim> taken = new LinkedHashSet<>();
 
@@ -104,7 +107,8 @@ public final class Link {
         supersededCounter = "superseded for " + id;
         seenCounter = "inventory of " + id;
         receiptBytes = limits.untakenBytes() / 4;
-        outbox = new Outbox(batch, id, limits.untakenBytes(), debts);
+        outbox = new Outbox(batch, id, limits.untakenBytes(), debts, isLaptop);
+        earlierMarks = new EarlierMarks(batch, id, limits.largeRows());
         wills = new Wills(batch, id);
         firstNumber = batch.counter("first number of " + id);
     }
@@ -260,7 +264,7 @@ public final class Link {
         isGivenUp = connection != null && outbox.oldestUntakenMs() != Long.MAX_VALUE;
     }
 
-    /** A laptop's claims are not published, so it may hear of a seal only after all that was queued for it. */
+    /** A laptop's claims are not published, so it may hear of a seal only after all that was queued for it. Until then it hears {@link EarlierMarks}. */
     boolean mayHearBoard() {
         return !isLaptop || !outbox.hasUnsent();
     }

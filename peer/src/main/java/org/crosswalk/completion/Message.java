@@ -35,6 +35,8 @@ record Message(
         boolean isErrand,
         byte[] outline,
         byte[] data) {
+    private static final int BYTES_PER_ROW = 2_048;
+
     /** One that is all data, as an errand is. */
     Message(Stamp carrier, long number, int depth, int inventory, List<Stamp> needs, boolean isErrand, byte[] data) {
         this(carrier, number, depth, inventory, needs, isErrand, Batch.NOTHING, data);
@@ -59,6 +61,11 @@ record Message(
         return new Message(carrier, next, depth, inventory, needs, isErrand, outline, data);
     }
 
+    /** The same without its contents, which cannot be asked for. */
+    Message bare() {
+        return new Message(carrier, number, depth, inventory, List.of(), isErrand, Batch.NOTHING);
+    }
+
     List<Delivery> deliveries() {
         Decoder in = decoder();
         return isErrand ? List.of() : in.list(new Reader(in)::delivery);
@@ -66,6 +73,11 @@ record Message(
 
     int rows() {
         return isErrand ? 1 : new Decoder(outline).integer();
+    }
+
+    /** Its rows, where one with long texts counts as many. */
+    int weight() {
+        return rows() + data.length / BYTES_PER_ROW;
     }
 
     @Nullable

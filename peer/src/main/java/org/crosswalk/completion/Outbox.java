@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,10 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The messages for one neighbour that it has not acknowledged. Each origin has a lane, and the lanes take turns, so one origin's
- * backlog delays no other. What has been claimed is on disk alone.
+ * backlog delays no other. What has been claimed is on disk alone, and so is what the others hold beyond a few windows.
  */
 final class Outbox {
-    private record Open(Message message, long queuedAtMs) {}
+    /** The message lacks its deliveries unless it is whole. */
+    private record Open(Message message, boolean isWhole, long queuedAtMs) {}
 
     private record Sent(int bytes, long atMs) {}
 
@@ -49,10 +52,18 @@ final class Outbox {
      */
     private static final int FIRST_WINDOW_BYTES = 16 * 1024;
 
+    private static final Comparator<Lane> FURTHEST_BEHIND = Comparator.comparingLong(lane -> lane.sentUpTo);
+
+    private static final int WINDOWS_IN_THE_HEAP = 8;
+
     private final Batch batch;
     private final int neighbour;
     private final int window;
     private final Debts debts;
+
+    /** Whether the oldest messages go first, whatever their lanes. A laptop shows none before it has all the older ones. */
+    private final boolean isInOrder;
+
     private final Map<Integer, Lane> lanes = new HashMap<>();
     private final Set<Lane> unsent = new LinkedHashSet<>();
     private final Set<Lane> unclaimed = new LinkedHashSet<>();
@@ -61,8 +72,10 @@ final class Outbox {
     private long allowedBytes;
     private long takenOnConnection;
     private long size;
+    private long heapBytes;
 
-    Outbox(Batch batch, int neighbour, int window, Debts debts) {
+    Outbox(Batch batch, int neighbour, int window, Debts debts, boolean isInOrder) {
+        this.isInOrder = isInOrder;
         this.batch = batch;
         this.neighbour = neighbour;
         this.window = window;
@@ -109,6 +122,11 @@ final class Outbox {
         return !unsent.isEmpty();
     }
 
+    /** All messages up to this number have been sent on the present connection, or acknowledged. */
+    long sentUpTo() {
+        return hasUnsent() ? Collections.min(unsent, FURTHEST_BEHIND).sentUpTo : Long.MAX_VALUE;
+    }
+
     boolean maySend() {
         return hasUnsent() && untakenBytes < allowedBytes;
     }
@@ -125,6 +143,7 @@ final class Outbox {
                         .anyMatch(open -> open.message().wave().equals(wave));
     }
 
+    /** Some come without their deliveries. */
     Stream<Message> unclaimed(int origin) {
         Lane lane = lanes.get(origin);
         return lane == null ? Stream.of() : lane.open.values().stream().map(Open::message);
@@ -156,13 +175,14 @@ final class Outbox {
                 batch.setCounter(claimedCounter(lane.origin), lane.claimedUpTo);
                 lane.open.clear();
                 unclaimed.remove(lane);
-                claimed.forEach(open -> claim.accept(open.message()));
+                claimed.forEach(this::release);
+                claimed.forEach(open -> claim.accept(whole(open)));
                 claimed.forEach(open -> debts.pay(open.message().wave()));
             }
         }
     }
 
-    /** Hands over the message, unless it had been acknowledged before. */
+    /** Hands over the message, perhaps without its deliveries, unless it had been acknowledged before. */
     void acknowledge(int origin, long number, Consumer<Message> beforePaying) {
         Lane lane = lanes.get(origin);
         Open open = lane == null ? null : lane.open.remove(number);
@@ -181,6 +201,7 @@ final class Outbox {
         }
         beforePaying.accept(open != null ? open.message() : Message.read(new Decoder(requireNonNull(stored))));
         if (open != null) {
+            release(open);
             debts.pay(open.message().wave());
         }
     }
@@ -188,7 +209,9 @@ final class Outbox {
     /** Takes the next messages, as far as the window allows. */
     void send(long nowMs, Consumer<Message> frame) {
         while (maySend()) {
-            Lane lane = unsent.iterator().next();
+            Lane lane = isInOrder
+                    ? Collections.min(unsent, FURTHEST_BEHIND)
+                    : unsent.iterator().next();
             unsent.remove(lane);
             Message next = next(lane);
             lane.sentUpTo = next == null ? lane.last : next.number();
@@ -229,7 +252,7 @@ final class Outbox {
     private @Nullable Message next(Lane lane) {
         if (lane.sentUpTo >= lane.claimedUpTo) {
             Map.Entry<Long, Open> next = lane.open.higherEntry(lane.sentUpTo);
-            return next == null ? null : next.getValue().message();
+            return next == null ? null : whole(next.getValue());
         }
         List<Message> found = new ArrayList<>(1);
         batch.scan(
@@ -253,10 +276,24 @@ final class Outbox {
         size++;
         unsent.add(lane);
         if (message.number() > lane.claimedUpTo) {
-            lane.open.put(message.number(), new Open(message, nowMs));
+            boolean isWhole = heapBytes + message.size() <= (long) WINDOWS_IN_THE_HEAP * window;
+            heapBytes += isWhole ? message.size() : 0;
+            lane.open.put(message.number(), new Open(isWhole ? message : message.bare(), isWhole, nowMs));
             unclaimed.add(lane);
             debts.add(message.wave());
         }
+    }
+
+    private Message whole(Open open) {
+        Message message = open.message();
+        return open.isWhole()
+                ? message
+                : Message.read(new Decoder(
+                        requireNonNull(batch.get(key(message.carrier().origin(), message.number())))));
+    }
+
+    private void release(Open open) {
+        heapBytes -= open.message().size();
     }
 
     private String claimedCounter(int origin) {

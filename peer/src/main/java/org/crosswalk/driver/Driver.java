@@ -36,6 +36,7 @@ final class Driver implements Receiver {
     private final Steps steps;
     private final Meters meters;
     private final Requests requests = new Requests();
+    private final Watchdog watchdog = new Watchdog();
     private final Tick tick = new Tick(Tick.SCHEDULER);
 
     /** Held for a whole turn, so that {@link #stop} can wait for its end. */
@@ -56,6 +57,7 @@ final class Driver implements Receiver {
     private long inputsDueAtMs = Long.MAX_VALUE;
 
     private boolean hasFrames;
+    private volatile boolean isInATurn;
     private volatile boolean isStopped;
     private volatile Status status;
 
@@ -89,6 +91,15 @@ final class Driver implements Receiver {
     /** As of the last turn whose effects were released. */
     Status lastStatus() {
         return status;
+    }
+
+    /** To be called once a second, with the count of the store's writes. */
+    void watch(long writes) {
+        watchdog.look(isInATurn, meters.turns.count.sum() + writes);
+    }
+
+    boolean isStuck() {
+        return isInATurn && watchdog.isStuck();
     }
 
     CompletableFuture<Outcome> submit(@Nullable String id, List<Edit> edits) {
@@ -189,7 +200,9 @@ final class Driver implements Receiver {
         inputsDueAtMs = Long.MAX_VALUE;
         hasFrames = false;
 
+        isInATurn = true;
         Turn turn = loop.aside(() -> work(taken));
+        isInATurn = false;
 
         status = turn.status();
         if (engine.stepSeries() != steps.series()) {

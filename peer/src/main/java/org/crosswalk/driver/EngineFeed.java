@@ -25,6 +25,11 @@ record EngineFeed(Driver driver) implements Feed {
     }
 
     @Override
+    public Optional<Step.Part> part(long step, byte @Nullable [] place) {
+        return read(engine -> engine.part(step, place));
+    }
+
+    @Override
     public List<Step.Change> rows(Table table, @Nullable List<Value> afterKey, int limit) {
         return read(engine -> engine.rows(table, afterKey, limit));
     }

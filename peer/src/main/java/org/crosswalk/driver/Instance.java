@@ -96,6 +96,15 @@ public final class Instance {
         }
     }
 
+    /** To be called once a second. */
+    void watch() {
+        driver.watch(store.writeCount());
+    }
+
+    boolean isStuck() {
+        return driver.isStuck();
+    }
+
     /** Lets the engine drop the steps that neither the tables nor a client may still ask for. */
     void forgetOldSteps() {
         long upTo = Math.min(steps.lastExpired(), tables.durableStep());

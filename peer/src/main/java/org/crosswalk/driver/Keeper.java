@@ -86,7 +86,7 @@ public final class Keeper {
 
     /** Why edits are not taken, or null if they are. */
     public @Nullable UnavailableException problem() {
-        return diskFull ? noRoom() : failure;
+        return diskFull ? noRoom() : failure == null && instance.isStuck() ? stuck() : failure;
     }
 
     public CompletableFuture<Outcome> submit(@Nullable String id, List<Edit> edits) {
@@ -127,6 +127,7 @@ public final class Keeper {
             instance.stop(report(problem));
             failures.clear();
         } else if (failure == null) {
+            instance.watch();
             instance.forgetOldSteps();
             instance.noteKeys(keyring);
         } else if (!diskFull && !isDamaged) {
@@ -155,6 +156,11 @@ public final class Keeper {
     private static UnavailableException noRoom() {
         return new UnavailableException(
                 UnavailableException.DISK_FULL, "the peer's disk is full; it takes edits again when there is room");
+    }
+
+    private static UnavailableException stuck() {
+        return new UnavailableException(
+                "engine_stuck", "the engine has written nothing for a minute of one turn; edits wait until that ends");
     }
 
     private void reopen() throws InterruptedException {

@@ -1,5 +1,6 @@
 package org.crosswalk.driver;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
@@ -60,8 +61,8 @@ public final class Steps {
     void publish(List<Step> steps) {
         tables.accept(steps);
         for (Step step : steps) {
-            retention.add(step.changes().size());
-            meters.changedRows.add(step.changes().size());
+            retention.add(Ints.saturatedCast(step.size()));
+            meters.changedRows.add(step.size());
         }
         lastExpired = retention.lastExpired();
         last = steps.getLast().number();

@@ -23,7 +23,7 @@ public record Conflicts(
     static final int MOST_SEARCHED = 2000;
     private static final int MOST_FOUND = 25;
 
-    static Conflicts among(List<Row> stretch, Admission admission) {
+    static Conflicts among(List<Row> stretch, boolean isLast, Admission admission) {
         List<Explanation> found = new ArrayList<>();
         int searched = 0;
         while (searched < stretch.size() && found.size() < MOST_FOUND) {
@@ -33,7 +33,7 @@ public record Conflicts(
                 found.add(explanation);
             }
         }
-        boolean hasEnded = searched == stretch.size() && searched < MOST_SEARCHED;
+        boolean hasEnded = searched == stretch.size() && isLast;
         return new Conflicts(
                 found,
                 searched,

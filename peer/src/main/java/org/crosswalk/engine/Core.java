@@ -1,7 +1,10 @@
 package org.crosswalk.engine;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,6 +58,13 @@ final class Core {
     final Steps steps;
     final Recovery recovery;
 
+    /** Transactions that must show together, and weigh more than this, are admitted in pieces. */
+    private final long mostAtOnce;
+
+    /** One that weighs more is not even admitted as a job. */
+    final long mostInAJob;
+
+    private final PiecewiseStep piecewise;
     private final List<Step> shown = new ArrayList<>();
 
     Core(Catalogue catalogue, Identity identity, Recovery.Start start, Store store, Limits limits) {
@@ -78,6 +88,9 @@ final class Core {
         completion = new Completion(self, parts, exchange, log, holds, admission::rowsOf, flows, limits);
         visibility = completion.visibility();
         steps = new Steps(batch, catalogue, self, start.nonce());
+        mostAtOnce = 5L * limits.unsealedRows();
+        mostInAJob = 128L * limits.largeRows();
+        piecewise = new PiecewiseStep(workspace, visibility, steps, limits.largeRows(), this::saveAll);
         Recovery.Parts all = new Recovery.Parts(parts, plan, exchange, completion, log, admission);
         recovery = new Recovery(start, all);
         completion.open();
@@ -91,7 +104,9 @@ final class Core {
         }
         Recheck recheck = new Recheck(all);
         if (recheck.isOwed()) {
+            // What it changes in the middle of another step can be no step of its own.
             recheck.run()
+                    .filter(_ -> !piecewise.isUnderWay())
                     .ifPresentOrElse(
                             outcome -> {
                                 if (!outcome.changes().isEmpty()) {
@@ -99,6 +114,10 @@ final class Core {
                                 }
                             },
                             () -> steps.startOver(start.nonce()));
+        }
+        if (piecewise.isUnderWay()) {
+            var _ = piecewise.finish();
+            saveAll();
         }
         // From here on the store is not blank, so the next start does not take it for a lost disk.
         batch.commit();
@@ -131,12 +150,37 @@ final class Core {
     /** Shows, in one step, the transactions whose turn has come. */
     void show(long nowMs) {
         while (visibility.isDue(nowMs)) {
-            Opening opening = workspace.opening(visibility);
             Map<Stamp, Set<RowId>> decided = visibility.decide(nowMs);
-            decided.forEach((carrier, pending) -> pending.forEach(row -> opening.open(row, carrier)));
             completion.showings().add(decided.keySet());
-            admit(opening);
+            if (recovery.isAboutToShowAllRows()) {
+                continue;
+            }
+            if (weighsOver(mostAtOnce, decided.values())) {
+                piecewise.begin(decided);
+                decided.clear();
+                piecewise.finish().ifPresent(shown::add);
+            } else {
+                Opening opening = workspace.opening(visibility);
+                decided.forEach((carrier, pending) -> pending.forEach(row -> opening.open(row, carrier)));
+                admit(opening);
+            }
         }
+    }
+
+    /** The same as {@link #save}, with what completion has only in memory. Nobody may keep a row across this. */
+    private void saveAll() {
+        completion.save();
+        rows.trim();
+        batch.commit();
+    }
+
+    private boolean weighsOver(long most, Collection<Set<RowId>> some) {
+        long weight = some.stream().mapToLong(Set::size).sum();
+        for (Iterator<RowId> ids = Iterables.concat(some).iterator(); weight <= most && ids.hasNext(); ) {
+            RowId id = ids.next();
+            weight += id.kind() == RowId.Kind.HOLDER ? 0 : rows.get(id).weight() - 1;
+        }
+        return weight > most;
     }
 
     /** Shows what a recovery has brought back to these rows. */

@@ -206,6 +206,7 @@ public final class Engine {
         mustSync = core.recovery.flush(
                 mustSync || !shown.isEmpty(),
                 (neighbour, connection, frame) -> frames.add(new Ready.Frame(neighbour, connection, frame)));
+        core.steps.tidy();
         core.rows.trim();
         core.batch.commit();
         long sleepMs = !hasWork() && !core.recovery.isDue() ? Math.clamp(wakeAtMs() - timeMs, 0, LONGEST_SLEEP_MS) : 0;
@@ -271,7 +272,8 @@ public final class Engine {
     }
 
     public Conflicts conflicts(Table table, @Nullable List<Value> afterKey) {
-        return Conflicts.among(page(table, afterKey, Conflicts.MOST_SEARCHED, _ -> true), core.admission);
+        Page page = page(table, afterKey, Conflicts.MOST_SEARCHED, _ -> true);
+        return Conflicts.among(page.rows, page.hasRoom(), core.admission);
     }
 
     /** It is good until the next turn. */
@@ -303,26 +305,31 @@ public final class Engine {
         return core.steps.after(after, limit);
     }
 
+    /** The part of a step that begins at a place, or else its first; nothing if the step is no longer kept. */
+    public Optional<Step.Part> part(long step, byte @Nullable [] place) {
+        return core.steps.part(step, place);
+    }
+
     /** Lets the steps up to this one be dropped. */
     public void forgetSteps(long upTo) {
         core.steps.forget(upTo);
     }
 
-    /** A page of a table's visible rows, in the store's order, for rebuilding a copy of it. */
+    /** A page of a table's visible rows, in the store's order, for rebuilding a copy of it. It has fewer if they are large. */
     public List<Step.Change> rows(Table table, @Nullable List<Value> afterKey, int limit) {
-        return page(table, afterKey, limit, row -> row.shown() != null).stream()
+        return page(table, afterKey, limit, row -> row.shown() != null).rows.stream()
                 .map(row -> new Step.Change(table, row.id().key(), row.shown()))
                 .toList();
     }
 
-    private List<Row> page(Table table, @Nullable List<Value> afterKey, int limit, Predicate<Row> isWanted) {
-        List<Row> page = new ArrayList<>();
+    private Page page(Table table, @Nullable List<Value> afterKey, int limit, Predicate<Row> isWanted) {
+        Page page = new Page(limit);
         core.rows.scan(
                 catalogue.relation(self, table.name()), List.of(), afterKey == null ? List.of() : afterKey, row -> {
                     if (isWanted.test(row) && !row.id().key().equals(afterKey)) {
                         page.add(row);
                     }
-                    return page.size() < limit;
+                    return page.hasRoom();
                 });
         return page;
     }

@@ -20,14 +20,15 @@ final class LargeAdmission {
 
     /**
      * Other transactions show meanwhile, and rows that need both then belong to this step too. It catches up with those until
-     * there are none. Empty if they alter what it had found.
+     * there are none. Empty if they alter what it had found, or if its rows weigh too much.
      */
-    static Optional<Admission.Result> run(Job<?> job, Visibility visibility) {
+    static Optional<Admission.Result> run(Job<?> job, Visibility visibility, long mostWeight) {
         Workspace workspace = job.workspace();
         // It may be listed as waiting for a peer.
         workspace.holds.remove(job.stamp);
         Admission.Result all = new Admission.Result(new TreeSet<>(), new ArrayList<>(), Set.of(), List.of());
         Set<List<Object>> changed = new HashSet<>();
+        long weight = 0;
         for (int taken = 0; ; ) {
             List<RowId> rows = Lists.newArrayList(Iterables.skip(visibility.hiddenRows(job.stamp), taken));
             boolean isFirst = taken == 0;
@@ -37,7 +38,14 @@ final class LargeAdmission {
                 return Optional.of(all);
             }
             Opening opening = workspace.opening(job);
-            rows.forEach(row -> opening.open(row, job.stamp));
+            weight += rows.size();
+            for (RowId row : rows) {
+                if (weight > mostWeight) {
+                    return Optional.empty();
+                }
+                opening.open(row, job.stamp);
+                weight += workspace.parts.rows().weightOf(row) - 1;
+            }
             Admission.Result more = workspace.admission.admit(opening.opened());
             if (!isFirst && !more.newlyHeld().isEmpty()) {
                 return Optional.empty();

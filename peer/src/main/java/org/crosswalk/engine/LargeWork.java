@@ -54,7 +54,7 @@ final class LargeWork {
         core.save();
         Job<Optional<Admission.Result>> job = admitting != null
                 ? admitting
-                : new Job<>(core, coroutines, next, each -> LargeAdmission.run(each, core.visibility));
+                : new Job<>(core, coroutines, next, each -> LargeAdmission.run(each, core.visibility, core.mostInAJob));
         admitting = job;
         boolean mayGoOn = !job.isOutdated() && !core.recovery.isChanging();
         if (mayGoOn && !job.advance()) {

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.SortedSet;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.recovery.Reset;
 import org.crosswalk.store.Batch;
@@ -14,25 +13,25 @@ import org.crosswalk.store.Chunks;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
-import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** The latest steps of the visible tables, kept for readers that have fallen behind. */
 final class Steps {
-    /** A page of steps ends with the one that passes this, since every reader that is behind has a page in the heap. */
-    private static final int BYTES_AT_A_TIME = 1 << 20;
+    /** A heavier step is stored in parts. */
+    private static final int MOST_WEIGHT = 20_000;
 
     private static final String SERIES = Reset.STEP_SERIES;
     private static final String LAST = "last step";
     private static final String FORGOTTEN = "forgotten steps";
 
+    final StepParts parts;
     private final Batch batch;
-    private final Catalogue catalogue;
-    private final String self;
+    private final StepCodec codec;
 
     Steps(Batch batch, Catalogue catalogue, String self, long nonce) {
         this.batch = batch;
-        this.catalogue = catalogue;
-        this.self = self;
+        codec = new StepCodec(catalogue, self);
+        parts = new StepParts(batch, codec);
         if (series() == 0) {
             begin(nonce);
         }
@@ -45,9 +44,9 @@ final class Steps {
     }
 
     private void begin(long nonce) {
-        Chunks.clear(batch, Space.STEP.key());
         batch.setCounter(SERIES, nonce >>> 1 | 1);
         batch.setCounter(FORGOTTEN, last());
+        Chunks.clear(batch, Space.STEP.key());
     }
 
     long series() {
@@ -59,18 +58,22 @@ final class Steps {
     }
 
     Step add(SortedSet<Stamp> shown, List<Step.Change> changes) {
+        long number = last() + 1;
+        if (changes.stream().mapToLong(Step.Change::weight).sum() > MOST_WEIGHT) {
+            shown.forEach(transaction -> parts.name(number, transaction));
+            parts.addAll(number, changes);
+            return addParts(changes.size());
+        }
         List<String> transactions =
-                shown.stream().map(stamp -> stamp.name(catalogue)).toList();
-        Step step = new Step(batch.count(LAST, 1), transactions, changes);
-        Encoder out = new Encoder();
-        out.list(transactions, out::text).list(step.changes(), change -> {
-            List<Value> row = change.row();
-            out.fixed32(catalogue.relation(self, change.table().name()).id())
-                    .flag(row != null)
-                    .values(row != null ? row : change.key());
-        });
-        batch.put(key(step.number()), out);
-        return step;
+                shown.stream().map(stamp -> stamp.name(codec.catalogue())).toList();
+        batch.put(key(batch.count(LAST, 1)), codec.write(transactions, changes));
+        return new Step(number, transactions, changes);
+    }
+
+    /** Makes a step of the parts that are stored under the next number, which have so many changes. */
+    Step addParts(long changes) {
+        batch.put(key(batch.count(LAST, 1)), codec.write(List.of(), List.of()).number(changes));
+        return new Step(last(), List.of(), List.of(), changes);
     }
 
     Optional<List<Step>> after(long number, int limit) {
@@ -82,10 +85,18 @@ final class Steps {
         batch.scan(Space.STEP.key(), key(number + 1), (key, value) -> {
             bytes[0] += value.length;
             Decoder in = new Decoder(value);
-            steps.add(new Step(Decoder.ofKey(key).fixed64(), in.list(in::text), in.list(() -> change(in))));
-            return steps.size() < limit && bytes[0] < BYTES_AT_A_TIME;
+            steps.add(new Step(
+                    Decoder.ofKey(key).fixed64(),
+                    codec.transactions(in),
+                    codec.changes(in),
+                    in.hasMore() ? in.number() : 0));
+            return steps.size() < limit && bytes[0] < StepParts.BYTES_AT_A_TIME;
         });
         return Optional.of(steps);
+    }
+
+    Optional<Step.Part> part(long number, byte @Nullable [] place) {
+        return number <= batch.counter(FORGOTTEN) ? Optional.empty() : Optional.of(parts.read(number, place));
     }
 
     void forget(long upTo) {
@@ -94,11 +105,9 @@ final class Steps {
         }
     }
 
-    private Step.Change change(Decoder in) {
-        Relation relation = catalogue.relation(in.fixed32());
-        boolean exists = in.flag();
-        List<Value> values = in.values();
-        return new Step.Change(relation.table(), exists ? relation.keyOf(values) : values, exists ? values : null);
+    /** The parts of forgotten steps go a few in each turn. */
+    void tidy() {
+        parts.dropSome(batch.counter(FORGOTTEN));
     }
 
     private static Encoder key(long number) {

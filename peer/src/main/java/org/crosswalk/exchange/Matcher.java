@@ -131,6 +131,9 @@ final class Matcher {
 
     private void lookUp(int step, Value[] slots, @Nullable RowId first) {
         if (step == lookups.size()) {
+            for (Row row : rows) {
+                quota.spendOn(row);
+            }
             sink.match(rows, slots);
             return;
         }

@@ -8,6 +8,9 @@ final class Quota {
     /** Each changed row adds this share of a slice, so that many rows with a few matches each are not cut off. */
     private static final int SHARE_OF_A_ROW = 32;
 
+    /** So much text in a match costs as much as a further row. */
+    private static final int CHARS_PER_ROW = 8_192;
+
     final List<Matcher.Rest> rests = new ArrayList<>(0);
     private final int slice;
     private int left;
@@ -33,5 +36,10 @@ final class Quota {
         boolean hasRoom = !isSpent();
         left = Math.max(0, left - 1);
         return hasRoom;
+    }
+
+    /** Counts the texts of a row that is part of a match, since each match may make a copy of them. */
+    void spendOn(Row row) {
+        left = isBinding ? (int) Math.max(0, left - row.textChars() / CHARS_PER_ROW) : left;
     }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.value.Value;
+import org.crosswalk.value.Weights;
 import org.jspecify.annotations.Nullable;
 
 /** All that a peer knows of one row, and what it shows of it. It is one record in the store, but for what is archived. */
@@ -18,6 +19,8 @@ public final class Row {
 
     /** With more, it is quicker to look up a token than to try each end. */
     static final int FEW_ENDS = 24;
+
+    private static final int DERIVATIONS_PER_ROW = 32;
 
     final RowId id;
     final List<Derivation> derivations = new ArrayList<>(8);
@@ -49,6 +52,9 @@ public final class Row {
     private long fingerprint;
     boolean isStored;
     boolean isDirty;
+
+    /** The size of its record, when that was last read or written. */
+    int storedBytes;
 
     /** What the current work has done to it. */
     @Nullable
@@ -95,9 +101,16 @@ public final class Row {
 
     /** The length of its texts, which is all that can make a value large. */
     long textChars() {
-        return derivations.stream()
-                .mapToLong(next -> next.value instanceof Value.Text(String text) ? text.length() : 0)
-                .sum();
+        long chars = Weights.chars(id.key());
+        for (int i = 0; i < derivations.size(); i++) {
+            chars += Weights.chars(derivations.get(i).value);
+        }
+        return chars;
+    }
+
+    /** See {@link Weights}. One with many cells or a long history counts as several. */
+    public int weight() {
+        return Weights.ofRow(textChars()) + derivations.size() / DERIVATIONS_PER_ROW;
     }
 
     /** The own transactions whose markers cut a fact, or have done so. */

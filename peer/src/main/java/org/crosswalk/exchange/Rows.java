@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A peer's rows, with a cache of those that were used lately. Within a turn each row is one object. */
 public final class Rows {
     private static final int GENERATION = 2048;
+    private static final int GENERATION_BYTES = 4 << 20;
 
     /** Enough for most rows, so that the buffer seldom grows. */
     private static final int BYTES_PER_ITEM = 96;
@@ -26,6 +27,7 @@ public final class Rows {
     private final List<Row> dirty = new ArrayList<>();
     private Map<RowId, Row> young = new HashMap<>();
     private Map<RowId, Row> old = new HashMap<>();
+    private long youngBytes;
 
     /** The work that is under way. */
     @Nullable
@@ -44,9 +46,15 @@ public final class Rows {
         if (row == null) {
             row = old.remove(id);
             row = row == null ? decode(id, batch.get(key(id))) : row;
-            young.put(id, row);
+            cache(row);
         }
         return row;
+    }
+
+    /** The weight of a row that has just been used, or 1 if it is not in the heap. */
+    public int weightOf(RowId id) {
+        Row row = young.get(id);
+        return row == null ? 1 : row.weight();
     }
 
     /** Visits the rows whose keys start with a prefix, from the given key on, while the visitor returns true. */
@@ -129,6 +137,8 @@ public final class Rows {
             Encoder out = new Encoder(BYTES_PER_ITEM * (2 + row.derivations.size() + row.ends.size()));
             new Writer(out, marks).row(row);
             batch.put(key(row.id), out);
+            youngBytes += out.size() - row.storedBytes;
+            row.storedBytes = out.size();
             row.isDirty = false;
         }
         dirty.clear();
@@ -137,9 +147,10 @@ public final class Rows {
     /** Saves, and lets go of rows that have not been used lately. Nobody may keep a row across this. */
     public void trim() {
         save();
-        if (young.size() > GENERATION) {
-            old = young.size() > 4 * GENERATION ? new HashMap<>() : young;
+        if (young.size() > GENERATION || youngBytes > GENERATION_BYTES) {
+            old = young.size() > 4 * GENERATION || youngBytes > 4 * GENERATION_BYTES ? new HashMap<>() : young;
             young = new HashMap<>();
+            youngBytes = 0;
         }
     }
 
@@ -148,13 +159,19 @@ public final class Rows {
         dirty.clear();
         young.clear();
         old.clear();
+        youngBytes = 0;
+    }
+
+    private void cache(Row row) {
+        young.put(row.id, row);
+        youngBytes += row.storedBytes;
     }
 
     private void scan(Encoder prefix, Encoder first, Predicate<Row> visitor) {
         batch.scan(prefix, first, (key, value) -> {
             RowId id = RowId.read(Decoder.ofKey(key));
             if (!young.containsKey(id) && !old.containsKey(id)) {
-                young.put(id, decode(id, value));
+                cache(decode(id, value));
             }
             return visitor.test(get(id));
         });
@@ -163,6 +180,7 @@ public final class Rows {
     private static Row decode(RowId id, byte @Nullable [] bytes) {
         Row row = bytes == null ? new Row(id) : new Reader(new Decoder(bytes)).row(id);
         row.isStored = bytes != null;
+        row.storedBytes = bytes == null ? 0 : bytes.length;
         return row;
     }
 

@@ -24,12 +24,16 @@ final class Answers {
         Json.writeStrings(out, "transactions", transactions);
         out.writeArrayFieldStart("changes");
         for (Step.Change change : changes) {
-            out.writeStartObject();
-            tableAndKey(out, change.table(), change.key());
-            row(out, change.table(), change.row());
-            out.writeEndObject();
+            change(out, change);
         }
         out.writeEndArray();
+        out.writeEndObject();
+    }
+
+    static void change(JsonGenerator out, Step.Change change) throws IOException {
+        out.writeStartObject();
+        tableAndKey(out, change.table(), change.key());
+        row(out, change.table(), change.row());
         out.writeEndObject();
     }
 
@@ -68,7 +72,8 @@ final class Answers {
     }
 
     /** A peer whose engine has {@code failed} reports what it last knew. */
-    static void status(JsonGenerator out, Status status, boolean failed, @Nullable String problem) throws IOException {
+    static void status(JsonGenerator out, Status status, boolean failed, boolean isBusy, @Nullable String problem)
+            throws IOException {
         out.writeStartObject();
         out.writeStringField("peer", status.peer());
         out.writeStringField("state", failed ? "failed" : status.state());
@@ -87,7 +92,7 @@ final class Answers {
         listed(out, "orphans", status.orphans());
         Json.writeStrings(out, "stopped", status.stopped());
         out.writeNumberField("on_one_disk", status.onOneDisk());
-        out.writeBooleanField("idle", status.idle() && !failed);
+        out.writeBooleanField("idle", status.idle() && !failed && !isBusy);
         out.writeNumberField("activity", status.activity());
         out.writeArrayFieldStart("links");
         for (Status.Link link : status.links()) {

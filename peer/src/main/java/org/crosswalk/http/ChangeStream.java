@@ -13,11 +13,13 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.crosswalk.driver.Instance;
 import org.crosswalk.driver.Steps;
 import org.crosswalk.json.Json;
 import org.crosswalk.protocol.Step;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's stream of changes. While the client keeps up, it is sent the steps as they are published. Nothing is
@@ -46,6 +48,9 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
     private long lastNamed = -1;
     private boolean fetching;
     private int stepsAFetch = 1;
+
+    /** The event of the next step, while that is sent in parts. */
+    private @Nullable EventInParts unfinished;
 
     private ChangeStream(Channel channel, Instance instance, long after, Set<String> tables, boolean isEventSource) {
         this.isEventSource = isEventSource;
@@ -98,7 +103,12 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
 
     private void send(List<Step> steps) {
         for (Step step : steps) {
-            if (step.number() == lastSent + 1 && channel.isWritable()) {
+            if (step.number() != lastSent + 1 || unfinished != null || !channel.isWritable()) {
+                continue;
+            }
+            if (step.isInParts()) {
+                unfinished = new EventInParts(this::isWanted);
+            } else {
                 write(step);
                 lastSent = step.number();
             }
@@ -110,13 +120,16 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
     }
 
     private void write(Step step) {
-        List<Step.Change> changes = step.changes().stream()
-                .filter(change -> tables.contains(change.table().name()))
-                .toList();
+        List<Step.Change> changes =
+                step.changes().stream().filter(this::isWanted).toList();
         if (!changes.isEmpty()) {
             byte[] data = Json.bytes(out -> Answers.event(out, step.transactions(), changes));
             write(step.number(), Unpooled.wrappedBuffer(DATA, data));
         }
+    }
+
+    private boolean isWanted(Step.Change change) {
+        return tables.contains(change.table().name());
     }
 
     private void flush() {
@@ -127,10 +140,16 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
     }
 
     private void write(long step, ByteBuf fields) {
-        ByteBuf id = Unpooled.copiedBuffer("id: " + eventId(instance, step), US_ASCII);
-        ByteBuf event = Unpooled.wrappedBuffer(id, fields, Unpooled.wrappedBuffer(END_OF_EVENT));
-        var _ = channel.write(new DefaultHttpContent(event), channel.voidPromise());
+        write(name(step), fields, Unpooled.wrappedBuffer(END_OF_EVENT));
+    }
+
+    private ByteBuf name(long step) {
         lastNamed = step;
+        return Unpooled.copiedBuffer("id: " + eventId(instance, step), US_ASCII);
+    }
+
+    private void write(ByteBuf... content) {
+        var _ = channel.write(new DefaultHttpContent(Unpooled.wrappedBuffer(content)), channel.voidPromise());
     }
 
     private void catchUp() {
@@ -139,10 +158,39 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
         }
         fetching = true;
         long after = lastSent;
+        EventInParts event = unfinished;
+        if (event != null) {
+            byte[] place = event.place();
+            var _ = instance.read(engine -> engine.part(after + 1, place))
+                    .exceptionally(_ -> Optional.empty())
+                    .thenAcceptAsync(
+                            part -> part.ifPresentOrElse(found -> fetched(event, found), this::ended),
+                            channel.eventLoop());
+            return;
+        }
         int limit = stepsAFetch;
         var _ = instance.read(engine -> engine.steps(after, limit).orElse(List.of()))
                 .whenCompleteAsync(
                         (steps, problem) -> fetched(problem == null ? steps : List.of()), channel.eventLoop());
+    }
+
+    private void fetched(EventInParts event, Step.Part part) {
+        byte[] data = event.take(part);
+        if (data.length > 0 && lastNamed == lastSent) {
+            write(name(lastSent + 1), Unpooled.wrappedBuffer(DATA, data));
+        } else if (data.length > 0) {
+            write(Unpooled.wrappedBuffer(data));
+        }
+        if (event.isDone()) {
+            if (lastNamed > lastSent) {
+                write(Unpooled.wrappedBuffer(END_OF_EVENT));
+            }
+            unfinished = null;
+            lastSent++;
+        }
+        flush();
+        fetching = false;
+        catchUp();
     }
 
     /** With no steps the client has fallen too far behind, and learns so when it tries to resume. */

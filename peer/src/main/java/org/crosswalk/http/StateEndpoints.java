@@ -1,9 +1,12 @@
 package org.crosswalk.http;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.crosswalk.driver.Instance;
 import org.crosswalk.driver.Keeper;
 import org.crosswalk.driver.UnavailableException;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The small endpoints that ask the engine about its state, or set it. */
 record StateEndpoints(Peer peer, Keeper keeper) {
+    private static final int LONG_TURN_SECONDS = 2;
     private static final int DEFAULT_PAGE = 1000;
     private static final int MAX_PAGE = 10_000;
 
@@ -34,18 +38,23 @@ record StateEndpoints(Peer peer, Keeper keeper) {
         var _ = Readiness.instance(keeper);
     }
 
+    /** During a long turn it answers as of the last one. */
     CompletableFuture<Reply> status() {
         Instance instance = keeper.instance();
-        return instance.read(Engine::status).handle((status, failure) -> {
-            UnavailableException problem = keeper.problem();
-            return Reply.json(
-                    200,
-                    out -> Answers.status(
-                            out,
-                            failure == null ? status : instance.lastStatus(),
-                            failure != null,
-                            problem == null ? null : problem.getMessage()));
-        });
+        return instance.read(Engine::status)
+                .orTimeout(LONG_TURN_SECONDS, SECONDS)
+                .handle((status, failure) -> {
+                    boolean isBusy = failure instanceof TimeoutException;
+                    UnavailableException problem = keeper.problem();
+                    return Reply.json(
+                            200,
+                            out -> Answers.status(
+                                    out,
+                                    failure == null ? status : instance.lastStatus(),
+                                    failure != null && !isBusy,
+                                    isBusy,
+                                    problem == null ? null : problem.getMessage()));
+                });
     }
 
     /** It takes no turn of the engine, so it answers at once however busy the peer is. */

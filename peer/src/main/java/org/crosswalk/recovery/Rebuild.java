@@ -15,6 +15,7 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.log.Log;
 import org.crosswalk.store.Batch;
+import org.crosswalk.value.Weights;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,6 +158,10 @@ final class Rebuild {
         }
     }
 
+    boolean isAboutToShowAllRows() {
+        return firstRead != null && !walk.hasBegun();
+    }
+
     /** The next rows for the reader to open, once it has decided what shows. */
     List<Row> rowsToShow() {
         FirstRead read = firstRead;
@@ -199,7 +204,7 @@ final class Rebuild {
             }
             replayedUpTo = page.clock();
             lostCuts.gathered(page.clock());
-            rows[0] += transaction.writes().size() + 1;
+            rows[0] += transaction.writes().size() + Weights.ofRow(page.bytes().length);
             return rows[0] < ROWS_AT_A_TIME;
         });
         if (replayedUpTo >= log.last()) {

@@ -34,6 +34,7 @@ public final class Recheck {
     private final Map<List<Object>, Step.Change> changes = new LinkedHashMap<>();
 
     private boolean hasStep;
+    private long weight;
 
     public Recheck(Recovery.Parts parts) {
         this.parts = parts;
@@ -73,7 +74,8 @@ public final class Recheck {
 
     private void note(List<Step.Change> more) {
         more.forEach(change -> changes.put(List.of(change.table().name(), change.key()), change));
-        hasStep &= changes.size() <= MOST_CHANGES;
+        weight += more.stream().mapToLong(Step.Change::weight).sum();
+        hasStep &= weight <= MOST_CHANGES;
         if (!hasStep) {
             changes.clear();
             transactions.clear();

@@ -282,6 +282,11 @@ public final class Recovery {
         }
     }
 
+    /** Whether {@link #rowsToShow} has yet to give the first row, and will give them all. */
+    public boolean isAboutToShowAllRows() {
+        return rebuild.isAboutToShowAllRows();
+    }
+
     /** The next of the rows that a recovery has brought back. */
     public List<Row> rowsToShow() {
         return rebuild.rowsToShow();

@@ -102,11 +102,12 @@ final class RowQueue {
     List<Row> take() {
         List<Row> rows = new ArrayList<>();
         Stamp[] last = {Stamp.LAST};
+        long[] weight = {0};
         batch.setCounter(name, EMPTY);
         batch.scan(prefix(), first, (key, _) -> {
             Decoder in = new Decoder(key, prefix().size());
             Stamp made = Stamp.read(in);
-            if (rows.size() >= (made.equals(last[0]) ? MOST_ROWS : USUAL_ROWS)) {
+            if (weight[0] >= (made.equals(last[0]) ? MOST_ROWS : USUAL_ROWS)) {
                 batch.setCounter(name, LISTED);
                 first = new Encoder().raw(key);
                 return false;
@@ -114,7 +115,9 @@ final class RowQueue {
             last[0] = made;
             in.fixed32();
             batch.delete(key);
-            return rows.add(parts.rows().get(RowId.read(in)));
+            rows.add(parts.rows().get(RowId.read(in)));
+            weight[0] += rows.getLast().weight();
+            return true;
         });
         return rows;
     }

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ public final class RocksStore implements Store, AutoCloseable {
     /** Cursors from before the last write. They pin old files, so the next write closes those still here. */
     private final Deque<Cursor> stale = new ArrayDeque<>();
 
-    private long writeCount;
+    private final AtomicLong writeCount = new AtomicLong();
 
     private RocksStore(Tuning tuning, RocksDB db, BatchLog log) {
         this.tuning = tuning;
@@ -112,13 +113,13 @@ public final class RocksStore implements Store, AutoCloseable {
         if (Arrays.compareUnsigned(from, to) >= 0) {
             return;
         }
-        long writeCountBefore = writeCount;
+        long writeCountBefore = writeCount();
         try {
             Cursor cursor = takeCursor(to);
             try {
                 cursor.scan(from, to, visitor);
             } finally {
-                (writeCount == writeCountBefore ? current : stale).push(cursor);
+                (writeCount() == writeCountBefore ? current : stale).push(cursor);
             }
         } catch (RocksDBException e) {
             throw StoreException.of(e);
@@ -154,8 +155,13 @@ public final class RocksStore implements Store, AutoCloseable {
         }
     }
 
+    /** Any thread may ask. */
+    public long writeCount() {
+        return writeCount.get();
+    }
+
     private void retireCursors() {
-        writeCount++;
+        writeCount.incrementAndGet();
         stale.forEach(Cursor::close);
         stale.clear();
         stale.addAll(current);

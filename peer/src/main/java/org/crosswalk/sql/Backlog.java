@@ -36,11 +36,14 @@ final class Backlog {
     private final long delayNs;
 
     private List<Step> steps = new ArrayList<>();
-    private int rows;
+
+    /** Here and below, a row with long texts counts as many. */
+    private long rows;
+
     /** The latest steps that the copy does not show, whether or not the follower has taken them. */
     private final Deque<Step> unread = new ArrayDeque<>();
 
-    private int unreadRows;
+    private long unreadRows;
     private long published;
     private long readable = Copy.UNFINISHED;
     private boolean wanted;
@@ -64,16 +67,19 @@ final class Backlog {
             }
             for (Step step : added) {
                 steps.add(step);
-                rows += Math.max(1, step.changes().size());
+                long weight = step.weight();
+                rows += weight;
                 published = step.number();
                 unread.add(step);
-                unreadRows += Math.max(1, step.changes().size());
+                unreadRows += weight;
             }
             while (unreadRows > MAX_ROWS && unread.size() > 1) {
                 dropUnread();
             }
             planSync();
-            if (rows >= GROUP_ROWS || (readable == Copy.UNFINISHED && lock.hasWaiters(advanced))) {
+            if (rows >= GROUP_ROWS
+                    || added.stream().anyMatch(Step::isInParts)
+                    || (readable == Copy.UNFINISHED && lock.hasWaiters(advanced))) {
                 want();
             }
         });
@@ -179,6 +185,7 @@ final class Backlog {
                             && readable != Copy.UNFINISHED
                             && !unread.isEmpty()
                             && unread.element().number() <= readable + 1
+                            && unread.stream().noneMatch(Step::isInParts)
                     ? List.copyOf(unread)
                     : null;
         } finally {
@@ -196,7 +203,7 @@ final class Backlog {
     }
 
     private void dropUnread() {
-        unreadRows -= Math.max(1, unread.remove().changes().size());
+        unreadRows -= unread.remove().weight();
     }
 
     private void want() {

@@ -16,5 +16,7 @@ public interface Feed {
 
     Optional<List<Step>> steps(long after, int limit);
 
+    Optional<Step.Part> part(long step, byte @Nullable [] place);
+
     List<Step.Change> rows(Table table, @Nullable List<Value> afterKey, int limit);
 }

@@ -146,9 +146,22 @@ final class Follower implements Runnable {
         copy().begin();
         for (Step step : steps) {
             copy().write(step.changes());
+            if (step.isInParts()) {
+                writeParts(step);
+            }
         }
         commit(steps.getLast().number());
         boundLog();
+    }
+
+    private void writeParts(Step step) throws SQLException, IOException {
+        byte[] place = null;
+        do {
+            Step.Part part = feed.part(step.number(), place)
+                    .orElseThrow(() -> new IOException("step " + step.number() + " is no longer kept"));
+            copy().write(part.changes());
+            place = part.next();
+        } while (place != null);
     }
 
     private void boundLog() throws SQLException, IOException, InterruptedException {

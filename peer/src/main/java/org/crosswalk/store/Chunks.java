@@ -9,6 +9,8 @@ import java.util.function.Consumer;
 public final class Chunks {
     private static final int KEYS_PER_WRITE = 5_000;
 
+    private static final int BYTES_PER_WRITE = 8 << 20;
+
     private Chunks() {}
 
     /** Visits every key with this prefix, and commits what the visitor writes as it goes. */
@@ -18,16 +20,25 @@ public final class Chunks {
 
     public static void forEachChunk(Batch batch, Encoder prefix, Consumer<List<Stored>> visitor) {
         List<Stored> chunk = new ArrayList<>();
+        long[] bytes = {0};
         do {
             Encoder first = chunk.isEmpty()
                     ? prefix
                     : new Encoder().raw(chunk.getLast().key()).octet(0);
             chunk.clear();
-            batch.scan(
-                    prefix, first, (key, value) -> chunk.add(new Stored(key, value)) && chunk.size() < KEYS_PER_WRITE);
+            bytes[0] = 0;
+            batch.scan(prefix, first, (key, value) -> {
+                chunk.add(new Stored(key, value));
+                bytes[0] += key.length + value.length;
+                return hasRoom(chunk, bytes[0]);
+            });
             visitor.accept(chunk);
             batch.commit();
-        } while (chunk.size() == KEYS_PER_WRITE);
+        } while (!hasRoom(chunk, bytes[0]));
+    }
+
+    private static boolean hasRoom(List<Stored> chunk, long bytes) {
+        return chunk.size() < KEYS_PER_WRITE && bytes < BYTES_PER_WRITE;
     }
 
     public static void clear(Batch batch, Encoder prefix) {

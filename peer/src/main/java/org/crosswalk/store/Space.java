@@ -40,6 +40,8 @@ public enum Space {
     ORPHAN('O'),
     /** number: a step of the visible tables. */
     STEP('s'),
+    /** step, kind, a transaction or a place: some of a step that is too large for one record. */
+    STEP_PART('P'),
     /** neighbour, position: a piece of its encrypted log. */
     DEPOSIT('n'),
     /** origin: how its log ended at its latest recovery. */
@@ -56,6 +58,8 @@ public enum Space {
     RUN('T'),
     /** neighbour, origin, number: a message that is not yet acknowledged. */
     OUTBOX('o'),
+    /** laptop, number: the stable marks when that was the last message. */
+    EARLIER_MARKS('M'),
     /** transaction, the notice's identity: a claim or a reliance. */
     BOARD('b'),
     /** neighbour, clock: the claims to publish for a transaction of that neighbour, should it vanish. */

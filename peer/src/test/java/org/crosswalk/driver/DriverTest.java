@@ -122,6 +122,29 @@ class DriverTest {
         assertThat(steps.last()).isZero();
     }
 
+    @Test
+    void aTurnThatGetsNowhereIsStuckUntilItEnds() throws Exception {
+        CompletableFuture<Outcome> commit = insert(1);
+        await("the sync has begun", syncs::hasQueuedThreads);
+        for (int writes = 0; writes < 2 * Watchdog.PATIENT_LOOKS; writes++) {
+            driver.watch(writes);
+        }
+        assertThat(driver.isStuck()).as("a long turn that writes is stuck").isFalse();
+        watchInVain();
+        assertThat(driver.isStuck()).isTrue();
+
+        syncs.release();
+        commit.get();
+        watchInVain();
+        assertThat(driver.isStuck()).as("an idle engine is stuck").isFalse();
+    }
+
+    private void watchInVain() {
+        for (int look = 0; look <= Watchdog.PATIENT_LOOKS; look++) {
+            driver.watch(0);
+        }
+    }
+
     private CompletableFuture<Outcome> insert(int id) {
         Map<Integer, Value> cells = Map.of(0, new Value.Int(id), 1, new Value.Text("student " + id));
         return driver.submit(

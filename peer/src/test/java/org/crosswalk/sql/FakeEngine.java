@@ -102,6 +102,11 @@ final class FakeEngine implements Feed {
     }
 
     @Override
+    public Optional<Step.Part> part(long step, byte[] place) {
+        return Optional.empty();
+    }
+
+    @Override
     public synchronized List<Step.Change> rows(Table table, List<Value> afterKey, int limit) {
         betweenPages.run();
         pagesRead.incrementAndGet();

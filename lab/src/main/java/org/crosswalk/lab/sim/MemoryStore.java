@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import org.crosswalk.store.Space;
 import org.crosswalk.store.Store;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,10 @@ public final class MemoryStore implements Store {
     private long batches;
     private long reads;
     private long bytes;
+    private long largestWrite;
     private long room = Long.MAX_VALUE;
+    private byte limitedSpace;
+    private long roomInThatSpace;
 
     /** What a write to a full disk throws. */
     public static final class Full extends RuntimeException {
@@ -60,12 +64,17 @@ public final class MemoryStore implements Store {
             throw new Full();
         }
         room--;
+        if (writes.stream().anyMatch(write -> write.key()[0] == limitedSpace) && --roomInThatSpace == 0) {
+            room = 0;
+        }
+        long bytesBefore = bytes;
         List<Write> inverse = new ArrayList<>(writes.size());
         for (Write write : writes) {
             inverse.add(apply(write));
             byte[] value = write.value();
             bytes += write.key().length + (value == null ? 0 : value.length);
         }
+        largestWrite = Math.max(largestWrite, bytes - bytesBefore);
         undo.addLast(inverse.reversed());
         batches++;
     }
@@ -83,6 +92,11 @@ public final class MemoryStore implements Store {
     /** The size of all that has been read and written. */
     long bytes() {
         return bytes;
+    }
+
+    /** The size of the largest batch, all of which the peer had in its heap. */
+    long largestWrite() {
+        return largestWrite;
     }
 
     /** How many batches have been written. */
@@ -108,6 +122,12 @@ public final class MemoryStore implements Store {
     /** Sets how many more batches fit. */
     public void setRoom(long batches) {
         room = batches;
+    }
+
+    /** Leaves no room after so many batches that write to a key space. */
+    void failAfterWritesTo(Space space, long batches) {
+        limitedSpace = space.key().toBytes()[0];
+        roomInThatSpace = batches;
     }
 
     public MemoryStore copy() {

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.sim;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.network.Peer;
@@ -48,17 +49,44 @@ final class Reader {
                     "%s showed step %d, but restarts at step %d".formatted(peer.name(), shown, engine.lastStep()));
         }
         while (shown < engine.lastStep()) {
-            publish(engine.steps(shown, 100)
-                    .filter(steps -> !steps.isEmpty())
-                    .orElseThrow(() -> new AssertionError(peer.name() + " has lost the steps after " + shown)));
+            publish(whole(
+                    engine,
+                    engine.steps(shown, 100)
+                            .filter(steps -> !steps.isEmpty())
+                            .orElseThrow(
+                                    () -> new AssertionError(peer.name() + " has lost the steps after " + shown))));
         }
         tables.requireSameAs(Tables.readFrom(engine, peer));
     }
 
     /** Returns what publishes the turn that the engine has just taken. */
-    Runnable turned(Engine engine, List<Step> steps) {
+    Runnable turned(Engine engine, List<Step> taken) {
+        List<Step> steps = whole(engine, taken);
         observer.turned(peer.name(), engine, steps);
         return wasRecovering || engine.stepSeries() != series ? startOver(engine) : () -> publish(steps);
+    }
+
+    /** The same steps, with the parts of large ones put together. */
+    static List<Step> whole(Engine engine, List<Step> steps) {
+        return steps.stream()
+                .map(step -> step.isInParts() ? whole(engine, step) : step)
+                .toList();
+    }
+
+    private static Step whole(Engine engine, Step step) {
+        List<String> transactions = new ArrayList<>();
+        List<Step.Change> changes = new ArrayList<>();
+        byte[] place = null;
+        do {
+            Step.Part part = engine.part(step.number(), place).orElseThrow();
+            transactions.addAll(part.transactions());
+            changes.addAll(part.changes());
+            place = part.next();
+        } while (place != null);
+        if (changes.size() != step.size()) {
+            throw new AssertionError("a step of %d changes has %d".formatted(step.size(), changes.size()));
+        }
+        return new Step(step.number(), transactions, changes);
     }
 
     private static boolean isRecovering(Engine engine) {

@@ -19,7 +19,6 @@ import org.crosswalk.protocol.Step;
 import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a peer has in its heap at once does not grow with its data. North's theses go to south, and to a laptop that is mostly away. */
 class BoundedPagesTest implements Observer {
@@ -65,7 +64,6 @@ class BoundedPagesTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail("a laptop hears no seal until its whole backlog is sent, and then admits it as one step")
     void aReturningLaptopTakesItsBacklogInPieces() {
         start();
         enter(100, 10, 1);
