@@ -17,9 +17,11 @@
 **Wrong guess.** That the order was all. With it alone the student vanished at north, and south held the move: north has her only by a join with her programme, the new programme is there only while north has her, and the old one no longer passed.
 So the losers of such a cell go on passing, where the way back joins by it. A second case, a new boss in the student's own table, was stopped as an echo, since the boss's row lacks the key of the row that names her. `Lineage` no longer counts that as a shortened key.
 
-**Cost.** While the new parent has no id, the old one goes on driving filters and keys at that peer, if the cell lies on a cycle and the move was made in a derived row.
+The property tests then found that the exam still vanished where both campuses have surrogate ids, since only computed cells were looked at for the way back, and that an update of a cell which showed a named placeholder did not count as replacing it.
 
-**Open.** If a rule also filters on the parent, the loser is stopped once the parent gets an id, and the row then vanishes at the peer that moved it, as it did before: `4-a-filled-id-keeps-a-row-that-moved-to-it`.
+**Cost.** While the new parent has no id, the old one goes on driving filters and keys at that peer, if the cell lies on a cycle and the move was made in a derived row. If the way back also sends the parent, the old one stays at the peer that moved the row: `4-a-moved-exam-takes-its-old-course-away`.
+
+**Open.** If a rule also filters on the parent or sends it, the loser is stopped once the parent gets an id, and the row then vanishes at the peer that moved it, as it did before: `4-a-filled-id-keeps-a-row-that-moved-to-it`.
 Letting it pass there too would leave every moved row in its old parent's filters.
 
-**Tests.** `5-a-move-to-a-parent-without-an-id-arrives`, `5-a-move-to-a-parent-without-an-id-reaches-the-origin`, `5-only-a-move-lets-a-placeholder-beat-an-id`, `5-a-new-boss-without-an-id-arrives` and `3-a-move-to-an-unknown-parent-merges-no-parents`.
+**Tests.** `5-a-move-to-a-parent-without-an-id-arrives`, `5-a-move-to-a-parent-without-an-id-reaches-the-origin`, `5-only-a-move-lets-a-placeholder-beat-an-id`, `5-an-exam-moves-to-a-course-that-its-origin-lacks`, `5-a-new-boss-without-an-id-arrives` and `3-a-move-to-an-unknown-parent-merges-no-parents`.

@@ -15,9 +15,9 @@
 | End the fill when its row goes | A student whose enrolment only pauses would lose her id |
 | End it when a rival has the placeholder | Taken |
 
-**Fix.** A fill of a linked placeholder that is a row's whole key names that row's origin row. `Erasures` ends it, as it does an erased value, in the phase after a rival's existence
+**Fix.** A fill of a linked placeholder names its row's origin row. `Erasures` ends it, as it does an erased value, in the phase after a rival's existence
 is spelt under that placeholder. The fill is listed as an orphan while the rival is there. A placeholder that a `UNIQUE` value names keeps its fill.
 
-**Cost.** One look-up of the alias for each such row. Fills of earlier releases, and those in a key of several columns, name no row: they still pass on, and are listed.
+**Cost.** One look-up of the alias for each such row. At first that was done only for a key of one column. Fills of earlier releases name no row: they still pass on, and are listed.
 
-**Test.** `4-a-filled-id-stays-with-its-row`.
+**Tests.** `4-a-filled-id-stays-with-its-row` and `4-a-filled-id-in-a-wider-key-stays-with-its-row`.

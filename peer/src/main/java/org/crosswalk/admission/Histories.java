@@ -16,6 +16,7 @@ import org.crosswalk.exchange.NewColumns;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
+import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Histories {
     final Tables tables;
     final Policy policy;
+    final Catalogue catalogue;
     private final Rows rows;
     private final Index index;
     private final NewColumns newColumns;
@@ -35,6 +37,7 @@ final class Histories {
     Histories(Trial.Court court) {
         tables = court.tables();
         policy = court.parts().policy();
+        catalogue = court.parts().catalogue();
         rows = court.parts().rows();
         newColumns = court.newColumns();
         index = court.parts().index();

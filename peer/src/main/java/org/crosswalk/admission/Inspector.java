@@ -89,7 +89,24 @@ final class Inspector {
                 inspectUnique(slot);
             }
         }
+        if (view.isResolved()) {
+            scene.histories.catalogue.namingColumns(relation).forEach(column -> inspectId(view, column));
+        }
         scene.tables.toParents(relation).forEach(reference -> inspectParent(view, reference));
+    }
+
+    private void inspectId(View view, int column) {
+        SharedIds.claimants(view, column).stream()
+                .sorted(standingIn(view.relation))
+                .skip(1)
+                .forEach(loser -> faults.add(new Fault(
+                        Violation.sharedId(view.relation, view.id.key(), column), loser, view.id, List.of(view.id))));
+    }
+
+    private Comparator<Unit> standingIn(Relation table) {
+        return Comparator.<Unit>comparingLong(unit -> -(long) policy.rank(table.id(), unit.stamp()))
+                .thenComparingInt(unit -> closeness(policy, unit))
+                .thenComparing(Comparator.naturalOrder());
     }
 
     private void inspectUnique(Slot slot) {
@@ -100,11 +117,7 @@ final class Inspector {
         Map<RowId, Unit> culprits = new HashMap<>();
         rivals.removeIf(row -> !slot.holds(scene.actor(row).view.values()));
         rivals.forEach(row -> culprits.put(row, culprit(scene.actor(row).view, slot.columns())));
-        Comparator<Unit> standing = Comparator.<Unit>comparingLong(
-                        unit -> -(long) policy.rank(slot.relation().id(), unit.stamp()))
-                .thenComparingInt(unit -> closeness(policy, unit))
-                .thenComparing(Comparator.naturalOrder());
-        rivals.sort(Comparator.comparing((RowId row) -> requireNonNull(culprits.get(row)), standing)
+        rivals.sort(Comparator.comparing((RowId row) -> requireNonNull(culprits.get(row)), standingIn(slot.relation()))
                 .thenComparing(RowId::key, Comparators.lexicographical(Values::compare)));
         for (int i = 1; i < rivals.size(); i++) {
             RowId loser = rivals.get(i);

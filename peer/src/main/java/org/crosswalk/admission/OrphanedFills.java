@@ -19,7 +19,7 @@ import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Stamp;
-import org.crosswalk.network.Table;
+import org.crosswalk.plan.Homes;
 import org.crosswalk.plan.Names;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
@@ -116,12 +116,7 @@ record OrphanedFills(Trial.Court court, Listing listing, Orphans orphans) {
         return new Histories(court).of(row).spells.stream().filter(spell -> spell.column() == EXISTS);
     }
 
-    /** Whether the row has the value in its key, and not as a reference to a parent. */
     private boolean isIdOf(RowId row, Value value) {
-        Table table = court.tables().relation(row).table();
-        int position = row.key().indexOf(value);
-        return position >= 0
-                && table.foreignKeys().stream()
-                        .noneMatch(key -> key.columns().contains(table.key().get(position)));
+        return Homes.isIdOf(court.tables().relation(row), row.key(), value);
     }
 }

@@ -70,6 +70,14 @@ public record Violation(Reason reason, List<Integer> columns, String message) {
                 "another row already has " + describe(slot.relation(), columns, slot.values()) + ", which is UNIQUE");
     }
 
+    static Violation sharedId(Relation relation, List<Value> key, int column) {
+        String row = describe(relation, relation.table().key(), key);
+        return new Violation(
+                Reason.UNIQUE,
+                List.of(column),
+                row + " would be the key of two rows that differ in " + name(relation, column));
+    }
+
     public static Violation orphan(Reference reference, List<Value> values) {
         List<Integer> columns = reference.key().columns();
         String parent = describe(reference.parent(), reference.key().parentColumns(), values);

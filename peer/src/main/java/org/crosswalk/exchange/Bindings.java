@@ -1,5 +1,7 @@
 package org.crosswalk.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Offer;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
@@ -27,6 +30,7 @@ final class Bindings {
     private static final long PLACEMENT = 1;
     private static final long EVIDENCE = 2;
     private static final long NULL = 3;
+    private static final long BID = 5;
 
     /** A placement keeps all of its fact. */
     static final Candidates.Likeness SAME_FACT = (a, b) -> a.derivation.value.equals(b.derivation.value)
@@ -81,6 +85,8 @@ final class Bindings {
             findEvidence(row, columns, run);
         }
         if (!row.id.isOfTable()) {
+            acceptBids(row, Offer.SOLE_BID, run);
+            acceptBids(row, Offer.SHARED_BID, run);
             followAlias(row, change.since, run);
             return;
         }
@@ -166,6 +172,21 @@ final class Bindings {
     private static boolean isAsSpelt(Derivation derivation) {
         return derivation.value.equals(derivation.fact.value())
                 && !derivation.fact.is(Fact.FAILED | Fact.ERASURE | Fact.RECALLED);
+    }
+
+    private void acceptBids(Row alias, int column, Firing.Run run) {
+        List<Premise> bids = new ArrayList<>(0);
+        Premise.collect(alias, alias, column, true, run, rows, bids);
+        bids.removeIf(bid -> column == Offer.SHARED_BID && bid.derivation.value.isReal());
+        if (bids.isEmpty()) {
+            return;
+        }
+        Choice.Step step = combination -> {
+            Fact bid = combination.premises()[0].fact();
+            Pair pair = requireNonNull(unify(bid.value(), alias.id.key().getFirst()));
+            send(RowId.alias(pair.high()), Fact.binding(pair.low(), bid.source()), BID, combination, run);
+        };
+        take(step, alias.id, run, new Candidates(bids, SAME_VALUE_AND_SOURCE));
     }
 
     private void followAlias(Row alias, Stamp since, Firing.Run run) {

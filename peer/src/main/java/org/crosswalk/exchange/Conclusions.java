@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Offer;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
 import org.crosswalk.plan.Term;
@@ -80,7 +81,7 @@ final class Conclusions {
             Value name = evaluate(head.rule.key().getFirst(), slots);
             Bindings.Pair pair = fact.is(Fact.FAILED | Fact.ERASURE) ? null : Bindings.unify(id, name);
             if (pair != null) {
-                bind(pair, cell.rule.term(), fact.source(), null, run);
+                offer(cell.rule, pair, id, spelt, fact.source(), run);
             }
             return;
         }
@@ -468,14 +469,30 @@ final class Conclusions {
             Term term = terms.get(i);
             Bindings.Pair pair = term.converts() ? Bindings.unify(evaluate(term, spelt), evaluate(term, slots)) : null;
             if (pair != null) {
-                bind(pair, term, source, carrier.derivation, run);
+                bind(pair.high(), Fact.binding(pair.low(), source), term, carrier.derivation, run);
             }
         }
     }
 
-    /** With a carrier, it is one of many matches that may give the binding. */
-    private void bind(Bindings.Pair pair, Term term, Stamp source, @Nullable Derivation carrier, Firing.Run run) {
-        RowId alias = RowId.alias(pair.high());
+    private void offer(Rule.Cell cell, Bindings.Pair pair, Value id, Value[] spelt, Stamp source, Firing.Run run) {
+        Value name = pair.high().equals(id) ? pair.low() : pair.high();
+        boolean isRenamed = cell.column() == Offer.SHARED_BID
+                && Names.isBindable(id)
+                && !Policy.isLinked(id)
+                && Term.slotsOf(head.rule.key()).stream().allMatch(slot -> spelt[slot].isReal());
+        if (isRenamed) {
+            bind(id, Fact.inAlias(Offer.SHARED_BID, Entry.TRUE, source), cell.term(), null, run);
+        }
+        if (isRenamed || cell.column() == Offer.SOLE_BID) {
+            bind(name, Fact.inAlias(cell.column(), id, source), cell.term(), null, run);
+        } else {
+            bind(pair.high(), Fact.binding(pair.low(), source), cell.term(), null, run);
+        }
+    }
+
+    /** Sends a fact to a placeholder's alias. With a carrier, it is one of many matches that may give that. */
+    private void bind(Value placeholder, Fact fact, Term term, @Nullable Derivation carrier, Firing.Run run) {
+        RowId alias = RowId.alias(placeholder);
         RowId parent = carrier == null ? null : alias;
         RowId keeper = carrier == null ? alias : holder(alias, Tokens.writeOf(carrier.root()));
         if (run.combination().derives()) {
@@ -484,11 +501,11 @@ final class Conclusions {
                     Tokens.mix(
                             Tokens.mix(program.mapping, alias.fingerprint()),
                             // A token travels further than a real id may, so it covers only how that was made.
-                            pair.low().isReal()
+                            fact.value().isReal()
                                     ? Hashing.komihash5_0().hashCharsToLong(term.toString())
-                                    : RowId.alias(pair.low()).fingerprint()),
-                    source);
-            Derivation next = run.combination().conclude(Fact.binding(pair.low(), source), step);
+                                    : RowId.alias(fact.value()).fingerprint()),
+                    fact.source());
+            Derivation next = run.combination().conclude(fact, step);
             if (!run.combination().isDue(next)) {
                 return;
             }

@@ -2,7 +2,9 @@ package org.crosswalk.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.crosswalk.plan.Homes;
 import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
 
 /** Says when the erasures that this peer accepts end its own facts, and when a fill ends because another row has its placeholder. */
 record Erasures(Exchange.Parts parts) {
@@ -46,13 +48,22 @@ record Erasures(Exchange.Parts parts) {
         return binding.isLogged() && binding.fact.is(Fact.OWN_UPDATE);
     }
 
+    /** Whether another row under this id could take over a fill of the placeholder. */
+    boolean isIdOf(RowId row, Value placeholder) {
+        return row.isOfTable()
+                && (row.key().equals(List.of(placeholder))
+                        || (parts.catalogue().hasRelation(row.owner())
+                                && Homes.isIdOf(parts.catalogue().relation(row.owner()), row.key(), placeholder)));
+    }
+
     private List<Amendment> judgeFills(Row alias, Work work) {
         List<Amendment> amendments = new ArrayList<>();
         for (Derivation fill :
                 alias.derivations.stream().filter(Erasures::isFillOfRow).toList()) {
             Time stop = Time.NEVER;
-            for (RowId id : parts.index().naming(alias.id.key().getFirst())) {
-                if (id.isOfTable() && id.key().equals(alias.id.key())) {
+            Value placeholder = alias.id.key().getFirst();
+            for (RowId id : parts.index().naming(placeholder)) {
+                if (isIdOf(id, placeholder)) {
                     stop = stop.min(takenOver(parts.rows().get(id), fill.fact, alias, work));
                 }
             }

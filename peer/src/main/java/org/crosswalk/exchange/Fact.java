@@ -66,7 +66,7 @@ public record Fact(
 
     static final int KIND = DEFAULT | INVENTED | STOPGAP | PATCH | ERASURE | REPLACING;
 
-    /** The one cell of an alias. */
+    /** The cell of an alias that says what its placeholder stands for. */
     public static final int BINDING = 0;
 
     /** One that only its source has had a part in. */
@@ -85,7 +85,11 @@ public record Fact(
     }
 
     public static Fact binding(Value value, Stamp source) {
-        return new Fact(BINDING, value, source, source, 0, 0, 0);
+        return inAlias(BINDING, value, source);
+    }
+
+    public static Fact inAlias(int column, Value value, Stamp source) {
+        return new Fact(column, value, source, source, 0, 0, 0);
     }
 
     /** Whether it has any of these flags. */

@@ -6,8 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.crosswalk.plan.Homes;
 import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A late transaction may show that it was sent in vain. The sender cannot tell without remembering every row, so the receiver
  * decides: it keeps what has followed apart, and counts it from the first birth of a derivation that introduced the placeholder.
+ *
+ * <p>The receiver also knows which table the placeholder is an id of. If that has a distrust of its own it is the introduction's
+ * judge, and is named by its reference. A binding to another placeholder passes that on.
  */
 final class Following {
     /** The cell of an alias that has the bindings which have followed. Their reference names the sender. */
@@ -25,6 +33,9 @@ final class Following {
     static final int INTRODUCED = 2;
 
     private static final long STEP = 4;
+
+    private static final Candidates.Likeness SAME_JUDGE =
+            (a, b) -> a.fact().reference().equals(b.fact().reference());
 
     private record Name(Value placeholder, int neighbour) {}
 
@@ -156,7 +167,13 @@ final class Following {
         }
         Choice.Step step = combination -> {
             Derivation followed = combination.premises()[0].derivation;
-            Fact fact = Fact.binding(followed.value, followed.fact.source());
+            Stamp source = followed.fact.source();
+            Stamp judge = combination.premises()[1].fact().reference();
+            if (distrustedBy(judge).contains(parts.catalogue().peer(source.origin()))) {
+                return;
+            }
+            Stamp reference = judge.equals(Stamp.FIRST) || followed.value.isReal() ? source : judge;
+            Fact fact = new Fact(Fact.BINDING, followed.value, source, reference, 0, 0, 0);
             Derivation binding = bindings.send(alias.id, fact, STEP, combination, run);
             if (binding != null) {
                 binding.sender = followed.sender;
@@ -174,8 +191,62 @@ final class Following {
                     alias.id,
                     run,
                     new Candidates(followed, Bindings.SAME_VALUE_AND_SOURCE),
-                    new Candidates(introductions, Bindings.SAME_VALUE));
+                    new Candidates(introductions, SAME_JUDGE));
         });
+    }
+
+    /** Whether an introduction stays whatever this peer's trust has become. */
+    boolean needsNoJudge(Derivation introduction) {
+        return introduction.fact.reference().equals(Stamp.FIRST)
+                && !parts.policy().distrustsByTable();
+    }
+
+    /** Finds a placeholder's introductions again, since its tables may distrust others now. Those that it does not find are left over. */
+    void reconsider(Row alias, Work work) {
+        if (alias.derivations.stream().allMatch(next -> next.fact.column() != INTRODUCED || needsNoJudge(next))) {
+            return;
+        }
+        int[] senders = alias.derivations.stream()
+                .filter(next -> next.fact.column() == FOLLOWED)
+                .mapToInt(next -> next.sender)
+                .distinct()
+                .toArray();
+        for (int sender : senders) {
+            search(alias, sender, work);
+        }
+    }
+
+    private Set<String> distrustedBy(Stamp judge) {
+        return judge.equals(Stamp.FIRST) || !parts.catalogue().hasRelation(judge.origin())
+                ? Set.of()
+                : parts.policy().distrustedIn(parts.catalogue().relation(judge.origin()));
+    }
+
+    /** One for each place in which a derivation for this row introduces a placeholder. */
+    private Set<Stamp> judges(Derivation naming, RowId row, Value name) {
+        Fact fact = naming.fact;
+        if (!row.isOfTable()
+                || !parts.policy().distrustsByTable()
+                || !parts.catalogue().hasRelation(row.owner())) {
+            return Set.of(row.isOfTable() || fact.reference().equals(fact.source()) ? Stamp.FIRST : fact.reference());
+        }
+        Relation table = parts.catalogue().relation(row.owner());
+        List<Integer> columns = new ArrayList<>(fact.value().equals(name) ? List.of(fact.column()) : List.of());
+        IntStream.range(0, row.key().size())
+                .filter(position -> row.key().get(position).equals(name))
+                .forEach(position -> columns.add(table.table().key().get(position)));
+        return columns.stream()
+                .map(column -> Homes.ownerOf(table, column, parts.catalogue()))
+                .map(this::asJudge)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** With another distrust it is another judge, so that what it has accepted ends. */
+    private Stamp asJudge(Relation table) {
+        Set<String> distrusted = parts.policy().distrustedIn(table);
+        return distrusted.isEmpty()
+                ? Stamp.FIRST
+                : new Stamp(Integer.toUnsignedLong(distrusted.hashCode()), table.id());
     }
 
     private static boolean hasFollowed(Row alias, int sender) {
@@ -214,12 +285,29 @@ final class Following {
 
     /** Offers the alias an introduction, or revises the one that it has. Returns false if that takes one back. */
     private boolean weigh(Row alias, Row row, Derivation naming, Work work) {
+        boolean keepsAll = true;
+        for (Stamp judge : judges(
+                naming,
+                naming.parent == null ? row.id : naming.parent,
+                alias.id.key().getFirst())) {
+            keepsAll &= weigh(alias, row, naming, judge, work);
+        }
+        return keepsAll;
+    }
+
+    private boolean weigh(Row alias, Row row, Derivation naming, Stamp judge, Work work) {
         Ends ends = row.endsOf(naming).only(end -> end.token != naming.token || end.version != 0);
         End killer = ends.killer();
         boolean isVoid = killer != null && !naming.born.isBefore(killer.time);
-        long token = Tokens.of(Tokens.mix(Tokens.mix(naming.token, STEP), alias.fingerprint()), INTRODUCED);
+        long hash = Tokens.mix(Tokens.mix(naming.token, STEP), alias.fingerprint());
+        long token = Tokens.of(judge.equals(Stamp.FIRST) ? hash : Tokens.mix(hash, judge), INTRODUCED);
+        int inventory = (int) parts.batch().counter(Inventory.HERE);
         rows.thaw(alias, naming.born.stamp());
         Derivation known = alias.find(token, null);
+        if (known != null && known.inventory < inventory) {
+            known.inventory = inventory;
+            rows.touch(alias);
+        }
         if (known != null && alias.isLiving(known) == isVoid) {
             alias.endsOf(token).forEach(end -> work.rely(end.needs, alias.id));
             ends.forEach(end -> work.rely(end.needs, alias.id));
@@ -231,10 +319,11 @@ final class Following {
         if (killer != null && isVoid) {
             work.rely(killer.needs, alias.id);
         } else if (known == null) {
-            Fact fact = new Fact(INTRODUCED, new Value.Int(naming.sender), Stamp.FIRST, Stamp.FIRST, 0, 0, 0);
+            Fact fact = new Fact(INTRODUCED, new Value.Int(naming.sender), Stamp.FIRST, judge, 0, 0, 0);
             Derivation introduction =
                     new Derivation(fact, token, naming.born, Tokens.NONE, Tokens.NONE, work.with(naming.needs));
             introduction.sender = naming.sender;
+            introduction.inventory = inventory;
             introduction.state = Derivation.LOCAL;
             picker.offer(alias, introduction, Ends.NONE, !naming.isNew, work);
         }

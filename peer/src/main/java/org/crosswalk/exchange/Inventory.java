@@ -117,6 +117,8 @@ public final class Inventory {
             exchange.repeatLocalSteps(row, run);
             if (row.id.isOfTable()) {
                 scouts.reconsider(row, work.mail);
+            } else if (row.id.kind() == RowId.Kind.ALIAS) {
+                following.reconsider(row, work);
             }
         }
         exchange.deliverLocal(work);
@@ -202,12 +204,14 @@ public final class Inventory {
         return !next.isLocal() && !next.fact.is(Fact.INHERITED) && next.sender == sender && next.inventory < inventory;
     }
 
-    /** The same for a step at this peer. An introduction is no step, and ends with what it was made for. */
+    /** The same for a step at this peer. An introduction is no step, and ends with what it was made for, or with its judge's distrust. */
     public boolean isLeftOverHere(RowId row, Derivation next) {
         return next.isLocal()
                 && !next.is(Derivation.BUILT_IN)
                 && next.inventory < parts.batch().counter(HERE)
-                && !(row.kind() == RowId.Kind.ALIAS && next.fact.column() == Following.INTRODUCED);
+                && !(row.kind() == RowId.Kind.ALIAS
+                        && next.fact.column() == Following.INTRODUCED
+                        && following.needsNoJudge(next));
     }
 
     /** A derivation has come again. If it had been withdrawn, that was wrong. */

@@ -11,6 +11,7 @@ import org.crosswalk.network.Trust;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Offer;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
@@ -89,6 +90,19 @@ public final class Policy {
                         && others.suspects().stream()
                                 .anyMatch(origin -> distrusts(table, origin)
                                         || origin == Contributors.keptFrom(Ids.of(table.peer()))));
+    }
+
+    /** The origins that this peer distrusts for one of its tables in particular. */
+    Set<String> distrustedIn(Relation table) {
+        return trust.tables()
+                .getOrDefault(table.table().name(), Trust.Rules.NONE)
+                .distrust();
+    }
+
+    /** Whether it has any such. */
+    boolean distrustsByTable() {
+        return trust.tables().values().stream()
+                .anyMatch(rules -> !rules.distrust().isEmpty());
     }
 
     /** The origins that any peer distrusts for any table. */
@@ -193,6 +207,9 @@ public final class Policy {
     private int inAlias(Contender a, Contender b) {
         Stamp one = a.fact().source();
         Stamp other = b.fact().source();
+        if (a.fact().column() == Offer.SOLE_BID) {
+            return one.compareTo(other);
+        }
         if (!a.value().isReal() || !b.value().isReal()) {
             int order = lower(a.value(), b.value());
             return order != 0 ? order : one.compareTo(other);

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import org.crosswalk.plan.Offer;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
@@ -76,7 +77,12 @@ final class Timeline {
 
     /** A converted value waits a phase, which makes a worse copy of it unobservable. So does a binding to a name, or names could nest for ever. */
     boolean waits() {
-        return own.fact().conversions() > 0 || own.fact().is(Fact.STOPGAP) || bindsToName();
+        return own.fact().conversions() > 0 || own.fact().is(Fact.STOPGAP) || bindsToName() || isBid();
+    }
+
+    /** It waits too, so that a veto or an earlier bid which comes in its phase stops it in time. */
+    private boolean isBid() {
+        return !own.row().isOfTable() && Offer.isBid(own.fact().column());
     }
 
     /** Whether another life could be an obstacle for some reader. */
@@ -163,7 +169,7 @@ final class Timeline {
 
     /** What a placeholder is bound to besides is bound to the same in the end, and may well rest on this binding. */
     private boolean bindsToName() {
-        return !own.row().isOfTable() && !own.value().isReal();
+        return !own.row().isOfTable() && !own.value().isReal() && !isBid();
     }
 
     private static List<Life> at(List<Life> lives, Time time) {
@@ -231,6 +237,11 @@ final class Timeline {
     private boolean agree(Life a, Life b) {
         if (a.value().equals(b.value())) {
             return a.fact().is(Fact.FAILED) == b.fact().is(Fact.FAILED);
+        }
+        if (isBid()) {
+            return own.fact().column() == Offer.SHARED_BID
+                    && !a.value().isReal()
+                    && !b.value().isReal();
         }
         return isEntered(a) && isEntered(b) && areAlike.test(a.value(), b.value());
     }

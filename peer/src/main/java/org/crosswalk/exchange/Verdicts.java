@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.crosswalk.plan.Distinctions;
 import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Offer;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 
@@ -70,7 +71,7 @@ public final class Verdicts {
     void changed(Row row, Derivation derivation, Stamp since) {
         int column = derivation.fact.column();
         if (!row.id.isOfTable()) {
-            if (column == Fact.BINDING) {
+            if (column == Fact.BINDING || Offer.isBid(column)) {
                 dirty.merge(new Cell(row.id, column), since, Stamp::min);
             }
             if (Erasures.isFillOfRow(derivation)) {
@@ -88,7 +89,7 @@ public final class Verdicts {
                 }
             }
             if (column == Relation.EXISTS && OriginRow.isKnown(derivation.fact.row())) {
-                noteFills(row.id.key(), since);
+                row.id.key().forEach(value -> noteFills(row.id, value, since));
             }
             if (row.derivations.size() > FEW) {
                 changed.merge(new Cell(row.id, column), since, Stamp::min);
@@ -98,9 +99,9 @@ public final class Verdicts {
         }
     }
 
-    private void noteFills(List<Value> key, Stamp since) {
-        if (key.size() == 1 && Policy.isLinked(key.getFirst())) {
-            Row alias = rows.get(RowId.alias(key.getFirst()));
+    private void noteFills(RowId row, Value value, Stamp since) {
+        if (Policy.isLinked(value) && erasures.isIdOf(row, value)) {
+            Row alias = rows.get(RowId.alias(value));
             if (alias.archived.segments() > 0 || alias.derivations.stream().anyMatch(Erasures::isFillOfRow)) {
                 dirty.merge(new Cell(alias.id, ERASURES), since, Stamp::min);
             }

@@ -29,6 +29,7 @@ public record Author(
         Runs runs,
         Recollections recollections,
         List<Identifier> identifiers,
+        List<Identifier> merging,
         Set<Relation> sentWithoutParents,
         Names names) {
     public Author(
@@ -41,6 +42,7 @@ public record Author(
                 runs,
                 new Recollections(plan, parts, tables, admission),
                 plan.identifiers(),
+                plan.merging(),
                 DerivedParents.childrenIn(plan),
                 names);
     }
@@ -69,11 +71,12 @@ public record Author(
             editor.apply(relation(ofRow.table()), ofRow);
         });
         editor.checkRestrictions();
-        editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor, this::isWrittenByOwnMappings));
+        editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor, merging, this::isWrittenByOwnMappings));
         Map<RowId, List<Entry>> entries = new LinkedHashMap<>();
         DerivedParents parents = new DerivedParents(sentWithoutParents, tables, parts.rows(), editor);
         editor.drafts.values().forEach(draft -> draft.isUnderDerivedParent = parents.hasOne(draft));
         editor.drafts.forEach(new Moves(tables, admission)::mark);
+        editor.drafts.values().forEach(new Spellings(tables, admission)::respell);
         runs.begin();
         editor.drafts.forEach(
                 (row, draft) -> draft.addEntries(row, stamp, admission.inspect(row), parts.policy(), runs, entries));

@@ -27,7 +27,7 @@ final class Checks {
     }
 
     /** A parent in a table that {@code mayBeDerived} from the same transaction is looked for only once that has run. */
-    static void draft(RowId id, Draft draft, Tables tables, Editor editor, Predicate<Relation> mayBeDerived) {
+    static void draft(RowId id, Draft draft, Tables tables, Editor editor, List<Identifier> merging, Predicate<Relation> mayBeDerived) {
         Overlay overlay = editor.overlay;
         Relation relation = draft.relation;
         if (draft.after != null) {
@@ -39,6 +39,7 @@ final class Checks {
                     && !overlay.find(slot).stream()
                             .allMatch(other -> willMerge(
                                     relation,
+                                    merging,
                                     requireNonNull(draft.after),
                                     requireNonNull(editor.get(relation, other.key()))))) {
                 throw new RefusedException(Violation.unique(slot));
@@ -66,13 +67,22 @@ final class Checks {
         }
     }
 
-    /** Two rows with the same UNIQUE values are one if placeholders are all that their keys differ in, and no other rule tells them apart. */
-    private static boolean willMerge(Relation relation, List<Value> one, List<Value> other) {
+    /** Two rows are one if their keys differ only in placeholders, they agree in what says who those are, and no other rule tells them apart. */
+    private static boolean willMerge(Relation relation, List<Identifier> merging, List<Value> one, List<Value> other) {
         return relation.table().key().stream()
                         .allMatch(id -> one.get(id).equals(other.get(id))
-                                || (Identifier.mayIdentify(relation, id)
+                                || (merging.stream()
+                                                .anyMatch(
+                                                        rule -> rule.relation().equals(relation)
+                                                                && rule.id() == id
+                                                                && agree(rule, one, other))
                                         && (Names.isBindable(one.get(id)) || Names.isBindable(other.get(id)))))
                 && relation.table().uniques().stream().noneMatch(unique -> tellsApart(unique, one, other));
+    }
+
+    private static boolean agree(Identifier rule, List<Value> one, List<Value> other) {
+        Slot slot = Slot.of(rule.relation(), rule.columns(), one);
+        return slot != null && slot.holds(other);
     }
 
     private static boolean tellsApart(List<Integer> unique, List<Value> one, List<Value> other) {

@@ -3,6 +3,7 @@ package org.crosswalk.log;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -15,6 +16,7 @@ import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.Policy;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,16 @@ final class Draft {
 
     /** Those of them that are {@link Moves}. */
     final BitSet moved = new BitSet();
+
+    /** The placeholders that are logged as others: see {@link Spellings}. */
+    final Map<Value, Value> spellings = new HashMap<>(0);
+
+    /** It was deleted with children that had come under a placeholder of its id, so that has nothing to come back for. */
+    boolean takesPlaceholder;
+
+    /** Where the values of an update were logged. */
+    @Nullable
+    RowId updatedIn;
 
     /** An edit has named the row, and not just a foreign key's action. */
     boolean isNamed;
@@ -95,7 +107,7 @@ final class Draft {
         boolean isOwnRow = existence != null && existence.isEnteredHere();
         boolean isPatch = !isInserted && !isOwnRow;
         long patched = isInserted || existence == null ? OriginRow.NONE : originRow(existence, seen, visible);
-        boolean unbinds = row == null || changesUnique();
+        boolean unbinds = row == null ? !takesPlaceholder : changesUnique();
         BitSet overridden = new BitSet();
         List<Fact> kept = seen.stream()
                 .filter(spell -> isPatchOfAnotherRow(spell, visible, stamp))
@@ -127,7 +139,8 @@ final class Draft {
         if (row == null) {
             return;
         }
-        RowId home = isInserted || existence == null ? id : existence.spelt();
+        RowId home = isInserted || existence == null ? spelt(id) : existence.spelt();
+        updatedIn = isInserted ? null : home;
         List<Integer> valued = IntStream.range(isInserted ? Relation.EXISTS : 0, row.size())
                 .filter(column -> column == Relation.EXISTS
                         || ((isInserted || written.get(column)) && relation.keyPosition(column) < 0 && !clears(column)))
@@ -143,7 +156,7 @@ final class Draft {
             Entry entry = new Entry(
                     column,
                     isExistence ? Entry.Kind.VALUE : kindOf(column),
-                    isExistence ? Entry.TRUE : row.get(column),
+                    isExistence ? Entry.TRUE : spelt(row.get(column)),
                     isPatch ? latest : since.getOrDefault(column, stamp),
                     isPatch,
                     !isInserted && replaces(column, seen),
@@ -162,13 +175,25 @@ final class Draft {
         }
     }
 
+    private Value spelt(Value value) {
+        return spellings.getOrDefault(value, value);
+    }
+
+    private RowId spelt(RowId id) {
+        return spellings.isEmpty()
+                ? id
+                : RowId.of(relation, id.key().stream().map(this::spelt).toList());
+    }
+
     private Entry.Kind kindOf(int column) {
         return moved.get(column) ? Entry.Kind.MOVE : written.get(column) ? Entry.Kind.VALUE : Entry.Kind.DEFAULT;
     }
 
-    /** Whether a cell showed a real value, or a placeholder that had been chosen in place of one. */
+    /** Whether a cell showed a real value, the id of a row with certain values, or a placeholder that had been chosen in place of one. */
     private boolean replaces(int column, List<Spell> seen) {
-        return (before != null && before.get(column).isReal())
+        Value old = before == null ? Value.NULL : before.get(column);
+        return old.isReal()
+                || (Names.isBindable(old) && !Policy.isLinked(old))
                 || seen.stream()
                         .anyMatch(spell ->
                                 spell.column() == column && spell.fact().isChosenPlaceholder());

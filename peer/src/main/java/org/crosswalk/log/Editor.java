@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import org.crosswalk.admission.Admission;
@@ -275,6 +276,12 @@ final class Editor {
         if (children.isEmpty()) {
             return;
         }
+        if (after == null
+                && action != Table.Action.RESTRICT
+                && children.stream().anyMatch(child -> isBound(reference, child))) {
+            RowId parent = owner(row(change.relation(), change.relation().keyOf(requireNonNull(before))));
+            Optional.ofNullable(drafts.get(parent)).ifPresent(draft -> draft.takesPlaceholder = true);
+        }
         if (action == Table.Action.RESTRICT) {
             restrictions.add(new Restriction(
                     reference,
@@ -286,6 +293,11 @@ final class Editor {
             Map<Integer, Value> cells = key.cellsOfChild(reference.child().table(), after);
             children.forEach(child -> update(child, cells));
         }
+    }
+
+    private boolean isBound(Reference reference, RowId child) {
+        return tables.get(child) != null
+                && reference.key().columns().stream().anyMatch(column -> fills.isBound(child, column));
     }
 
     /** Children that have the placeholder follow a fill by themselves. Those that were entered with a wrong id are moved. */

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Inspection;
 import org.crosswalk.admission.Slot;
@@ -67,7 +68,8 @@ final class Fills {
     void fill(Relation relation, RowId row, int column, Value id) {
         Value old = row.key().get(relation.keyPosition(column));
         if (!old.isReal()) {
-            bindings.put(old, new Fill(id, originRow(row, old)));
+            Spellings.of(row, relation.keyPosition(column), admission)
+                    .forEach(placeholder -> bindings.put(placeholder, new Fill(id, originRow(row, placeholder))));
             return;
         }
         corrected.add(old);
@@ -85,7 +87,7 @@ final class Fills {
         }
         long[] rows = admission.inspect(row).seen().stream()
                 .filter(spell ->
-                        spell.column() == Relation.EXISTS && spell.spelt().key().equals(List.of(placeholder)))
+                        spell.column() == Relation.EXISTS && spell.spelt().key().contains(placeholder))
                 .mapToLong(spell -> spell.fact().row())
                 .filter(OriginRow::isKnown)
                 .distinct()
@@ -118,11 +120,34 @@ final class Fills {
                     : null;
             Value id = slot == null ? Value.NULL : row.get(identifier.id());
             if (slot != null && id.isReal() && !slot.holds(draft.before)) {
-                admission.fillsOf(names.name(Names.Sort.NAMED, identifier.role(), slot.values())).stream()
+                Value name = names.name(Names.Sort.NAMED, identifier.role(), slot.values());
+                Stream<Spell> left = onceUnifiedWith(name)
+                        .flatMap(other -> admission.fillsOf(other).stream())
+                        .filter(fill -> !shows(identifier, row, fill.value()));
+                Stream.concat(admission.fillsOf(name).stream(), left)
                         .filter(fill -> !fill.value().equals(id))
                         .forEach(overridden::add);
             }
         }
+    }
+
+    /** The ids that rows with those values have come with, if another peer has named them. */
+    private Stream<Value> onceUnifiedWith(Value name) {
+        return Stream.concat(parts.rows().get(RowId.alias(name)).places().stream(), parts.index().naming(name).stream())
+                .filter(row -> row.kind() == RowId.Kind.ALIAS)
+                .map(alias -> alias.key().getFirst())
+                .filter(other -> Names.isBindable(other) && !Policy.isLinked(other))
+                .distinct();
+    }
+
+    private boolean shows(Identifier identifier, List<Value> like, Value id) {
+        List<Value> row = new ArrayList<>(like);
+        row.set(identifier.id(), id);
+        return admission
+                        .inspect(RowId.of(
+                                identifier.relation(), identifier.relation().keyOf(row)))
+                        .values()
+                != null;
     }
 
     /** Whether a row with this value in its key may have another key after the transaction. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Inspection;
 import org.crosswalk.admission.Spell;
@@ -16,6 +17,7 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.TooEarlyException;
 import org.crosswalk.exchange.Transaction;
+import org.crosswalk.plan.Homes;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +82,8 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
             throw new RefusedException(hold.code(), hold.message());
         }
         Map<RowId, List<Entry>> markers = new LinkedHashMap<>();
-        editor.drafts.forEach((row, draft) -> {
+        editor.drafts.forEach((named, draft) -> {
+            RowId row = whereItShows(named, draft, editor.fills);
             List<Integer> spoilt = draft.spoilt(tables.get(row), editor.fills);
             if (!spoilt.isEmpty()) {
                 Inspection shown = admission.inspect(row);
@@ -101,6 +104,19 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
         }
         Transaction amended = transaction.with(markers);
         return amended.equals(transaction) ? null : amended;
+    }
+
+    /** A child that had its parent's id by a binding goes back to the placeholder if the transaction takes that away, and its update goes along. */
+    private RowId whereItShows(RowId named, Draft draft, Fills fills) {
+        RowId spelt = draft.updatedIn;
+        if (spelt == null || tables.get(named) != null || named.key().stream().anyMatch(fills::mayReplace)) {
+            return named;
+        }
+        RowId now = admission.resolve(spelt);
+        List<Integer> key = draft.relation.table().key();
+        boolean keepsOwnId = IntStream.range(0, key.size())
+                .allMatch(i -> named.key().get(i).equals(now.key().get(i)) || Homes.refers(draft.relation, key.get(i)));
+        return keepsOwnId && tables.get(now) != null ? now : named;
     }
 
     private List<Spell> overridden(RowId row, Draft draft, List<Integer> columns, Inspection shown, Stamp stamp) {

@@ -85,6 +85,11 @@ public final class Catalogue {
         return keepingTraces.get().contains(new CellFlows.Cell(table, column));
     }
 
+    /** The columns outside a table's key whose values name the ids in it, and say who its rows are. */
+    public List<Integer> namingColumns(Relation table) {
+        return drafts().identities.namingColumns(table);
+    }
+
     Drafts drafts() {
         return drafts.get();
     }

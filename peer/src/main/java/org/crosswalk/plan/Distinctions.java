@@ -38,8 +38,9 @@ public final class Distinctions {
             }
             rule.cells().stream()
                     .filter(cell -> cell.carriers().cycle().exists())
-                    .flatMap(cell -> cell.operands().stream())
-                    .filter(read -> rule.structural().get(read.slot()))
+                    .flatMap(cell -> cell.carriers().inputs().stream())
+                    .map(Carriers.Input::read)
+                    .filter(read -> read.slot() >= 0 && rule.structural().get(read.slot()))
                     .forEach(read -> returning.add(new Flows.Column(
                             rule.body().atoms().get(read.atom()).relation(), read.column())));
         }

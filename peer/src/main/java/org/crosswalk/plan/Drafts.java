@@ -17,6 +17,7 @@ final class Drafts {
     final Flows flows;
     final InputFlows inputFlows;
     final Parts parts;
+    final Identities identities;
 
     Drafts(Catalogue catalogue) {
         for (Mapping mapping : catalogue.network().mappings()) {
@@ -31,5 +32,6 @@ final class Drafts {
         flows = new Flows(byBody);
         inputFlows = new InputFlows(byBody);
         parts = new Parts(byBody);
+        identities = new Identities(byBody);
     }
 }

@@ -19,11 +19,13 @@ import org.crosswalk.value.ValueException;
  * The rules that one peer runs.
  *
  * @param identifiers how its rows with a placeholder in the key are recognised
+ * @param merging those of them by which two rows can become one
  * @param nullable for each table, the columns in which a rule has to see a NULL
  */
 public record Plan(
         List<Rule> rules,
         List<Identifier> identifiers,
+        List<Identifier> merging,
         Map<Relation, Set<Integer>> nullable,
         Distinctions distinctions) {
     public static Plan of(Catalogue catalogue, String peer) {
@@ -59,7 +61,12 @@ public record Plan(
                 .flatMap(rule -> Stream.concat(PatchRules.of(rule, rules).stream(), OwnRowRules.of(rule).stream()))
                 .toList());
         List<Identifier> identifiers = identifiers(catalogue.relationsOf(peer), flows, echoes);
-        identifiers.forEach(identifier -> rules.add(Offer.of(identifier)));
+        Identities identities = drafts.identities;
+        identifiers.forEach(identifier -> rules.add(Offer.of(
+                identifier,
+                identities.isSecondary(identifier)
+                        ? Offer.SOLE_BID
+                        : identities.isInventedBy(identifier) ? Offer.SHARED_BID : Offer.BINDING)));
         drafts.byBody.values().stream()
                 .flatMap(List::stream)
                 .filter(head -> head.relation().peer().equals(peer))
@@ -70,10 +77,14 @@ public record Plan(
                 .forEach(rules::add);
         echoes.rooted().stream()
                 .filter(id -> id.relation().peer().equals(peer))
-                .forEach(id -> rules.add(Rules.offer(Body.ofKey(id.relation()), id.column(), echoes.echoOf(id))));
+                .forEach(id -> rules.add(
+                        Rules.offer(Body.ofKey(id.relation()), id.column(), echoes.echoOf(id), Offer.BINDING)));
         return new Plan(
                 List.copyOf(rules),
                 identifiers,
+                identifiers.stream()
+                        .filter(each -> identities.isInventedBy(each) || !identities.isSecondary(each))
+                        .toList(),
                 nullable(rules),
                 new Distinctions(rules, catalogue.relationsOf(peer), flows));
     }

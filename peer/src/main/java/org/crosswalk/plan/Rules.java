@@ -97,13 +97,13 @@ final class Rules {
     }
 
     /** Each row of the first atom offers the value of its key column {@code id} to the placeholder {@code name}. */
-    static Rule offer(Body body, int id, Term name) {
+    static Rule offer(Body body, int id, Term name, int makes) {
         Relation relation = body.atoms().getFirst().relation();
         Term value = new Term.Computed(new Expression.Variable(id), relation.type(id), 0);
         BitSet structural = structural(body, List.of(name));
         Read row = new Read(0, EXISTS, -1);
         Rule.Cell cell = new Rule.Cell(
-                0,
+                makes,
                 value,
                 reads(body, structural, row, value),
                 Carriers.only(row),

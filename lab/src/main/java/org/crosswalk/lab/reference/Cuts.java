@@ -13,6 +13,7 @@ import org.crosswalk.exchange.Marker.Reach;
 import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Homes;
 import org.crosswalk.value.Value;
 
 /** The markers that one peer has logged and the erasures that it has accepted, and which facts they cut. */
@@ -140,9 +141,13 @@ final class Cuts {
         return cutting;
     }
 
-    private static boolean takesOver(Statement other, Statement fill) {
+    private boolean takesOver(Statement other, Statement fill) {
         return other.isExistence()
-                && other.row().key().equals(fill.row().key())
+                && (other.row().key().equals(fill.row().key())
+                        || Homes.isIdOf(
+                                site.relation(other.row()),
+                                other.row().key(),
+                                fill.row().key().getFirst()))
                 && OriginRow.areRivals(other.fact().row(), fill.fact().row());
     }
 

@@ -11,12 +11,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
+import org.crosswalk.network.Trust;
+import org.crosswalk.plan.Homes;
 import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Offer;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
 import org.crosswalk.value.Value;
@@ -70,6 +74,10 @@ final class Derivation {
         }
         while (!unread.isEmpty()) {
             Placement placement = unread.remove();
+            if (placement.statement().isBid()) {
+                acceptBid(placement.statement());
+                continue;
+            }
             weighEvidence(placement);
             if (placement.row().isOfTable()) {
                 placeFurther(placement);
@@ -130,14 +138,30 @@ final class Derivation {
     private void placeFurther(Placement placement) {
         for (Value placeholder : placement.bindables()) {
             holders.computeIfAbsent(placeholder, _ -> new ArrayList<>()).add(placement);
-            facts.in(RowId.alias(placeholder)).forEach(binding -> placeBy(binding.statement(), placement));
+            bindings(placeholder).forEach(binding -> placeBy(binding, placement));
+        }
+    }
+
+    private List<Statement> bindings(Value placeholder) {
+        return facts.in(RowId.alias(placeholder)).stream()
+                .map(Placement::statement)
+                .filter(statement -> !statement.isBid())
+                .toList();
+    }
+
+    private void acceptBid(Statement bid) {
+        Fact fact = bid.fact();
+        boolean isVeto = fact.column() == Offer.SHARED_BID && fact.value().isReal();
+        if (!isVeto && passes(bid)) {
+            Firing.unify(Optional.of(fact.value()), Optional.of(bid.row().key().getFirst()), fact.source())
+                    .forEach(made -> arrive(made.statement(), 0));
         }
     }
 
     private void useBinding(Statement binding) {
         Value placeholder = binding.row().key().getFirst();
         holders.getOrDefault(placeholder, List.of()).forEach(placement -> placeBy(binding, placement));
-        state.introducedTo(placeholder).forEach(neighbour -> follow(binding, neighbour));
+        state.introducedTo(placeholder).forEach(to -> follow(binding, to));
     }
 
     private void placeBy(Statement binding, Placement placement) {
@@ -218,28 +242,49 @@ final class Derivation {
 
     private void send(Firing.Made made, String receiver) {
         links.accept(new Chase.Shipment(site.name(), receiver, made.statement(), made.depth()));
-        made.introduced().forEach(placeholder -> introduce(placeholder, receiver));
-    }
-
-    private void introduce(Value placeholder, String neighbour) {
-        if (!neighbour.equals(site.name()) && state.introduce(placeholder, neighbour)) {
-            facts.in(RowId.alias(placeholder)).forEach(binding -> follow(binding.statement(), neighbour));
-        }
-    }
-
-    private void follow(Statement binding, String neighbour) {
-        if (!site.catalogue()
-                .network()
-                .peer(neighbour)
-                .trust()
-                .general()
-                .distrust()
-                .contains(site.origin(binding.fact().source()))) {
-            links.accept(new Chase.Shipment(site.name(), neighbour, binding.asFollowed(), 0));
-            if (Names.isBindable(binding.fact().value())) {
-                introduce(binding.fact().value(), neighbour);
+        for (Value placeholder : receiver.equals(site.name()) ? List.<Value>of() : made.introduced()) {
+            Statement statement = made.statement();
+            Relation table = site.relation(statement.row());
+            for (int column = 0; column < table.table().columns().size(); column++) {
+                int position = table.keyPosition(column);
+                if (position >= 0
+                        ? statement.row().key().get(position).equals(placeholder)
+                        : statement.fact().column() == column
+                                && statement.fact().value().equals(placeholder)) {
+                    Relation owner = Homes.ownerOf(table, column, site.catalogue());
+                    Trust.Rules own = trustAt(receiver)
+                            .tables()
+                            .getOrDefault(owner.table().name(), Trust.Rules.NONE);
+                    introduce(
+                            placeholder,
+                            new State.Introduction(receiver, own.distrust().isEmpty() ? null : owner));
+                }
             }
         }
+    }
+
+    private void introduce(Value placeholder, State.Introduction to) {
+        if (state.introduce(placeholder, to)) {
+            bindings(placeholder).forEach(binding -> follow(binding, to));
+        }
+    }
+
+    private void follow(Statement binding, State.Introduction to) {
+        Trust trust = trustAt(to.neighbour());
+        Relation judge = to.judge();
+        String origin = site.origin(binding.fact().source());
+        if (!(judge == null
+                ? trust.general().distrust().contains(origin)
+                : trust.distrusts(judge.table().name(), origin))) {
+            links.accept(new Chase.Shipment(site.name(), to.neighbour(), binding.asFollowed(judge), 0));
+            if (Names.isBindable(binding.fact().value())) {
+                introduce(binding.fact().value(), to);
+            }
+        }
+    }
+
+    private Trust trustAt(String peer) {
+        return site.catalogue().network().peer(peer).trust();
     }
 
     private boolean passes(Statement statement) {

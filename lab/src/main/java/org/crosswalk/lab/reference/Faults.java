@@ -33,6 +33,11 @@ final class Faults {
                 if (row.shows()) {
                     show(row);
                     blamed.addAll(blamedByValues(row));
+                    site.catalogue().namingColumns(relation).stream()
+                            .flatMap(column -> row.claimants(column)
+                                    .sorted(standing(relation))
+                                    .skip(1))
+                            .forEach(blamed::add);
                     row.startersOfHeldValues().forEach(blamed::add);
                     row.editsBehindHeldDelete().forEach(blamed::add);
                     relation.table().foreignKeys().forEach(reference -> judgeReference(row, reference));
@@ -83,9 +88,12 @@ final class Faults {
         return culprits;
     }
 
-    private void judgeUnique(Relation relation, List<Integer> unique) {
-        Comparator<Unit> standing = Comparator.comparingInt((Unit unit) -> -site.rank(relation, unit.stamp()))
+    private Comparator<Unit> standing(Relation relation) {
+        return Comparator.comparingInt((Unit unit) -> -site.rank(relation, unit.stamp()))
                 .thenComparing(Unit.byStanding(_ -> 0));
+    }
+
+    private void judgeUnique(Relation relation, List<Integer> unique) {
         rows(relation).stream()
                 .filter(row -> row.shows() && !row.values(unique).contains(Value.NULL))
                 .collect(Collectors.groupingBy(row -> row.values(unique)))
@@ -94,7 +102,7 @@ final class Faults {
                 .filter(rivals -> rivals.size() > 1)
                 .forEach(rivals -> rivals.stream()
                         .map(row -> row.culprit(unique))
-                        .sorted(standing)
+                        .sorted(standing(relation))
                         .skip(1)
                         .forEach(blamed::add));
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Contributors;
+import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
@@ -15,6 +16,7 @@ import org.crosswalk.plan.Carriers;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Offer;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
 import org.crosswalk.plan.Term;
@@ -52,9 +54,27 @@ final class Firing {
     }
 
     private List<Made> offer() {
-        return carrier.is(Fact.FAILED | Fact.ERASURE)
-                ? List.of()
-                : unify(evaluate(cell.term(), spelt), evaluate(rule.key().getFirst(), placed), carrier.source());
+        Optional<Value> id = evaluate(cell.term(), spelt);
+        Optional<Value> name = evaluate(rule.key().getFirst(), placed);
+        List<Made> binding = unify(id, name, carrier.source());
+        if (carrier.is(Fact.FAILED | Fact.ERASURE) || binding.isEmpty()) {
+            return List.of();
+        }
+        if (cell.column() == Offer.SOLE_BID) {
+            return List.of(bid(name.orElseThrow(), id.orElseThrow()));
+        }
+        boolean isRenamed = cell.column() == Offer.SHARED_BID
+                && id.orElseThrow() instanceof Value.Placeholder placeholder
+                && Names.Sort.of(placeholder) == Names.Sort.NAMED
+                && Term.slotsOf(rule.key()).stream().allMatch(slot -> spelt[slot].isReal());
+        return isRenamed
+                ? List.of(bid(name.orElseThrow(), id.orElseThrow()), bid(id.orElseThrow(), Entry.TRUE))
+                : binding;
+    }
+
+    private Made bid(Value name, Value id) {
+        return new Made(
+                new Statement(RowId.alias(name), Fact.inAlias(cell.column(), id, carrier.source())), 0, List.of());
     }
 
     private List<Made> head(Relation target) {
@@ -178,7 +198,7 @@ final class Firing {
                                 .toList()));
     }
 
-    private static List<Made> unify(Optional<Value> one, Optional<Value> other, Stamp source) {
+    static List<Made> unify(Optional<Value> one, Optional<Value> other, Stamp source) {
         if (one.isEmpty() || other.isEmpty() || one.equals(other)) {
             return List.of();
         }

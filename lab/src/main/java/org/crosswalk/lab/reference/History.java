@@ -94,6 +94,7 @@ final class History {
         Map<RowId, List<Placement>> rows = new HashMap<>();
         for (Statement statement : facts.statements()) {
             if (!statement.fact().is(Fact.ERASURE | Fact.RECALLED)
+                    && !statement.isBid()
                     && Winners.stands(statement, rows.computeIfAbsent(statement.row(), facts::speltIn))) {
                 standing.add(new Statement(statement.row(), statement.fact().withoutSuspects()));
             }

@@ -13,16 +13,21 @@ import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
+import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** What one peer takes from each phase into the next. It changes only while its transaction runs. */
 final class State {
+    /** {@code judge} is the neighbour's table that the placeholder is an id of, if that has a distrust of its own. */
+    record Introduction(String neighbour, @Nullable Relation judge) {}
+
     private final Site site;
     private final Cuts cuts;
     private final List<Statement> logged = new ArrayList<>();
 
     /** For each placeholder, the neighbours to which this peer has introduced it. */
-    private final Map<Value, List<String>> introduced = new HashMap<>();
+    private final Map<Value, List<Introduction>> introduced = new HashMap<>();
 
     private final SetMultimap<Statement, Tests.Obstacle> stops = HashMultimap.create();
 
@@ -77,18 +82,17 @@ final class State {
         return tests.passes(statement) && !outdated.contains(statement);
     }
 
-    List<String> introducedTo(Value placeholder) {
+    List<Introduction> introducedTo(Value placeholder) {
         return introduced.getOrDefault(placeholder, List.of());
     }
 
     /** Returns whether that is new. */
-    boolean introduce(Value placeholder, String neighbour) {
-        List<String> known = introducedTo(placeholder);
-        if (known.contains(neighbour)) {
+    boolean introduce(Value placeholder, Introduction to) {
+        List<Introduction> known = introducedTo(placeholder);
+        if (known.contains(to)) {
             return false;
         }
-        introduced.put(
-                placeholder, Stream.concat(known.stream(), Stream.of(neighbour)).toList());
+        introduced.put(placeholder, Stream.concat(known.stream(), Stream.of(to)).toList());
         return true;
     }
 

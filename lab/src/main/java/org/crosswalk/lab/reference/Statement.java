@@ -4,8 +4,10 @@ import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.plan.Offer;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** A fact in the row in which it is spelt. Facts that differ only in depth count as one, so its depth is always 0. */
 final class Statement {
@@ -33,8 +35,9 @@ final class Statement {
     }
 
     /** Of a binding: only where it was filled in does it name a row. */
-    Statement asFollowed() {
-        return new Statement(row, Fact.binding(fact.value(), fact.source()));
+    Statement asFollowed(@Nullable Relation judge) {
+        Stamp reference = judge == null || fact.value().isReal() ? fact.source() : new Stamp(0, judge.id());
+        return new Statement(row, new Fact(Fact.BINDING, fact.value(), fact.source(), reference, 0, 0, 0));
     }
 
     RowId row() {
@@ -47,6 +50,10 @@ final class Statement {
 
     Placement asSpelt() {
         return asSpelt;
+    }
+
+    boolean isBid() {
+        return !row.isOfTable() && Offer.isBid(fact.column());
     }
 
     /** Whether it says that its row exists, as an erasure in that cell does not. */

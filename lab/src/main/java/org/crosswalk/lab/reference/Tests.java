@@ -10,6 +10,7 @@ import java.util.Objects;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Verdicts;
+import org.crosswalk.plan.Offer;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 
@@ -99,7 +100,10 @@ final class Tests {
     private Obstacle obstacle(Statement statement) {
         List<Placement> placements = before.of(statement);
         if (placements.isEmpty()) {
-            if (statement.fact().conversions() > 0 || statement.fact().is(Fact.STOPGAP) || bindsToName(statement)) {
+            if (statement.fact().conversions() > 0
+                    || statement.fact().is(Fact.STOPGAP)
+                    || bindsToName(statement)
+                    || statement.isBid()) {
                 return Plain.TOO_NEW;
             }
             List<Placement> row = new ArrayList<>(before.in(statement.row()));
@@ -153,7 +157,7 @@ final class Tests {
     }
 
     private static boolean bindsToName(Statement statement) {
-        return !statement.row().isOfTable() && !statement.fact().value().isReal();
+        return !statement.row().isOfTable() && !statement.fact().value().isReal() && !statement.isBid();
     }
 
     private static boolean agree(Placement a, Placement b) {
@@ -161,6 +165,11 @@ final class Tests {
     }
 
     private boolean areAlike(Placement a, Placement b) {
+        if (a.statement().isBid()) {
+            return a.column() == Offer.SHARED_BID
+                    && !a.value().isReal()
+                    && !b.value().isReal();
+        }
         return a.row().isOfTable()
                 && a.value().isReal()
                 && b.value().isReal()

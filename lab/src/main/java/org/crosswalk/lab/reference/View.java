@@ -1,11 +1,15 @@
 package org.crosswalk.lab.reference;
 
 import com.google.common.collect.Iterables;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -13,6 +17,7 @@ import java.util.stream.Stream;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.RowId;
+import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -138,16 +143,39 @@ final class View {
         columns.stream()
                 .filter(column -> !isKey(column))
                 .forEach(column -> writer(column).ifPresent(writers::add));
-        Unit ofRow = on.stream()
-                .filter(part -> part.column() == Relation.EXISTS)
-                .map(part -> outlook.writersOfAliases(part.speltKey())
-                        .reduce(part.start(), BinaryOperator.maxBy(Unit.BY_TIME)))
-                .min(Unit.BY_TIME)
-                .orElseThrow();
+        Unit ofRow = writerOfRow(_ -> true).orElseThrow();
         if (writers.stream().allMatch(writer -> Unit.BY_TIME.compare(writer, ofRow) < 0)) {
             writers.add(ofRow);
         }
         return Collections.max(writers, Unit.BY_BLAME);
+    }
+
+    /** The writers of the parties that a column tells apart in this row, if one is spelt with a named placeholder. */
+    Stream<Unit> claimants(int column) {
+        MutableGraph<Object> sharing = GraphBuilder.undirected().build();
+        on.stream()
+                .filter(part -> part.column() == column && part.spell().fact().statesValue())
+                .filter(part -> writerOfRow(part.speltKey()::equals).isPresent())
+                .forEach(part ->
+                        sharing.putEdge(part.speltKey(), part.spell().fact().value()));
+        boolean isNamed = on.stream()
+                .map(Part::speltKey)
+                .filter(sharing.nodes()::contains)
+                .flatMap(List::stream)
+                .anyMatch(value -> Names.isBindable(value) && !Winners.isLinked(value));
+        return sharing.nodes().stream()
+                .filter(_ -> isNamed)
+                .map(node -> Set.copyOf(Graphs.reachableNodes(sharing, node)))
+                .distinct()
+                .map(party -> writerOfRow(party::contains).orElseThrow());
+    }
+
+    private Optional<Unit> writerOfRow(Predicate<List<Value>> isSpeltSo) {
+        return on.stream()
+                .filter(part -> part.column() == Relation.EXISTS && isSpeltSo.test(part.speltKey()))
+                .map(part -> outlook.writersOfAliases(part.speltKey())
+                        .reduce(part.start(), BinaryOperator.maxBy(Unit.BY_TIME)))
+                .min(Unit.BY_TIME);
     }
 
     /** The ends, not held, of this column's spells that have started. */

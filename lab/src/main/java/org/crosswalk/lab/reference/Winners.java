@@ -8,6 +8,7 @@ import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Offer;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
@@ -126,6 +127,9 @@ record Winners(Site site, boolean namesCount) {
     private int inAlias(Placement a, Placement b) {
         Stamp one = a.fact().source();
         Stamp other = b.fact().source();
+        if (a.column() == Offer.SOLE_BID) {
+            return one.compareTo(other);
+        }
         ComparisonChain order = a.value().isReal() && b.value().isReal()
                 ? ComparisonChain.start()
                         .compare(site.generalRank(other), site.generalRank(one))

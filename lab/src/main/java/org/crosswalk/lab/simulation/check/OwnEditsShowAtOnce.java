@@ -190,7 +190,27 @@ final class OwnEditsShowAtOnce implements Checker {
         return shows(tables, change)
                 || (change.op() != Change.Op.DELETE
                         && !tables.rows(change.table()).containsKey(change.key())
-                        && shows(tables, new Change(change.op(), change.table(), moved, change.cells())));
+                        && shows(tables, new Change(change.op(), change.table(), moved, change.cells())))
+                || showsUnderAnotherParent(tables, change, attempt);
+    }
+
+    /** A transaction that also edits a parent may take away the binding by which a child had that parent's id in its key. */
+    private static boolean showsUnderAnotherParent(Tables tables, Change change, Attempt attempt) {
+        Table table = table(tables.peer(), change);
+        List<Integer> mayDiffer = table.foreignKeys().stream()
+                .filter(key -> attempt.changes().stream()
+                        .anyMatch(
+                                other -> !other.equals(change) && other.table().equals(key.parent())))
+                .flatMap(key -> key.columns().stream())
+                .toList();
+        Set<List<Value>> keys = tables.rows(change.table()).keySet();
+        return change.op() != Change.Op.DELETE
+                && !keys.contains(change.key())
+                && keys.stream()
+                        .filter(key -> IntStream.range(0, key.size())
+                                .allMatch(i -> mayDiffer.contains(table.key().get(i))
+                                        || key.get(i).equals(change.key().get(i))))
+                        .anyMatch(key -> shows(tables, new Change(change.op(), change.table(), key, change.cells())));
     }
 
     /** A new row may turn out to be one that had a placeholder for its key, and then any value beats a NULL. */
