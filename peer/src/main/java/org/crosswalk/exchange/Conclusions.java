@@ -81,7 +81,7 @@ final class Conclusions {
             Value name = evaluate(head.rule.key().getFirst(), slots);
             Bindings.Pair pair = fact.is(Fact.FAILED | Fact.ERASURE) ? null : Bindings.unify(id, name);
             if (pair != null) {
-                offer(cell.rule, pair, id, spelt, fact.source(), run);
+                offer(cell.rule, pair, requireNonNull(id), spelt, fact.source(), run);
             }
             return;
         }

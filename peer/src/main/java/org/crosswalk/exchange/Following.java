@@ -37,6 +37,9 @@ final class Following {
     private static final Candidates.Likeness SAME_JUDGE =
             (a, b) -> a.fact().reference().equals(b.fact().reference());
 
+    private static final Candidates.Likeness SAME_BINDING = (a, b) -> Bindings.SAME_VALUE_AND_SOURCE.areAlike(a, b)
+            && a.fact().is(Fact.REPLACING) == b.fact().is(Fact.REPLACING);
+
     private record Name(Value placeholder, int neighbour) {}
 
     private final Exchange.Parts parts;
@@ -113,7 +116,14 @@ final class Following {
             if (combination.derives()) {
                 Derivation binding = combination.premises()[0].derivation;
                 Stamp sender = new Stamp(0, parts.policy().self());
-                Fact fact = new Fact(FOLLOWED, binding.value, binding.fact.source(), sender, 0, 0, 0);
+                Fact fact = new Fact(
+                        FOLLOWED,
+                        binding.value,
+                        binding.fact.source(),
+                        sender,
+                        binding.fact.flags() & Fact.REPLACING,
+                        0,
+                        0);
                 Derivation next = combination.conclude(fact, Tokens.mix(Tokens.mix(STEP, sender), neighbour));
                 if (!combination.isDue(next)) {
                     return;
@@ -125,7 +135,7 @@ final class Following {
             }
             combination.sendEnds(delivery, null);
         };
-        bindings.take(step, alias.id, run, new Candidates(premises, Bindings.SAME_VALUE_AND_SOURCE));
+        bindings.take(step, alias.id, run, new Candidates(premises, SAME_BINDING));
     }
 
     /** Looks at what a row has got from neighbours, before the picker does. */
@@ -173,7 +183,8 @@ final class Following {
                 return;
             }
             Stamp reference = judge.equals(Stamp.FIRST) || followed.value.isReal() ? source : judge;
-            Fact fact = new Fact(Fact.BINDING, followed.value, source, reference, 0, 0, 0);
+            Fact fact = new Fact(
+                    Fact.BINDING, followed.value, source, reference, followed.fact.flags() & Fact.REPLACING, 0, 0);
             Derivation binding = bindings.send(alias.id, fact, STEP, combination, run);
             if (binding != null) {
                 binding.sender = followed.sender;
@@ -190,7 +201,7 @@ final class Following {
                     step,
                     alias.id,
                     run,
-                    new Candidates(followed, Bindings.SAME_VALUE_AND_SOURCE),
+                    new Candidates(followed, SAME_BINDING),
                     new Candidates(introductions, SAME_JUDGE));
         });
     }

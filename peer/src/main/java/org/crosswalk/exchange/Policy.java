@@ -203,7 +203,7 @@ public final class Policy {
         return order != 0 || grade != Grade.ENTERED ? order : Integer.compare(height(a.value()), height(b.value()));
     }
 
-    /** Of two ids that claim one placeholder, this prefers the one that admission will let in. */
+    /** Of two ids that claim one placeholder, this prefers the latest correction, and else the one that admission will let in. */
     private int inAlias(Contender a, Contender b) {
         Stamp one = a.fact().source();
         Stamp other = b.fact().source();
@@ -215,6 +215,9 @@ public final class Policy {
             return order != 0 ? order : one.compareTo(other);
         }
         int order = Integer.compare(rank(other), rank(one));
+        boolean corrects = a.fact().is(Fact.REPLACING);
+        order = order != 0 ? order : Boolean.compare(b.fact().is(Fact.REPLACING), corrects);
+        order = order != 0 || !corrects ? order : other.compareTo(one);
         order = order != 0 ? order : Boolean.compare(isOwn(other), isOwn(one));
         return order != 0 ? order : one.compareTo(other);
     }

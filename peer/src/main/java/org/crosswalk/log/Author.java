@@ -71,7 +71,8 @@ public record Author(
             editor.apply(relation(ofRow.table()), ofRow);
         });
         editor.checkRestrictions();
-        editor.drafts.forEach((row, draft) -> Checks.draft(row, draft, tables, editor, merging, this::isWrittenByOwnMappings));
+        editor.drafts.forEach(
+                (row, draft) -> Checks.draft(row, draft, tables, editor, merging, this::isWrittenByOwnMappings));
         Map<RowId, List<Entry>> entries = new LinkedHashMap<>();
         DerivedParents parents = new DerivedParents(sentWithoutParents, tables, parts.rows(), editor);
         editor.drafts.values().forEach(draft -> draft.isUnderDerivedParent = parents.hasOne(draft));
@@ -80,7 +81,7 @@ public record Author(
         runs.begin();
         editor.drafts.forEach(
                 (row, draft) -> draft.addEntries(row, stamp, admission.inspect(row), parts.policy(), runs, entries));
-        editor.drafts.values().forEach(draft -> editor.fills.supersede(draft, identifiers, names));
+        editor.drafts.values().forEach(draft -> editor.fills.supersede(draft, identifiers, names, editor));
         editor.fills.addEntries(stamp, entries);
         List<Transaction.Write> writes = new ArrayList<>(entries.size());
 

@@ -27,7 +27,13 @@ final class Checks {
     }
 
     /** A parent in a table that {@code mayBeDerived} from the same transaction is looked for only once that has run. */
-    static void draft(RowId id, Draft draft, Tables tables, Editor editor, List<Identifier> merging, Predicate<Relation> mayBeDerived) {
+    static void draft(
+            RowId id,
+            Draft draft,
+            Tables tables,
+            Editor editor,
+            List<Identifier> merging,
+            Predicate<Relation> mayBeDerived) {
         Overlay overlay = editor.overlay;
         Relation relation = draft.relation;
         if (draft.after != null) {

@@ -27,7 +27,7 @@ import org.crosswalk.value.Value;
 /** The real ids that one local transaction gives to placeholders, for the first time or in place of wrong ones. */
 final class Fills {
     /** {@code row} is the {@link OriginRow} that it is meant for, if it is not for whatever has the placeholder. */
-    private record Fill(Value id, long row) {}
+    private record Fill(Value id, long row, boolean corrects) {}
 
     private final Exchange.Parts parts;
     private final Admission admission;
@@ -69,14 +69,15 @@ final class Fills {
         Value old = row.key().get(relation.keyPosition(column));
         if (!old.isReal()) {
             Spellings.of(row, relation.keyPosition(column), admission)
-                    .forEach(placeholder -> bindings.put(placeholder, new Fill(id, originRow(row, placeholder))));
+                    .forEach(
+                            placeholder -> bindings.put(placeholder, new Fill(id, originRow(row, placeholder), false)));
             return;
         }
         corrected.add(old);
         for (Spell wrong : admission.inspect(row).bindings(column)) {
             overridden.add(wrong);
             Value placeholder = wrong.spelt().key().getFirst();
-            bindings.put(placeholder, new Fill(id, originRow(row, placeholder)));
+            bindings.put(placeholder, new Fill(id, originRow(row, placeholder), true));
         }
     }
 
@@ -110,8 +111,8 @@ final class Fills {
         }
     }
 
-    /** A row that takes the UNIQUE values which name a placeholder is what that stands for, whatever was filled in for it. */
-    void supersede(Draft draft, List<Identifier> identifiers, Names names) {
+    /** A row that takes the UNIQUE values which name a placeholder is what that stands for, whatever was filled in for it, unless the row with that id stays. */
+    void supersede(Draft draft, List<Identifier> identifiers, Names names, Editor editor) {
         List<Value> row = draft.after;
         for (int i = 0; row != null && i < identifiers.size(); i++) {
             Identifier identifier = identifiers.get(i);
@@ -121,11 +122,9 @@ final class Fills {
             Value id = slot == null ? Value.NULL : row.get(identifier.id());
             if (slot != null && id.isReal() && !slot.holds(draft.before)) {
                 Value name = names.name(Names.Sort.NAMED, identifier.role(), slot.values());
-                Stream<Spell> left = onceUnifiedWith(name)
-                        .flatMap(other -> admission.fillsOf(other).stream())
-                        .filter(fill -> !shows(identifier, row, fill.value()));
-                Stream.concat(admission.fillsOf(name).stream(), left)
-                        .filter(fill -> !fill.value().equals(id))
+                Stream.concat(Stream.of(name), onceUnifiedWith(name))
+                        .flatMap(placeholder -> admission.fillsOf(placeholder).stream())
+                        .filter(fill -> !fill.value().equals(id) && !stays(identifier, row, fill.value(), editor))
                         .forEach(overridden::add);
             }
         }
@@ -140,14 +139,10 @@ final class Fills {
                 .distinct();
     }
 
-    private boolean shows(Identifier identifier, List<Value> like, Value id) {
+    private static boolean stays(Identifier identifier, List<Value> like, Value id, Editor editor) {
         List<Value> row = new ArrayList<>(like);
         row.set(identifier.id(), id);
-        return admission
-                        .inspect(RowId.of(
-                                identifier.relation(), identifier.relation().keyOf(row)))
-                        .values()
-                != null;
+        return editor.get(identifier.relation(), identifier.relation().keyOf(row)) != null;
     }
 
     /** Whether a row with this value in its key may have another key after the transaction. */
@@ -160,6 +155,6 @@ final class Fills {
         bindings.forEach((placeholder, fill) -> Draft.add(
                 entries,
                 RowId.alias(placeholder),
-                new Entry(Fact.BINDING, Entry.Kind.VALUE, fill.id(), stamp, false, false, fill.row())));
+                new Entry(Fact.BINDING, Entry.Kind.VALUE, fill.id(), stamp, false, fill.corrects(), fill.row())));
     }
 }

@@ -37,7 +37,9 @@ final class Statement {
     /** Of a binding: only where it was filled in does it name a row. */
     Statement asFollowed(@Nullable Relation judge) {
         Stamp reference = judge == null || fact.value().isReal() ? fact.source() : new Stamp(0, judge.id());
-        return new Statement(row, new Fact(Fact.BINDING, fact.value(), fact.source(), reference, 0, 0, 0));
+        return new Statement(
+                row,
+                new Fact(Fact.BINDING, fact.value(), fact.source(), reference, fact.flags() & Fact.REPLACING, 0, 0));
     }
 
     RowId row() {

@@ -133,6 +133,8 @@ record Winners(Site site, boolean namesCount) {
         ComparisonChain order = a.value().isReal() && b.value().isReal()
                 ? ComparisonChain.start()
                         .compare(site.generalRank(other), site.generalRank(one))
+                        .compareTrueFirst(a.is(Fact.REPLACING), b.is(Fact.REPLACING))
+                        .compare(other, one, (x, y) -> a.is(Fact.REPLACING) ? x.compareTo(y) : 0)
                         .compareTrueFirst(site.isOwn(one), site.isOwn(other))
                 : ComparisonChain.start().compare(a.value(), b.value(), Winners::lower);
         return order.compare(one, other).result();
