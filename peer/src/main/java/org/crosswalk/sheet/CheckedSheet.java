@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class CheckedSheet {
     private final Path file;
     private final SheetOptions options;
     private final RowReader reader;
+    private final List<Object> version;
     private long rows;
 
     /** Throws a {@link SheetException} with the first lines that do not fit. */
@@ -45,6 +47,7 @@ public final class CheckedSheet {
         if (!Files.isRegularFile(file) || Files.size(file) > MAX_BYTES) {
             throw new SheetException("it must be a plain file of at most " + (MAX_BYTES >> 30) + " GiB");
         }
+        version = version(file);
         try (Sheet sheet = new Sheet(file, table, options)) {
             if (sheet.header.line() > 1) {
                 progress.note("The header is on line " + sheet.header.line() + "; what is above it is left out.");
@@ -61,6 +64,7 @@ public final class CheckedSheet {
             reader.observedAll();
         }
         check(progress);
+        requireUnchanged();
         if (reader.firstRounding != null) {
             progress.note("Numbers are rounded to fit their columns, first on " + reader.firstRounding + ".");
         }
@@ -80,6 +84,19 @@ public final class CheckedSheet {
                 action.take(row.line(), reader.read(row));
             }
         }
+        requireUnchanged();
+    }
+
+    /** Throws unless the rows that have been read so far are those that were checked. */
+    void requireUnchanged() throws IOException {
+        if (!version(file).equals(version)) {
+            throw new SheetException("it has been changed during its import");
+        }
+    }
+
+    private static List<Object> version(Path file) throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        return List.of(attributes.size(), attributes.lastModifiedTime(), String.valueOf(attributes.fileKey()));
     }
 
     List<Value> key(Map<Integer, Value> cells) {

@@ -1,8 +1,6 @@
 package org.crosswalk.sheet;
 
-import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
@@ -58,26 +56,6 @@ final class Guard {
         }
         boolean formula = text.startsWith("=") && TEXT_FORMULA.matcher(text).matches();
         return new Value.Text(formula ? text.substring(2, text.length() - 1) : text);
-    }
-
-    /** An import leaves out a line that repeats the header, so a row that reads like it starts with an apostrophe. */
-    static List<String> writeRow(List<String> cells, List<String> headings) {
-        return isLike(cells, headings) ? withFirst(cells, "'" + cells.getFirst()) : cells;
-    }
-
-    static List<String> readRow(List<String> cells, List<String> headings) {
-        return cells.getFirst().startsWith("'") && isLike(cells, headings)
-                ? withFirst(cells, cells.getFirst().substring(1))
-                : cells;
-    }
-
-    private static boolean isLike(List<String> cells, List<String> headings) {
-        return cells.getFirst().endsWith(headings.getFirst())
-                && withFirst(cells, cells.getFirst().replaceFirst("^'+", "")).equals(headings);
-    }
-
-    private static List<String> withFirst(List<String> cells, String first) {
-        return Stream.concat(Stream.of(first), cells.stream().skip(1)).toList();
     }
 
     /** Unlike {@link String#strip}, this takes off no-break spaces too, and the unseen marks that copying leaves. */

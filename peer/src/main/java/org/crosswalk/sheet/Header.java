@@ -62,7 +62,7 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
             for (CSVFormat format : FORMATS) {
                 List<String> headings = cells(String.join("\n", lines.subList(first, line)), format);
                 Header candidate = new Header(line, format, headings, columns(headings, table, options));
-                best = candidate.known() > best.known() ? candidate : best;
+                best = candidate.beats(best) ? candidate : best;
             }
         }
         return best;
@@ -85,7 +85,33 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
             lines.add(text);
             best = better(best, lines, table, options);
         }
-        return best.known() > 1 && best.isEnough(table);
+        return best.beats(header) && best.isEnough(table);
+    }
+
+    /** Between lines that name as many columns, headings that are ignored or unknown decide. */
+    private boolean beats(Header other) {
+        return known() > other.known() || (known() == other.known() && known() > 0 && width() > other.width());
+    }
+
+    private long width() {
+        return headings.stream().filter(heading -> !heading.isEmpty()).count();
+    }
+
+    /** Whether these cells of a later line are the header again, as where two files are joined. */
+    boolean isRepeatedBy(List<String> cells) throws IOException {
+        // After the second file's byte order mark, a quote does not count as one.
+        List<String> bare = cells.getFirst().startsWith("\uFEFF\"")
+                ? cells(String.join(format.getDelimiterString(), cells).substring(1), format)
+                : cells.stream().map(Guard::trim).toList();
+        return withoutEmptyEnd(bare).equals(withoutEmptyEnd(headings));
+    }
+
+    private static List<String> withoutEmptyEnd(List<String> cells) {
+        int end = cells.size();
+        while (end > 0 && cells.get(end - 1).isEmpty()) {
+            end--;
+        }
+        return cells.subList(0, end);
     }
 
     private boolean isEnough(Table table) {
@@ -179,7 +205,7 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
     }
 
     /** "Student ID" and "StudentId" both name {@code student_id}. */
-    private static String plain(String heading) {
+    static String plain(String heading) {
         return GAPS.matcher(heading).replaceAll("").toLowerCase(Locale.ROOT);
     }
 

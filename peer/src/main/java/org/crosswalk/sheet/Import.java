@@ -12,6 +12,7 @@ import org.crosswalk.client.RemoteTables;
 import org.crosswalk.client.UnknownOutcomeException;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.request.Expectations;
 import org.crosswalk.sql.syntax.SqlText;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class Import {
     private final NavigableMap<Long, Map<Integer, Value>> batch = new TreeMap<>();
     private final List<String> transactions = new ArrayList<>();
     private long committedRows;
+    private long unchangedRows;
     private long firstLine;
     private long lastLine;
     private long passedRows;
@@ -72,17 +74,17 @@ public final class Import {
                 }
             }
             if ((batch.size() >= batchRows && line >= lastNeeded) || batch.size() == RemoteTables.MAX_EDITS) {
-                commit(sheet.table, false);
+                commit(sheet, false);
             } else if (batch.size() == batchRows && plan.upsert()) {
                 // The later rows that it refers to may be there already.
-                commit(sheet.table, true);
+                commit(sheet, true);
             }
             if (batch.isEmpty()) {
                 progress.show("Importing", passedRows, sheet.rows());
             }
         });
         if (!batch.isEmpty()) {
-            commit(sheet.table, false);
+            commit(sheet, false);
         }
     }
 
@@ -112,6 +114,14 @@ public final class Import {
 
     /** What is committed so far. */
     public synchronized String committed() {
+        return transactions()
+                + (unchangedRows == 0
+                        ? ""
+                        : " The table had " + unchangedRows
+                                + " of the file's rows already, and keeps those as they are.");
+    }
+
+    private String transactions() {
         if (transactions.isEmpty()) {
             return inDoubt ? "No earlier row was committed." : "Nothing was committed.";
         }
@@ -136,28 +146,57 @@ public final class Import {
                 + (transactions.isEmpty() ? "" : " No later row was; go on with --from-line " + (lastLine + 1) + ".");
     }
 
-    private synchronized void commit(Table table, boolean mayLackParents) throws IOException {
+    private synchronized void commit(CheckedSheet sheet, boolean mayLackParents) throws IOException {
         if (stopped) {
             throw new IOException("the import was stopped");
         }
+        sheet.requireUnchanged();
         try {
-            transactions.add(remote.commit(batch.values().stream()
-                    .<Edit>map(cells -> plan.upsert() ? new Edit.Upsert(table, cells) : new Edit.Insert(table, cells))
-                    .toList()));
+            if (plan.upsert()) {
+                upsert(sheet);
+            } else {
+                send(batch.values().stream()
+                        .<Edit>map(cells -> new Edit.Insert(sheet.table, cells))
+                        .toList());
+            }
         } catch (ApiException e) {
             if (mayLackParents && e.code().equals("foreign_key")) {
                 return;
             }
-            throw new SheetException(blamed(table, e) + ": " + e.getMessage() + advice(e));
+            throw new SheetException(blamed(sheet.table, e) + ": " + e.getMessage() + advice(e));
         } catch (IOException e) {
             inDoubt = e instanceof UnknownOutcomeException;
             throw new SheetException(lines(batch.firstKey(), batch.lastKey()) + ": " + e.getMessage());
         }
+        batch.clear();
+        witness = 0;
+    }
+
+    /** Compares the batch with the table again if a cell that it leaves alone has changed meanwhile. */
+    private void upsert(CheckedSheet sheet) throws IOException {
+        long startNs = System.nanoTime();
+        while (true) {
+            Upserts upserts = new Upserts(remote, sheet, batch.values());
+            try {
+                if (upserts.unchangedRows < batch.size()) {
+                    send(upserts.edits);
+                }
+                unchangedRows += upserts.unchangedRows;
+                return;
+            } catch (ApiException e) {
+                if (!e.code().equals(Expectations.STALE)
+                        || System.nanoTime() - startNs > remote.patience().toNanos()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private void send(List<Edit> edits) throws IOException {
+        transactions.add(remote.commit(edits));
         firstLine = committedRows == 0 ? batch.firstKey() : firstLine;
         lastLine = batch.lastKey();
         committedRows += batch.size();
-        batch.clear();
-        witness = 0;
     }
 
     /** The first line that has the refused values, or else the whole batch. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns a sheet's rows into cells of a table. It is shown all rows first, to learn how the file spells its values. */
 final class RowReader {
     /** How a spreadsheet saves a long number whose last digits it no longer shows. */
-    private static final Pattern SHORTENED = Pattern.compile(".*\\d[eE]\\+?[1-9]\\d+");
+    private static final Pattern SHORTENED = Pattern.compile(".*\\d[eE]\\+\\d{2,}");
 
     private static final MathContext SHOWN_DIGITS = new MathContext(14);
 

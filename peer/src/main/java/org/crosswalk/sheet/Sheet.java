@@ -19,6 +19,7 @@ final class Sheet implements AutoCloseable {
 
     final Header header;
     private final SheetOptions options;
+    private final HeaderLookalikes lookalikes;
     private final SheetText text;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
@@ -34,12 +35,13 @@ final class Sheet implements AutoCloseable {
             in.close();
             throw e;
         }
+        lookalikes = new HeaderLookalikes(header.headings());
         records = parser.iterator();
     }
 
     /** Null at the end. */
     @Nullable
-    Row next() {
+    Row next() throws IOException {
         while (true) {
             long line = header.line() + parser.getCurrentLineNumber() + 1;
             text.startRow(line);
@@ -55,14 +57,13 @@ final class Sheet implements AutoCloseable {
             List<String> cells = List.of(records.next().values());
             cells.forEach(cell -> SheetText.checkEncoding(cell, line, options));
             if (!isFiller(cells)) {
-                return new Row(line, Guard.readRow(cells, header.headings()));
+                return new Row(line, lookalikes.read(cells, line));
             }
         }
     }
 
-    private boolean isFiller(List<String> cells) {
-        List<String> bare = cells.stream().map(Guard::trim).toList();
-        return bare.equals(header.headings()) || bare.stream().allMatch(String::isEmpty);
+    private boolean isFiller(List<String> cells) throws IOException {
+        return header.isRepeatedBy(cells) || cells.stream().map(Guard::trim).allMatch(String::isEmpty);
     }
 
     @Override

@@ -12,7 +12,7 @@ public final class SheetWriter {
             CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
 
     private final Appendable out;
-    private List<String> headings = List.of();
+    private HeaderLookalikes lookalikes = new HeaderLookalikes(List.of());
 
     public SheetWriter(Appendable out) {
         this.out = out;
@@ -27,12 +27,13 @@ public final class SheetWriter {
 
     public void header(List<String> columns) throws IOException {
         List<Value> names = columns.stream().<Value>map(Value.Text::new).toList();
-        headings = names.stream().map(Guard::write).toList();
+        List<String> headings = names.stream().map(Guard::write).toList();
+        lookalikes = new HeaderLookalikes(headings);
         print(names, headings);
     }
 
     public void row(List<Value> row) throws IOException {
-        print(row, Guard.writeRow(row.stream().map(Guard::write).toList(), headings));
+        print(row, lookalikes.write(row.stream().map(Guard::write).toList()));
     }
 
     private void print(List<Value> row, List<String> cells) throws IOException {

@@ -27,7 +27,7 @@ import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the edits of statements to one transaction, each's all or none. The peer finds the rows and computes the values. */
-final class Writes {
+public final class Writes {
     final Pending pending = new Pending();
     private final RemoteTables remote;
     private final Actions actions;
@@ -202,7 +202,7 @@ final class Writes {
                 + (where == null ? "" : " WHERE " + Syntax.source(where));
     }
 
-    static Map<Integer, Value> cells(Table table, List<Integer> columns, List<Value> values) {
+    public static Map<Integer, Value> cells(Table table, List<Integer> columns, List<Value> values) {
         if (columns.size() != values.size()) {
             throw new StatementException("a row has " + values.size() + " values for " + columns.size() + " columns");
         }

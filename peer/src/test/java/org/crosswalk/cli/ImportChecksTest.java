@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -95,11 +96,13 @@ class ImportChecksTest extends WithRegistry {
         Peer north = registry.network.peer("north");
         RemoteTables remote = new RemoteTables(north, PeerClient.of(registry.folder, north), Duration.ZERO);
         registry.stop("north");
-        try (ServerSocket silent = new ServerSocket(north.api().port(), 9, InetAddress.getLoopbackAddress())) {
-            Thread.ofVirtual().start(() -> hangUp(silent));
+        HttpServer silent = withoutRows(north, HttpExchange::close);
+        try {
             assertThat(advice(remote, "unit", sheet("id,parent", "1,", "2,1"))).endsWith(" Go on with --from-line 2.");
             assertThat(advice(remote, "ticket", sheet("id,text", "1,a", ",b")))
                     .contains("the row of line 3: if it is there", "--from-line 4", "--from-line 2");
+        } finally {
+            silent.stop(0);
         }
     }
 
@@ -108,24 +111,33 @@ class ImportChecksTest extends WithRegistry {
         Peer north = registry.network.peer("north");
         RemoteTables remote = new RemoteTables(north, PeerClient.of(registry.folder, north), Duration.ofSeconds(2));
         registry.stop("north");
-        HttpServer api = HttpServer.create(
-                new InetSocketAddress(
-                        InetAddress.getLoopbackAddress(), north.api().port()),
-                0);
         AtomicInteger tries = new AtomicInteger();
-        api.createContext("/", exchange -> {
+        HttpServer api = withoutRows(north, exchange -> {
             try (exchange) {
                 if (tries.incrementAndGet() > 1) {
                     exchange.sendResponseHeaders(401, -1);
                 }
             }
         });
-        api.start();
         try {
             assertThat(advice(remote, "ticket", sheet("id,text", ",a"))).contains("Look for the row of line 2");
         } finally {
             api.stop(0);
         }
+    }
+
+    @Test
+    void aFileThatIsSavedAgainAfterItsCheckIsNotCommitted() throws IOException {
+        Peer north = registry.network.peer("north");
+        RemoteTables remote = new RemoteTables(north, PeerClient.of(registry.folder, north));
+        Progress progress = new Progress(new PrintWriter(Writer.nullWriter()));
+        SheetOptions options = new SheetOptions(UTF_8, Map.of(), null, null, null, null, SheetOptions.Mode.INSERT);
+        CheckedSheet checked =
+                new CheckedSheet(sheet("id,parent", "1,1", "2,1"), remote.table("unit"), options, progress);
+        sheet("parent,id", "3,3");
+        assertThatThrownBy(() -> new Import(remote, new Import.Plan(false, 1, 0), progress).run(checked))
+                .hasMessage("it has been changed during its import");
+        assertThat(registry.rows("north", "SELECT * FROM unit")).isEmpty();
     }
 
     private static String advice(RemoteTables remote, String table, Path file) {
@@ -137,14 +149,21 @@ class ImportChecksTest extends WithRegistry {
         return job.stop();
     }
 
-    private static void hangUp(ServerSocket api) {
-        try {
-            while (true) {
-                api.accept().close();
+    /** Stands in for a peer whose tables are empty. */
+    private static HttpServer withoutRows(Peer peer, HttpHandler commits) throws IOException {
+        HttpServer api = HttpServer.create(
+                new InetSocketAddress(
+                        InetAddress.getLoopbackAddress(), peer.api().port()),
+                0);
+        api.createContext("/v1/transactions", commits);
+        api.createContext("/v1/query", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write("{\"results\": [{\"rows\": []}]}".getBytes(UTF_8));
             }
-        } catch (IOException _) {
-            // The test has closed the socket.
-        }
+        });
+        api.start();
+        return api;
     }
 
     private Path sheet(String... lines) throws IOException {

@@ -67,6 +67,9 @@ class SheetTest {
                 "Student ID,,,\nSummer\n" + CLEAN,
                 "Grades\n" + CLEAN.replace("student_id", "\"Student\nID\""),
                 CLEAN.replace("\n1002", "\n\uFEFFstudent_id,name,mark,day\n\u200B1002") + "\u001A",
+                CLEAN.replace("\n1002", "\n\uFEFF\"student_id\",\"name\",\"mark\",\"day\"\n1002"),
+                CLEAN.replace("\n1002", "\nstudent_id,name,mark,day,,\n1002"),
+                CLEAN.replace("\n", ",\n").replace("\n1002", "\nstudent_id,name,mark,day\n1002"),
                 CLEAN.replace("1001", "'1001"),
                 CLEAN.replace("1001", "=\"1001\""));
     }
@@ -109,6 +112,10 @@ class SheetTest {
             student_id,mark~1,8~Average,8          | line 3: student_id: 'Average' is not a number
             student_id,mark~1,n/a                  | line 2: mark: 'n/a' is not a number; if it stands for an empty cell
             student_id~1.23457E+11                 | line 2: student_id: '1.23457E+11' has lost digits
+            student_id~1.23E+08                    | line 2: student_id: '1.23E+08' has lost digits
+            student_id;mark~1;1,2E+03              | line 2: mark: '1,2E+03' has lost digits
+            student_id,name~1,a~Name,Student ID    | line 3: it reads like the header in another order
+            Student ID~Student ID;Room~1;7         | line 2: grade has no column 'Room'
             student_id,name~,Ada                   | line 2: student_id: it is empty
             Title~student_id,grade~1,8             | line 2: grade has no column 'grade'
             student_id,name,Name~1,a,b             | line 1: the column 'Name' is there twice
@@ -139,6 +146,14 @@ class SheetTest {
                         "2|NULL|NULL|NULL",
                         "3|NULL|NULL|2049-01-02",
                         "4|NULL|NULL|1950-01-02");
+    }
+
+    @Test
+    void anIgnoredHeadingTellsTheHeaderFromATitle() throws IOException {
+        SheetOptions options =
+                new SheetOptions(UTF_8, Map.of("Room", ""), null, null, null, null, SheetOptions.Mode.INSERT);
+        assertThat(lines("Student ID\nRoom;Student ID\n7;1\n".getBytes(UTF_8), options))
+                .containsExactly("1");
     }
 
     @Test
@@ -218,7 +233,7 @@ class SheetTest {
                 .peer("north")
                 .tables()
                 .get("tag");
-        List<List<Value>> rows = Stream.of("name", "'name", "''name", "surname")
+        List<List<Value>> rows = Stream.of("name", "'name", "''name", "surname", "NAME", "'Name", " na_me")
                 .map(text -> List.<Value>of(new Value.Text(text)))
                 .toList();
         StringBuilder csv = new StringBuilder();

@@ -1,0 +1,90 @@
+package org.crosswalk.sheet;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.crosswalk.client.ApiException;
+import org.crosswalk.client.RemoteTables;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.shell.Writes;
+import org.crosswalk.sql.syntax.SqlText;
+import org.crosswalk.value.Value;
+
+/**
+ * The edits that make a table show a batch of rows. A value that is sent counts as entered, and would replace the one that it
+ * was derived from. So a cell that the peer shows already is only expected to stay.
+ */
+final class Upserts {
+    private static final int KEYS_OF_A_QUERY = 1000;
+
+    final List<Edit> edits = new ArrayList<>();
+    int unchangedRows;
+
+    private final RemoteTables remote;
+    private final CheckedSheet sheet;
+    private final Table table;
+
+    Upserts(RemoteTables remote, CheckedSheet sheet, Collection<Map<Integer, Value>> rows) throws IOException {
+        this.remote = remote;
+        this.sheet = sheet;
+        table = sheet.table;
+        for (List<Map<Integer, Value>> part : Lists.partition(List.copyOf(rows), KEYS_OF_A_QUERY)) {
+            Map<List<Value>, Map<Integer, Value>> shown = shown(part);
+            part.forEach(cells -> add(cells, shown.getOrDefault(sheet.key(cells), Map.of())));
+        }
+    }
+
+    private void add(Map<Integer, Value> cells, Map<Integer, Value> shown) {
+        if (shown.isEmpty()) {
+            edits.add(new Edit.Upsert(table, cells));
+            return;
+        }
+        Map<Integer, Value> same = new HashMap<>();
+        Map<Integer, Value> changed = new HashMap<>();
+        cells.forEach((column, value) -> {
+            if (!table.key().contains(column)) {
+                (value.equals(shown.get(column)) ? same : changed).put(column, value);
+            }
+        });
+        edits.add(new Edit.Expect(table, sheet.key(cells), same));
+        if (changed.isEmpty()) {
+            unchangedRows++;
+        } else {
+            table.key().forEach(column -> changed.put(column, shown.get(column)));
+            edits.add(new Edit.Upsert(table, changed));
+        }
+    }
+
+    /** By their keys. Long texts may make a query or its answer too large, and then it is asked in halves. */
+    private Map<List<Value>, Map<Integer, Value>> shown(List<Map<Integer, Value>> rows) throws IOException {
+        List<Integer> columns = Stream.concat(
+                        table.key().stream(), rows.stream().flatMap(row -> row.keySet().stream()))
+                .distinct()
+                .toList();
+        String query = "SELECT " + SqlText.columns(table, columns) + " FROM " + SqlText.name(table.name()) + " WHERE ("
+                + SqlText.columns(table, table.key()) + ") IN "
+                + rows.stream().map(row -> SqlText.row(sheet.key(row))).collect(joining(", ", "(", ")"));
+        Map<List<Value>, Map<Integer, Value>> shown = new HashMap<>();
+        try {
+            for (List<Value> row : remote.query(query).rows()) {
+                Map<Integer, Value> cells = Writes.cells(table, columns, row);
+                shown.put(sheet.key(cells), cells);
+            }
+        } catch (ApiException e) {
+            if (rows.size() == 1 || !(e.status() == 413 || e.code().equals("bad_query"))) {
+                throw e;
+            }
+            shown.putAll(shown(rows.subList(0, rows.size() / 2)));
+            shown.putAll(shown(rows.subList(rows.size() / 2, rows.size())));
+        }
+        return shown;
+    }
+}

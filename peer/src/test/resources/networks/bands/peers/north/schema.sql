@@ -1,0 +1,1 @@
+CREATE TABLE exam (id INTEGER, day DATE, grade INTEGER, PRIMARY KEY (id, day));
