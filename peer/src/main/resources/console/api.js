@@ -13,16 +13,16 @@ export class ApiError extends Error {
 }
 
 async function send(url, token, options, silence) {
-  let response, text;
+  let response, answer;
   try {
     response = await fetch(url, {...options, headers: {Authorization: `Bearer ${token}`}, cache: 'no-store'});
-    text = await response.text();
+    answer = parseJson(await response.text());
   } catch {
     throw new ApiError(0, silence);
   }
-  const answer = parseJson(text);
-  if (!response.ok) throw new ApiError(response.status, answer.error.message, answer.error.code);
-  return answer;
+  if (response.ok) return answer;
+  // A proxy's own answer says nothing of what the peer has done.
+  throw typeof answer?.error?.code === 'string' ? new ApiError(response.status, answer.error.message, answer.error.code) : new ApiError(0, silence);
 }
 
 export const call = (method, path, body) => send(path, tokenOf(),

@@ -24,6 +24,7 @@ const VIEWS = {table: rowsView, why: whyView, holds: holdsView, conflicts: confl
 export function present(main, network, firstState) {
   const content = html('div');
   let view;
+  let drawn = null;
   let state = firstState;
   let loadedState;
   let latest = 0;
@@ -38,8 +39,10 @@ export function present(main, network, firstState) {
       const drawing = ++drawings;
       const loaded = html('div', {}, parts);
       await Promise.all([view.head, loaded].map(part => namePlaceholders(network, part, view)));
-      // An unchanged view is left alone, so that focus, selection and scrolling stay.
-      if (!isOutdated() && drawing === drawings && !loaded.isEqualNode(content.firstChild)) replace(content, loaded);
+      // An unchanged view is left alone, so that focus, selection, scrolling and the refusal of a click stay.
+      if (isOutdated() || drawing !== drawings || loaded.isEqualNode(drawn)) return;
+      drawn = loaded.cloneNode(true);
+      replace(content, loaded);
     }
     loadedState = state;
     restsUntil = Infinity;

@@ -16,7 +16,8 @@ export function undoButton(what, seen, done) {
   const refuse = error => outcome.replaceChildren(problem(error.code === 'stale' ? CHANGED : inPlainWords(error.message)));
   const undo = () => call('POST', '/v1/transactions', {id, edits: [{op: 'expect', ...seen}, {op: 'undo', ...what}]})
     .then(answer => done(answer.transaction), refuse);
-  return html('span', {}, button('Undo', undo, {title: `Takes back ${what.transaction}`}), outcome);
+  // A page that looks the same is kept, so what the button expects must be part of the page.
+  return html('span', {'data-seen': JSON.stringify(seen)}, button('Undo', undo, {title: `Takes back ${what.transaction}`}), outcome);
 }
 
 /** What an edit of a row has left, as far as its undo would take that away. */

@@ -1,0 +1,55 @@
+package org.crosswalk.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The button that takes back an override, on pages that are loaded again and again. */
+@Timeout(240)
+class ConsoleUndoTest extends WithRegistry {
+    @AutoClose
+    private Browser browser;
+
+    @Override
+    Path network() {
+        return Path.of("src/test/resources/networks/bands");
+    }
+
+    @BeforeEach
+    void override() throws IOException {
+        registry.commit("north", "INSERT INTO exam VALUES (1, '2025-06-30', 71)");
+        registry.commit("west", "UPDATE result SET band = 9");
+        browser = new Browser();
+        browser.signIn(registry, "west");
+        browser.click("Conflicts");
+        browser.awaitText("td", "Undo");
+    }
+
+    @Test
+    void itGoesByTheLatestLoadOfItsPage() {
+        registry.commit("west", "UPDATE result SET note = 'late'");
+        browser.awaitText("[data-seen*=late]", "Undo");
+        browser.click("Undo");
+        browser.awaitText(".note", "None found");
+        assertThat(registry.rows("west", "SELECT band, note FROM result")).containsExactly("7,late");
+    }
+
+    @Test
+    void itsRefusalStaysOnALivePage() {
+        browser.clickOn("td a");
+        browser.awaitText("th", "Entered in");
+        browser.intercept(
+                "/v1/",
+                "if (url.includes('transactions')) throw new Error(); if (url.includes('why')) window.loads++;");
+        browser.click("Undo");
+        browser.awaitText("main .problem", "does not answer");
+        browser.driver.executeAsyncScript(
+                "window.loads = 0; const wait = () => loads > 2 ? arguments[0]() : setTimeout(wait, 50); wait()");
+        assertThat(browser.texts("main .problem")).containsExactly("The peer does not answer.");
+    }
+}
