@@ -77,7 +77,7 @@ record Aggregates(Expressions expressions, SqlParser.CallContext call) {
         if (number.type().kind() != Kind.DECIMAL) {
             return Term.known(apply("sum", List.of(number)), number.type());
         }
-        if (call.window() == null) {
+        if (call.window() == null || (call.filter == null && hasItsOwnRow(call.window()))) {
             return Term.known(apply(Callbacks.SUM, List.of(number)), number.type());
         }
         // The driver crashes on a window function of ours whose first frame is empty, so SQLite gathers the frame.
@@ -91,6 +91,12 @@ record Aggregates(Expressions expressions, SqlParser.CallContext call) {
                                 Arrays.stream(Values.plain(frame[0]).split(","))
                                         .map(cell -> SortableDecimal.decode(cell, 0))
                                         .reduce(BigDecimal.ZERO, BigDecimal::add)));
+    }
+
+    private static boolean hasItsOwnRow(SqlParser.WindowContext frame) {
+        return frame.unit == null
+                || (frame.bound(0).FOLLOWING() == null
+                        && (frame.BETWEEN() == null || frame.bound(1).PRECEDING() == null));
     }
 
     private Term average(Term number) {

@@ -93,25 +93,41 @@ public final class Callbacks {
     }
 
     /** The driver clones it for each group. */
-    private static final class Sum extends Function.Aggregate {
-        private @Nullable BigDecimal total;
+    private static final class Sum extends Function.Window {
+        private BigDecimal total = BigDecimal.ZERO;
+        private long count;
 
         @Override
         protected void xStep() throws SQLException {
+            add(1);
+        }
+
+        @Override
+        protected void xInverse() throws SQLException {
+            add(-1);
+        }
+
+        private void add(int sign) throws SQLException {
             String cell = value_text(0);
             if (cell != null) {
                 BigDecimal number = SortableDecimal.decode(cell, 0);
-                total = total == null ? number : total.add(number);
+                total = sign > 0 ? total.add(number) : total.subtract(number);
+                count += sign;
+            }
+        }
+
+        @Override
+        protected void xValue() throws SQLException {
+            if (count == 0) {
+                result();
+            } else {
+                result(SortableDecimal.encode(total));
             }
         }
 
         @Override
         protected void xFinal() throws SQLException {
-            if (total == null) {
-                result();
-            } else {
-                result(SortableDecimal.encode(total));
-            }
+            xValue();
         }
     }
 }

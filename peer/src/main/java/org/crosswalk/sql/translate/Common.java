@@ -23,7 +23,11 @@ record Common(Scope.Source source, String sql) {
                 && query.orderBy() == null
                 && Syntax.mentions(union.body(1), name) > 0)) {
             Subquery plain = Subquery.of(() -> around.query(query), program);
-            return of(source(name, common.names(), plain.rows(), program), plain.sql(), plain.expansion());
+            return of(
+                    source(name, common.names(), plain.rows(), program),
+                    plain.sql(),
+                    plain.merged(),
+                    plain.expansion());
         }
         // SQLite runs the recursive part for one row at a time, and not for a round of them.
         if (union.ALL() != null && union.body(1) instanceof SqlParser.SelectContext step && step.DISTINCT() != null) {
@@ -48,7 +52,8 @@ record Common(Scope.Source source, String sql) {
         return of(
                 self,
                 first.sql() + Queries.operator(union) + rest,
-                start.expansion().and(again.expansion()).unmerged());
+                List.of(),
+                start.expansion().and(again.expansion()));
     }
 
     /** The names that a list after an alias gives the columns, or else their own. */
@@ -66,13 +71,19 @@ record Common(Scope.Source source, String sql) {
 
     private static Scope.Source source(
             String name, SqlParser.@Nullable NamesContext given, Relation rows, Program program) {
-        return new Scope.Source(name, program.freshName(), columnNames(given, rows), rows.types(), Expansion.NONE);
+        return new Scope.Source(
+                name, program.freshName(), columnNames(given, rows), rows.types(), List.of(), Expansion.NONE);
     }
 
-    private static Common of(Scope.Source source, String query, Expansion expansion) {
+    private static Common of(Scope.Source source, String query, List<Term> merged, Expansion expansion) {
         return new Common(
                 new Scope.Source(
-                        source.name(), source.sql(), source.columnNames(), source.types(), expansion.copied(query)),
+                        source.name(),
+                        source.sql(),
+                        source.columnNames(),
+                        source.types(),
+                        merged,
+                        expansion.copied(query)),
                 source.sql() + " AS (" + query + ")");
     }
 }

@@ -1,10 +1,9 @@
 package org.crosswalk.sql.translate;
 
-import static java.util.stream.Collectors.joining;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.SqlParser;
@@ -30,11 +29,24 @@ record Conditions(Expressions expressions, boolean filtering) {
         int mark = uses.mark();
         Term condition = switch (expr) {
             case SqlParser.NotContext not -> not(exact().condition(not.expr()));
-            case SqlParser.JunctionContext junction ->
-                junction(condition(junction.expr(0)), junction.op.getText(), condition(junction.expr(1)));
+            case SqlParser.JunctionContext junction -> chain(junction);
             default -> predicate((SqlParser.PredicateContext) expr);
         };
         return uses.expression(condition, mark);
+    }
+
+    /** All of {@code a OR b OR c} at once, so that its start is not copied for each further operand. */
+    private Term chain(SqlParser.JunctionContext last) {
+        List<SqlParser.ExprContext> operands = new ArrayList<>();
+        SqlParser.ExprContext rest = last;
+        while (rest instanceof SqlParser.JunctionContext link && link.op.getType() == last.op.getType()) {
+            operands.add(link.expr(1));
+            rest = link.expr(0);
+        }
+        operands.add(rest);
+        return junction(
+                last.op.getText(),
+                operands.reversed().stream().map(this::condition).toList());
     }
 
     Term compare(List<Term> leftRow, String operator, List<Term> rightRow) {
@@ -73,9 +85,10 @@ record Conditions(Expressions expressions, boolean filtering) {
             case SqlParser.BetweenContext between -> {
                 List<Term> subject = expressions.row(operand);
                 yield junction(
-                        compare(subject, ">=", expressions.row(between.operand(0))),
                         "AND",
-                        compare(subject, "<=", expressions.row(between.operand(1))));
+                        List.of(
+                                compare(subject, ">=", expressions.row(between.operand(0))),
+                                compare(subject, "<=", expressions.row(between.operand(1)))));
             }
             case SqlParser.InQueryContext in -> inQuery(expressions.row(operand), expressions.query(in.query()));
             case SqlParser.InListContext in -> inList(expressions.row(operand), in);
@@ -111,32 +124,26 @@ record Conditions(Expressions expressions, boolean filtering) {
             rows.add(bare == null ? List.of(expressions.term(item)) : expressions.row(bare));
         }
         List<SqlType> types = Queries.commonTypes(rows);
-        List<String> texts = rows.stream()
-                .map(row -> row(expressions.program().widen(row, types)))
-                .toList();
-        if (subject.size() > 1
-                && rows.stream().skip(1).flatMap(List::stream).anyMatch(item -> item.constant() == null)) {
-            // In a subquery, an aggregate or a window would be over the list.
-            return Term.condition(
-                    anyOf(texts.stream()
-                            .skip(1)
-                            .map(item -> texts.getFirst() + " = " + item)
-                            .toList()),
-                    List.of());
+        List<Term> sought = expressions.program().widen(subject, types);
+        StringJoiner list = new StringJoiner(", ");
+        List<Term> tests = new ArrayList<>();
+        for (List<Term> given : rows.subList(1, rows.size())) {
+            String item = row(expressions.program().widen(given, types));
+            if (subject.size() == 1 || given.stream().allMatch(term -> term.constant() != null)) {
+                list.add(item);
+            } else {
+                // In a subquery, an aggregate or a window would be over the list.
+                tests.add(Term.condition(row(sought) + " = " + item, List.of()));
+            }
         }
-        String list = texts.stream().skip(1).collect(joining(", "));
-        // SQLite looks rows up in an index only if they come from a plain SELECT.
-        String items =
-                subject.size() > 1 && !list.isEmpty() ? "SELECT * FROM " + Queries.listed(list, subject.size()) : list;
-        return Term.condition(texts.getFirst() + " IN (" + items + ")", List.of());
-    }
-
-    /** As a balanced tree, since SQLite limits the depth of an expression. */
-    private static String anyOf(List<String> tests) {
-        int half = tests.size() / 2;
-        return half == 0
-                ? tests.getFirst()
-                : "(" + anyOf(tests.subList(0, half)) + " OR " + anyOf(tests.subList(half, tests.size())) + ")";
+        if (tests.isEmpty() || list.length() > 0) {
+            // SQLite looks rows up in an index only if they come from a plain SELECT.
+            String items = subject.size() > 1 && list.length() > 0
+                    ? "SELECT * FROM " + Queries.listed(list.toString(), subject.size())
+                    : list.toString();
+            tests.addFirst(Term.condition(row(sought) + " IN (" + items + ")", List.of()));
+        }
+        return junction("OR", tests);
     }
 
     /** SQLite's LIKE and GLOB stop at a NUL, and take some characters for others. */
@@ -185,8 +192,23 @@ record Conditions(Expressions expressions, boolean filtering) {
         return Term.condition("NOT " + condition.sql(), condition.doubts());
     }
 
-    private static Term junction(Term left, String operator, Term right) {
-        return Term.condition(left.sql() + " " + operator + " " + right.sql(), both(left.doubts(), right.doubts()));
+    private static Term junction(String operator, List<Term> operands) {
+        return operands.size() == 1
+                ? operands.getFirst()
+                : Term.condition(
+                        balanced(operator, operands),
+                        operands.stream()
+                                .flatMap(operand -> operand.doubts().stream())
+                                .toList());
+    }
+
+    /** As a balanced tree, since SQLite limits the depth of an expression. */
+    private static String balanced(String operator, List<Term> operands) {
+        int half = operands.size() / 2;
+        return half == 0
+                ? operands.getFirst().sql()
+                : "(" + balanced(operator, operands.subList(0, half)) + " " + operator + " "
+                        + balanced(operator, operands.subList(half, operands.size())) + ")";
     }
 
     private static List<Term> both(List<Term> first, List<Term> second) {

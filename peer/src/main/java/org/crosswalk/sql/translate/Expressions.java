@@ -39,7 +39,7 @@ record Expressions(Program program, Scope scope) {
     Term term(SqlParser.OperandContext operand) {
         int mark = scope.uses().mark();
         Value constant = Literals.constant(operand, program.now);
-        return scope.uses().expression(program.counted(constant == null ? computed(operand) : Term.of(constant)), mark);
+        return scope.uses().expression(constant == null ? computed(operand) : Term.of(constant), mark);
     }
 
     private Term computed(SqlParser.OperandContext operand) {
@@ -142,6 +142,8 @@ record Expressions(Program program, Scope scope) {
         List<Term> results = program.unify(given);
         SqlType type = results.getFirst().type();
         Conditions conditions = new Conditions(this, false);
+        String name = Syntax.canonical(choice);
+        Budget.spend(name.length());
         StringBuilder sql = new StringBuilder("CASE");
         for (int i = 0; i < choice.when().size(); i++) {
             SqlParser.ExprContext when = choice.when(i).expr(0);
@@ -152,10 +154,9 @@ record Expressions(Program program, Scope scope) {
             if (!test.doubts().isEmpty()) {
                 // Going on to ELSE would turn an unknown grade into a fail. Without an ELSE the result is NULL, or
                 // count(CASE WHEN grade > 5 THEN 1 END) would count it as a pass.
-                String unknown =
-                        unknown(Syntax.canonical(choice), test.doubts()).sql();
-                sql.append(" WHEN " + test.sql() + " IS NULL AND " + unknown + " IS NOT NULL THEN ")
-                        .append(Value.NULL.equals(results.getLast().constant()) ? "NULL" : unknown);
+                Term unknown = unknown(name, test.doubts());
+                sql.append(" WHEN " + test.sql() + " IS NULL AND " + unknown.sql() + " IS NOT NULL THEN ")
+                        .append(Value.NULL.equals(results.getLast().constant()) ? "NULL" : unknown.sql());
             }
         }
         return Term.open(sql + " ELSE " + results.getLast().sql() + " END", type);

@@ -47,7 +47,9 @@ record From(String sql, List<Scope.Column> columns) {
         List<String> names = Common.columnNames(source.names(), rows);
         String name = source.alias() == null ? "" : Syntax.name(source.alias());
         return named(
-                new Scope.Source(name, "(" + inner.sql() + ")", names, rows.types(), inner.expansion()), name, program);
+                new Scope.Source(name, "(" + inner.sql() + ")", names, rows.types(), inner.merged(), inner.expansion()),
+                name,
+                program);
     }
 
     private static From named(Scope.Source source, String name, Program program) {
@@ -58,6 +60,7 @@ record From(String sql, List<Scope.Column> columns) {
                     Term.column(alias + "." + Layout.column(i), source.types().get(i));
             columns.add(new Scope.Column(name, source.columnNames().get(i), term, false));
         }
+        program.merging.define(columns.stream().map(Scope.Column::term).toList(), List.of(source.merged()));
         return new From(source.sql() + " " + alias, columns);
     }
 

@@ -27,6 +27,7 @@ import org.crosswalk.value.Values;
 record Functions(Program program) {
     private static final int MAX_REPLACED_CHARS = 1 << 20;
     private static final int MAX_SOUGHT_CHARS = 1000;
+    private static final int CHARS_OF_A_PIECE = 2000;
 
     Term binary(String sign, Term left, Term right) {
         if (sign.equals("||")) {
@@ -57,8 +58,8 @@ record Functions(Program program) {
     Term call(String name, List<Term> arguments) {
         int count = arguments.size();
         return switch (name + "/" + count) {
-            case "lower/1" -> operator(Operator.LOWER, SqlType.TEXT, texts(arguments));
-            case "upper/1" -> operator(Operator.UPPER, SqlType.TEXT, texts(arguments));
+            case "lower/1" -> letterCase(Operator.LOWER, arguments);
+            case "upper/1" -> letterCase(Operator.UPPER, arguments);
             case "trim/1" -> operator(Operator.TRIM, SqlType.TEXT, texts(arguments));
             case "length/1", "char_length/1" -> operator(Operator.LENGTH, SqlType.INTEGER, texts(arguments));
             case "substr/2", "substr/3", "substring/2", "substring/3" ->
@@ -123,6 +124,31 @@ record Functions(Program program) {
                 SqlType.INTEGER,
                 List.of(time),
                 x -> new Value.Int(time(x[0]).get(field)));
+    }
+
+    /** Java takes quadratic time for letters such as ß and Σ. So a long text goes in pieces, if possible of whole words. */
+    private Term letterCase(Operator operator, List<Term> arguments) {
+        Call whole = new Call(operator, List.of(new Expression.Variable(0)));
+        return program.strict(operator.name(), SqlType.TEXT, texts(arguments), x -> {
+            String text = Values.plain(x[0]);
+            StringBuilder result = new StringBuilder();
+            for (int start = 0; start < text.length(); ) {
+                program.checkpoint.run();
+                String piece = piece(text, start);
+                result.append(Values.plain(whole.evaluate(new Value[] {new Value.Text(piece)})));
+                start += piece.length();
+            }
+            return new Value.Text(result.toString());
+        });
+    }
+
+    private static String piece(String text, int start) {
+        int end = start + CHARS_OF_A_PIECE;
+        if (end >= text.length()) {
+            return text.substring(start);
+        }
+        String most = text.substring(start, Character.isLowSurrogate(text.charAt(end)) ? end - 1 : end);
+        return most.contains(" ") ? most.substring(0, most.lastIndexOf(' ') + 1) : most;
     }
 
     private Term days(String sign, Term date, Term other) {

@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What the translation of one statement gathers beside its text: fresh names, and the computations that it calls. */
 final class Program {
-    private static final int MAX_CHARS = 16 << 20;
+    private record Signature(String name, List<SqlType> parameters) {}
 
     /** CURRENT_TIMESTAMP is the same throughout a statement. */
     final LocalDateTime now = LocalDateTime.now(ZoneOffset.UTC);
 
-    final int statementChars;
+    final Merging merging;
 
     /** To be run before each computation, since one may take seconds. */
     final Runnable checkpoint;
@@ -34,14 +34,13 @@ final class Program {
     Expansion expansion = Expansion.NONE;
 
     private final List<Computation> computations = new ArrayList<>();
-    private final Map<String, Integer> numbers = new HashMap<>();
+    private final Map<Signature, Integer> numbers = new HashMap<>();
     private int names;
     private int buffers;
-    private long chars;
 
-    /** Takes the length of the user's text, and a check that throws once the statement is to be given up. */
-    Program(int statementChars, Runnable checkpoint) {
-        this.statementChars = statementChars;
+    /** Takes the number of words in the user's text, and a check that throws once the statement is to be given up. */
+    Program(int words, Runnable checkpoint) {
+        merging = new Merging(words);
         this.checkpoint = checkpoint;
     }
 
@@ -59,15 +58,6 @@ final class Program {
         Relation rows = subquery.get();
         names = before;
         return rows;
-    }
-
-    /** Counts a term against the size of the whole. A short query can name a long term many times over. */
-    Term counted(Term term) {
-        chars += term.sql().length();
-        if (chars > MAX_CHARS) {
-            throw new StatementException("the query is too large");
-        }
-        return term;
     }
 
     Computation computation(int number) {
@@ -98,7 +88,7 @@ final class Program {
         }
         List<SqlType> parameters = arguments.stream().map(Term::type).toList();
         // With one number for equal calls, SQLite sees that a result column and a sort key are the same.
-        int number = numbers.computeIfAbsent(name + parameters, _ -> {
+        int number = numbers.computeIfAbsent(new Signature(name, parameters), _ -> {
             computations.add(new Computation(parameters, body));
             return computations.size() - 1;
         });

@@ -34,6 +34,9 @@ record Queries(Program program, Scope scope) {
             case SqlParser.ValuesContext values -> values(values);
             default -> query(((SqlParser.NestedContext) body).query()).wrapped(program);
         };
+        if (order != null && !program.merging.isSafe(rows)) {
+            rows = Relation.over("(" + rows.sql() + Subquery.KEPT_APART + ")", rows.names(), rows.types(), program);
+        }
         Expressions keys = new Expressions(program, scope.withColumns(rows.columns()));
         return rows.followedBy(keys.orderBy(order, rows.columns()));
     }
@@ -53,12 +56,15 @@ record Queries(Program program, Scope scope) {
     }
 
     /**
-     * A list of rows as a source. Outside a WITH, SQLite compiles it into one coroutine, which two halves of a UNION ALL that
-     * are merged in order would both draw from.
+     * A list of rows as a source. Unless it has seen a WITH, SQLite compiles it into one coroutine, which two halves of a UNION
+     * ALL that are merged in order would both draw from. The WITH query is not read, since only some hundred can be.
      */
     static String listed(String rows, int width) {
-        String columns = IntStream.range(0, width).mapToObj(Layout::column).collect(joining(", "));
-        return "(WITH listed (" + columns + ") AS MATERIALIZED (VALUES " + rows + ") SELECT * FROM listed)";
+        String columns = IntStream.range(0, width)
+                .mapToObj(i -> "NULL AS " + Layout.column(i))
+                .collect(joining(", "));
+        return "(WITH unread AS (SELECT 1) SELECT " + columns + " WHERE 0 UNION ALL SELECT * FROM (VALUES " + rows + ")"
+                + Subquery.KEPT_APART + ")";
     }
 
     /** The common type of each column of these rows. */
@@ -79,10 +85,12 @@ record Queries(Program program, Scope scope) {
         Relation left = body(compound.body(0), null);
         Relation right = body(compound.body(1), null);
         List<SqlType> types = commonTypes(List.of(left.terms(), right.terms()));
-        String both = left.widened(types, program).sql()
-                + operator(compound)
-                + right.widened(types, program).sql();
-        return Relation.over("(" + both + ")", left.names(), types, program);
+        List<Relation> halves = List.of(left.widened(types, program), right.widened(types, program));
+        String both = halves.stream().map(Relation::sql).collect(joining(operator(compound), "(", ")"));
+        Relation rows = Relation.over(both, left.names(), types, program);
+        program.merging.define(
+                rows.terms(), halves.stream().map(Relation::terms).toList());
+        return rows;
     }
 
     private Relation values(SqlParser.ValuesContext values) {

@@ -26,7 +26,9 @@ record Relation(String head, List<Scope.Column> columns, String tail) {
 
     /** The same rows as a plain SELECT, to which any clause can be added. */
     Relation wrapped(Program program) {
-        return over("(" + sql() + ")", names(), types(), program);
+        Relation outer = over("(" + sql() + ")", names(), types(), program);
+        program.merging.define(outer.terms(), List.of(terms()));
+        return outer;
     }
 
     Relation widened(List<SqlType> types, Program program) {

@@ -27,8 +27,14 @@ record Scope(@Nullable Scope outer, List<Column> columns, List<Source> sources, 
         }
     }
 
-    /** A table or a WITH query, with {@code sql} as its name in SQLite. */
-    record Source(String name, String sql, List<String> columnNames, List<SqlType> types, Expansion expansion) {}
+    /** A table or a WITH query, with {@code sql} as its name in SQLite. {@code merged} is as in a {@link Subquery}. */
+    record Source(
+            String name,
+            String sql,
+            List<String> columnNames,
+            List<SqlType> types,
+            List<Term> merged,
+            Expansion expansion) {}
 
     Scope withColumns(List<Column> inner) {
         return new Scope(this, inner, List.of());

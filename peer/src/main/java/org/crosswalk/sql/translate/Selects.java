@@ -28,7 +28,6 @@ record Selects(Program program, Scope outer) {
             }
         }
         results.forEach(_ -> program.countBuffer());
-        program.expand(Expansion.of(results));
 
         Expressions clauses = new Expressions(program, scope.withAliases(results));
         Uses uses = scope.uses();

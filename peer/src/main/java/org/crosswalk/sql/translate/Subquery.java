@@ -1,11 +1,16 @@
 package org.crosswalk.sql.translate;
 
+import java.util.List;
 import java.util.function.Supplier;
 
-/** A query that another reads as a table. SQLite merges the two, which lets it use indexes, unless the result could be huge. */
-record Subquery(Relation rows, String sql, Expansion expansion) {
-    /** For the statement's characters times the growth. */
-    private static final long MAX_MERGED_CHARS = 2_000_000;
+/**
+ * A query that another reads as a table. SQLite merges the two, which lets it use indexes, unless the result could be huge.
+ *
+ * @param merged the terms that then take the place of its columns, or none
+ */
+record Subquery(Relation rows, String sql, List<Term> merged, Expansion expansion) {
+    /** SQLite neither flattens a subquery with an OFFSET, nor pushes a condition down into it. */
+    static final String KEPT_APART = " LIMIT -1 OFFSET 0";
 
     static Subquery of(Supplier<Relation> translation, Program program) {
         Expansion around = program.expansion;
@@ -13,9 +18,8 @@ record Subquery(Relation rows, String sql, Expansion expansion) {
         Relation rows = translation.get();
         Expansion own = program.expansion;
         program.expansion = around;
-        // SQLite neither flattens a subquery with an OFFSET, nor pushes a condition down into it.
-        return own.growth() > MAX_MERGED_CHARS / Math.max(1, program.statementChars)
-                ? new Subquery(rows, "SELECT * FROM (" + rows.sql() + ") LIMIT -1 OFFSET 0", own.unmerged())
-                : new Subquery(rows, rows.sql(), own);
+        return program.merging.isSafe(rows)
+                ? new Subquery(rows, rows.sql(), rows.terms(), own)
+                : new Subquery(rows, "SELECT * FROM (" + rows.sql() + ")" + KEPT_APART, List.of(), own);
     }
 }

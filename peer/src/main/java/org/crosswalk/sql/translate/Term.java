@@ -20,6 +20,9 @@ record Term(String sql, SqlType type, Form form, @Nullable Value constant, List<
     /** Nested terms that each repeat their operands would otherwise grow without bound. */
     private static final int MAX_CHARS = 2_000_000;
 
+    /** What a term takes beside its text. */
+    private static final int OWN_CHARS = 16;
+
     enum Form {
         /** A column, which may have an index and may hold a placeholder. */
         COLUMN,
@@ -33,6 +36,18 @@ record Term(String sql, SqlType type, Form form, @Nullable Value constant, List<
         if (sql.length() > MAX_CHARS) {
             throw new StatementException("an expression is too large");
         }
+        Budget.spend(OWN_CHARS);
+    }
+
+    @Override
+    public String sql() {
+        Budget.spend(sql.length());
+        return sql;
+    }
+
+    /** The text for looking at, and not for copying. */
+    String peek() {
+        return sql;
     }
 
     static Term column(String sql, SqlType type) {
@@ -72,13 +87,13 @@ record Term(String sql, SqlType type, Form form, @Nullable Value constant, List<
 
     /** The same, but NULL in place of a placeholder. The empty blob sorts between real values and placeholders. */
     Term orNull() {
-        return mayBePlaceholder() ? known("nullif(min(" + sql + ", x''), x'')", type) : this;
+        return mayBePlaceholder() ? known("nullif(min(" + sql() + ", x''), x'')", type) : this;
     }
 
     /** For ORDER BY and GROUP BY, where SQLite would take a whole number for the position of a column. */
     String asKey() {
         // Its parser makes such a number of a test like 7 IS NULL.
         boolean isTest = form == Form.KNOWN && type.equals(SqlType.BOOLEAN);
-        return constant != null ? "NULL" : isTest ? "CAST(" + sql + " AS INTEGER)" : sql;
+        return constant != null ? "NULL" : isTest ? "CAST(" + sql() + " AS INTEGER)" : sql();
     }
 }

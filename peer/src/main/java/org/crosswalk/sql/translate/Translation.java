@@ -5,6 +5,7 @@ import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.sql.layout.Layout;
 import org.crosswalk.sql.layout.SqlType;
+import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.Syntax;
 
 /**
@@ -14,22 +15,25 @@ import org.crosswalk.sql.syntax.Syntax;
 public final class Translation {
     final Program program;
     private final Relation query;
+    private final String sql;
 
     /** Throws a StatementException or a ValueException that says what is wrong with the query. */
-    public Translation(String sql, Peer peer) {
-        this(sql, peer, () -> {});
+    public Translation(String text, Peer peer) {
+        this(text, peer, () -> {});
     }
 
     /** The same for a query that ends with whatever the checkpoint throws, while it is translated or run. */
-    public Translation(String sql, Peer peer, Runnable checkpoint) {
-        program = new Program(sql.length(), checkpoint);
+    public Translation(String text, Peer peer, Runnable checkpoint) {
+        SqlParser.QueryContext syntax = Syntax.query(text);
+        program = new Program(syntax.stop.getTokenIndex() + 1, checkpoint);
         List<Scope.Source> tables =
                 peer.tables().values().stream().map(Translation::source).toList();
-        query = new Queries(program, new Scope(null, List.of(), tables)).query(Syntax.query(sql));
+        query = Budget.within(checkpoint, () -> new Queries(program, new Scope(null, List.of(), tables)).query(syntax));
+        sql = Budget.within(checkpoint, query::sql);
     }
 
     public String sql() {
-        return query.sql();
+        return sql;
     }
 
     /** As the user wrote them. */
@@ -54,6 +58,7 @@ public final class Translation {
                 table.columns().stream()
                         .map(column -> SqlType.of(column.type()))
                         .toList(),
+                List.of(),
                 Expansion.NONE);
     }
 }

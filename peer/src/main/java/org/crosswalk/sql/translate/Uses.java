@@ -39,7 +39,7 @@ final class Uses {
     /** The uses since the mark are inside this expression, which may turn out to be a key. */
     Term expression(Term term, int mark) {
         if (mark < mark()) {
-            spans.add(new Span(term.sql(), mark, mark()));
+            spans.add(new Span(term.peek(), mark, mark()));
         }
         return term;
     }
@@ -55,12 +55,12 @@ final class Uses {
 
     /** The uses since the mark that are in no aggregate and in none of these keys. */
     List<Use> outside(List<Term> keys, int mark) {
-        Set<String> texts = keys.stream().map(Term::sql).collect(Collectors.toSet());
+        Set<String> texts = keys.stream().map(Term::peek).collect(Collectors.toSet());
         BitSet inside = (BitSet) settled.clone();
         spans.stream().filter(span -> texts.contains(span.sql())).forEach(span -> inside.set(span.from(), span.to()));
         List<Use> found = new ArrayList<>();
         for (int i = inside.nextClearBit(mark); i < mark(); i = inside.nextClearBit(i + 1)) {
-            if (!texts.contains(uses.get(i).term().sql())) {
+            if (!texts.contains(uses.get(i).term().peek())) {
                 found.add(uses.get(i));
             }
         }
