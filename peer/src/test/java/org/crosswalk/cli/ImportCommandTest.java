@@ -57,14 +57,15 @@ class ImportCommandTest extends WithRegistry {
 
     @Test
     void aUsualSheetIsOneTransactionAndALargerOneGoesInPieces() throws IOException {
-        assertThat(registry.ok("import", "north", "student", students(10_000))).contains("10001) as north:");
-        assertThat(registry.ok("import", "north", "student", students(10_001), "--upsert"))
+        assertThat(registry.ok("import", "north", "student", students(10_000, "x")))
+                .contains("10001) as north:");
+        assertThat(registry.ok("import", "north", "student", students(10_001, "y"), "--upsert"))
                 .contains("as 11 transactions");
     }
 
-    private Path students(int count) throws IOException {
+    private Path students(int count, String name) throws IOException {
         return sheet(IntStream.rangeClosed(0, count)
-                .mapToObj(id -> id == 0 ? "id,name" : id + ",x")
+                .mapToObj(id -> id == 0 ? "id,name" : id + "," + name)
                 .toArray(String[]::new));
     }
 
