@@ -13,7 +13,7 @@ This changes the meaning: a new target that holds an old transaction does not sh
 
 **What failed.**
 
-- Leaving out all that has ended, in every repair. A sweep then takes back a row whose delete the target holds, and the target's own children of that row are held in its place.
+- Leaving out all that has ended, in every repair: 6 of 121 seeds went wrong. A sweep then takes back a row whose delete the target holds, and the target's own children of that row are held in its place.
 - Leaving out what an unstable transaction has ended. A new peer then had no excuse for that transaction's stuck part, and showed nothing until the absent peer was back.
 - A copy of the start that the target did not move back. A held delete lost its row once the source had lost its disk.
 - Having the target ask for the past when it holds something was weighed and dropped. In a mesh somebody always does, and any laptop could ask.

@@ -14,4 +14,4 @@
 - Accept only the certificate that the roster lists. That cuts the real laptop off as soon as the second keys are published.
 - Publish a roster with each new peer, and recall the peers' rosters before any keys are made. That should mend it where a peer is up, and is not built.
 
-**Test.** `IssuerTest.aPeerThatIsNewerThanTheCopyOfSecretsCanBeRevoked`.
+**Test.** `IssuerTest.aPeerThatIsNewerThanTheCopyOfSecretsCanBeRevoked`, and `itGetsNoSecondKeys` for what is open.

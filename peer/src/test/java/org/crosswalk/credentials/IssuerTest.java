@@ -26,6 +26,7 @@ import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IssuerTest {
     @TempDir
@@ -253,18 +254,17 @@ class IssuerTest {
 
     @Test
     void aPeerThatIsNewerThanTheCopyOfSecretsCanBeRevoked() throws Exception {
-        Path secrets = network.folder().resolve("secrets");
-        Path register = secrets.resolve("_authority/issued");
-        String before = Files.readString(register);
-        network.laptop("ada").students("north", "ada");
-        issuer(network).ensure(List.of("ada"));
-        X509Certificate real = Credentials.of(network.folder(), "ada").certificate();
-        PrivateFiles.deleteAll(secrets.resolve("ada"));
-        Files.writeString(register, before);
-
+        X509Certificate real = addALaptopAndPutTheCopyBack();
         issuer(network).ensure(network.read().peers().keySet());
         issuer(network).revoke("ada");
         assertThat(new Keyring(north).objectionTo(real)).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail("an old copy of secrets/ cannot tell that peer from a new one")
+    void itGetsNoSecondKeys() throws IOException {
+        addALaptopAndPutTheCopyBack();
+        assertThatThrownBy(() -> issuer(network).ensure(List.of("ada"))).hasMessageContaining("ada is missing");
     }
 
     @Test
@@ -282,6 +282,18 @@ class IssuerTest {
         issuer(network.laptop("west")).ensure(List.of("west"));
         assertThatThrownBy(() -> issuer(network).ensure(List.of("north"))).hasMessageContaining("north is missing");
         assertThat(north.exist()).isFalse();
+    }
+
+    private X509Certificate addALaptopAndPutTheCopyBack() throws IOException {
+        Path secrets = network.folder().resolve("secrets");
+        Path register = secrets.resolve("_authority/issued");
+        String before = Files.readString(register);
+        network.laptop("ada").students("north", "ada");
+        issuer(network).ensure(List.of("ada"));
+        X509Certificate real = Credentials.of(network.folder(), "ada").certificate();
+        PrivateFiles.deleteAll(secrets.resolve("ada"));
+        Files.writeString(register, before);
+        return real;
     }
 
     private Issuer inDays(int days) {

@@ -129,6 +129,15 @@ class UnselectedValuesTest {
     }
 
     @Test
+    @ExpectedToFail("a passing fact is sent where it could sway a verdict on a cycle, as a row's existence can")
+    void soDoesTheKeyOfARowThatOnlyPassesThroughALaptopsFilter() {
+        Wiretap net = new Wiretap(LAPTOP.replace("f = 'Law'", "f = 'Law', n = 'open'"));
+        net.insert("north", "student", "<<key>>", "closed", "Law");
+        net.commit("office", net.update("office", "<<key>>", FACULTY, "Medicine"), net.update("office", "<<key>>", NOTE, "open"));
+        assertThat(net.sentTo("laptop")).isEmpty();
+    }
+
+    @Test
     void itComesIfALateTransactionShowsThatTheRowNeverLeft() {
         Wiretap net = new Wiretap(LAW + LAPTOP);
         net.insert("north", "student", "ada", "first", "Law");
