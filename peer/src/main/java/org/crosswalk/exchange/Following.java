@@ -1,9 +1,10 @@
 package org.crosswalk.exchange;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -46,19 +47,24 @@ final class Following {
     private final Rows rows;
     private final Picker picker;
     private final Bindings bindings;
-    private final Set<Name> sent = new LinkedHashSet<>();
+    private final FormerBindings former;
+
+    /** With the first transaction in which it has been sent by the present work. */
+    private final SequencedMap<Name, Stamp> sent = new LinkedHashMap<>();
 
     Following(Exchange.Parts parts, Picker picker, Bindings bindings) {
         this.parts = parts;
         this.picker = picker;
         this.bindings = bindings;
         rows = parts.rows();
+        former = new FormerBindings(parts);
     }
 
     /** Takes note of a derivation for a row of a neighbour. */
     void sent(Derivation derivation, RowId row, int neighbour) {
         if (derivation.introduces != 0) {
-            names(derivation, row).forEach(name -> sent.add(new Name(name, neighbour)));
+            names(derivation, row)
+                    .forEach(name -> sent.merge(new Name(name, neighbour), derivation.bornIn(), Stamp::min));
         }
     }
 
@@ -75,24 +81,27 @@ final class Following {
         }
     }
 
-    /** Sends all bindings of the placeholders that this work is the first to send. */
+    /** Sends all bindings of the placeholders that this work is the first to send, or sends for an earlier time than before. */
     void introduce(Work work) {
         while (!sent.isEmpty()) {
-            Name name = sent.iterator().next();
-            sent.remove(name);
+            Name name = sent.firstEntry().getKey();
+            Stamp from = sent.pollFirstEntry().getValue();
             Row alias = rows.get(RowId.alias(name.placeholder()));
             Row.Introduction earlier = alias.introductions.stream()
                     .filter(each -> each.neighbour() == name.neighbour())
                     .findAny()
                     .orElse(null);
-            if (earlier == null) {
-                alias.introductions =
-                        Row.plus(alias.introductions, new Row.Introduction(name.neighbour(), work.carrier));
+            if (earlier != null && !alias.places.isEmpty()) {
+                work.rely(new Stamp[] {earlier.carrier()}, alias.id);
+            }
+            if (earlier == null || (!alias.places.isEmpty() && former.isEarlier(alias, name.neighbour(), from))) {
+                alias.introductions = new ArrayList<>(alias.introductions);
+                alias.introductions.remove(earlier);
+                alias.introductions.add(new Row.Introduction(name.neighbour(), work.carrier));
                 rows.touch(alias);
                 rows.thaw(alias);
+                former.noteFirstSent(alias, name.neighbour(), from);
                 send(alias, name.neighbour(), new Firing.Run(work, -1, false));
-            } else if (!alias.places.isEmpty()) {
-                work.rely(new Stamp[] {earlier.carrier()}, alias.id);
             }
         }
     }
@@ -112,6 +121,9 @@ final class Following {
             }
         }
         Choice.Step step = combination -> {
+            if (former.withholds(combination, alias, neighbour, run.work())) {
+                return;
+            }
             Delivery delivery = run.work().mail.to(neighbour, alias.id);
             if (combination.derives()) {
                 Derivation binding = combination.premises()[0].derivation;
@@ -130,7 +142,7 @@ final class Following {
                 }
                 delivery.derivations.add(next);
                 if (Names.isBindable(binding.value)) {
-                    sent.add(new Name(binding.value, neighbour));
+                    sent.merge(new Name(binding.value, neighbour), next.bornIn(), Stamp::min);
                 }
             }
             combination.sendEnds(delivery, null);

@@ -133,7 +133,10 @@ class UnselectedValuesTest {
     void soDoesTheKeyOfARowThatOnlyPassesThroughALaptopsFilter() {
         Wiretap net = new Wiretap(LAPTOP.replace("f = 'Law'", "f = 'Law', n = 'open'"));
         net.insert("north", "student", "<<key>>", "closed", "Law");
-        net.commit("office", net.update("office", "<<key>>", FACULTY, "Medicine"), net.update("office", "<<key>>", NOTE, "open"));
+        net.commit(
+                "office",
+                net.update("office", "<<key>>", FACULTY, "Medicine"),
+                net.update("office", "<<key>>", NOTE, "open"));
         assertThat(net.sentTo("laptop")).isEmpty();
     }
 
