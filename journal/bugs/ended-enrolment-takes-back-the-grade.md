@@ -21,4 +21,10 @@ So the rule for patches reads nothing but recalled values there, from the start.
 **Found later,** by the tester of operations: nothing was logged of a code whose origin any peer distrusted, even one with no mapping. It is logged now, and what is made of it is distrusted with that origin
 (`4-a-grade-stays-at-home-though-a-peer-distrusts-that-campus`).
 
+Nor was anything logged for a correction on the host's laptop, whose own rules recall nothing. A peer that copies its tables to a neighbour now logs what that one's rules recall, and sends it along
+(`plan.Copies`, `4-a-grade-from-the-hosts-laptop-stays-at-home`).
+
+**Still open.** Nothing is logged for a correction that is older than the way back or the upgrade, or that comes from a peer with another schema. Only the host could make up for that, with a transaction that no client has asked for,
+and it has none such. Making the correction again at the host cures it.
+
 **Tests.** `4-a-grade-stays-at-home-when-the-enrolment-ends`, `4-a-grade-stays-at-home-without-the-ids-that-named-it`.

@@ -102,6 +102,11 @@ public record Fact(
         return is(RECALLED) && is(UNDER_DERIVED_PARENT);
     }
 
+    /** Whether a later transaction has had a part in it. That opens no way for an erasure, whose author could not see it. */
+    public boolean isLaterThan(Stamp transaction) {
+        return transaction.isBefore(source) || others.hasOneAfter(transaction);
+    }
+
     /** The transaction that entered its value, which for a recalled one is not its source. */
     public Stamp enteredIn() {
         return is(RECALLED) ? reference : source;

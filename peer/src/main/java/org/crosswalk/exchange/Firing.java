@@ -51,7 +51,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
     private Rule rule;
     private final Rule.Carries carries;
 
-    /** While own updates or patches are carried, one of the family whose turn it is. */
+    /** While own updates, patches or erasures are carried, one of the family whose turn it is. */
     private @Nullable Fact family;
 
     /**
@@ -210,7 +210,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
         boolean isOfExistence = cell.reads[cell.carrier].column() == Relation.EXISTS;
         if ((kinds & Fact.ERASURE) != 0
                 && (!isOfExistence || (cell.rule.column() == Relation.EXISTS && head.rule.erases()))) {
-            choose(Mode.ERASURE);
+            chooseByFamily(carriers, Mode.ERASURE);
         }
     }
 
@@ -239,6 +239,10 @@ final class Firing implements Matcher.Sink, Choice.Step {
             // An erasure does not read the existence of its own row, and nor do most patches.
             if (patch != null && read.recalls() && carries.needsOwnRecollections()) {
                 candidates[count++] = only(read, recalled -> recalled.source().equals(patch.source()));
+            } else if (patch != null && mode == Mode.ERASURE && i != cell.carrier) {
+                if (read.slot() >= 0 || read.atom() != cell.reads[cell.carrier].atom()) {
+                    candidates[count++] = only(read, other -> !other.isLaterThan(patch.source()));
+                }
             } else if (mode == Mode.PLAIN
                     || i == cell.carrier
                     || read.slot() >= 0
@@ -330,6 +334,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
             case PATCHES, PATCHES_WITH_CHILDREN -> modeOf(fact) == Mode.PATCH;
             case PATCHES_OF_PARENTS -> modeOf(fact) == Mode.PATCH && OriginRow.isKnown(fact.row());
             case OWN_ROWS -> fact.is(Fact.UNDER_DERIVED_PARENT);
+            case RECOLLECTIONS -> fact.is(Fact.RECALLED) && !fact.isRecalledWhileCurrent();
         };
     }
 

@@ -52,8 +52,8 @@ final class RecalledRelatives {
         this.parts = parts;
         this.tables = tables;
         this.admission = admission;
-        ofOwnRows = RecallingCell.in(plan, carries -> carries == Rule.Carries.OWN_ROWS);
-        ofPatches = RecallingCell.in(plan, carries -> carries == Rule.Carries.PATCHES_WITH_CHILDREN);
+        ofOwnRows = RecallingCell.in(plan.rules(), carries -> carries == Rule.Carries.OWN_ROWS);
+        ofPatches = RecallingCell.in(plan.rules(), carries -> carries == Rule.Carries.PATCHES_WITH_CHILDREN);
         for (RecallingCell each : ofOwnRows.values()) {
             each.cell()
                     .recalled()

@@ -11,7 +11,6 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.plan.Body;
-import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
 import org.crosswalk.value.Value;
@@ -20,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** A cell of a rule that reads what was recalled with an edit. */
 record RecallingCell(Rule rule, Rule.Cell cell) {
     /** By the table of the edited row. */
-    static ListMultimap<Relation, RecallingCell> in(Plan plan, Predicate<Rule.Carries> isWanted) {
+    static ListMultimap<Relation, RecallingCell> in(List<Rule> rules, Predicate<Rule.Carries> isWanted) {
         ListMultimap<Relation, RecallingCell> found = ArrayListMultimap.create();
-        for (Rule rule : plan.rules()) {
+        for (Rule rule : rules) {
             rule.cells().stream()
                     .filter(cell -> isWanted.test(rule.carries())
                             && !cell.recalled().isEmpty()

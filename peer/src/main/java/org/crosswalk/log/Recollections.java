@@ -17,6 +17,7 @@ import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
+import org.crosswalk.plan.Copies;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
@@ -40,7 +41,11 @@ public final class Recollections {
         this.parts = parts;
         this.tables = tables;
         this.admission = admission;
-        ways = RecallingCell.in(plan, carries -> !carries.needsCurrentValues());
+        List<Rule> rules = new ArrayList<>(plan.rules());
+        rules.addAll(new Copies(
+                        parts.catalogue(), parts.catalogue().peer(parts.policy().self()))
+                .neighboursRules());
+        ways = RecallingCell.in(rules, carries -> !carries.needsCurrentValues());
         relatives = new RecalledRelatives(plan, parts, tables, admission);
     }
 
@@ -121,7 +126,7 @@ public final class Recollections {
     private boolean isRecalled(Cell cell, Entry entry) {
         Row row = parts.rows().get(cell.row());
         return row.derivations().stream()
-                .filter(next -> next.isAtHome() && row.isLiving(next))
+                .filter(next -> next.isLogged() && row.isLiving(next))
                 .map(Derivation::fact)
                 .filter(fact ->
                         fact.is(Fact.RECALLED) && !fact.isRecalledWhileCurrent() && fact.column() == cell.column())

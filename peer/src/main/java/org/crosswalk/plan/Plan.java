@@ -60,6 +60,7 @@ public record Plan(
         rules.addAll(rules.stream()
                 .flatMap(rule -> Stream.concat(PatchRules.of(rule, rules).stream(), OwnRowRules.of(rule).stream()))
                 .toList());
+        rules.addAll(new Copies(catalogue, peer).sending(rules));
         List<Identifier> identifiers = identifiers(catalogue.relationsOf(peer), flows, echoes);
         Identities identities = drafts.identities;
         identifiers.forEach(identifier -> rules.add(Offer.of(

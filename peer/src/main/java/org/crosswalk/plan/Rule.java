@@ -37,9 +37,24 @@ public record Rule(
 
     /** The same rule with no conditions, and with the same reads. */
     public Rule unconditional() {
-        Body all = new Body(body.atoms(), List.of(), body.constants());
+        return with(new Body(body.atoms(), List.of(), body.constants()));
+    }
+
+    Rule with(Body other) {
         return new Rule(
-                id, mapping, all, target, key, cells, structural, ifPlaceholder, group, erases, carries, toll, echoes);
+                id,
+                mapping,
+                other,
+                target,
+                key,
+                cells,
+                structural,
+                ifPlaceholder,
+                group,
+                erases,
+                carries,
+                toll,
+                echoes);
     }
 
     /** The body row that the head row stands for. */
@@ -151,7 +166,9 @@ public record Rule(
         /** The patches of a parent that travels with its children, whose existence is recalled too. */
         PATCHES_WITH_CHILDREN,
         /** What was logged in an own row under a derived parent. */
-        OWN_ROWS;
+        OWN_ROWS,
+        /** What was recalled with a patch, for the rules of a neighbour that has {@link Copies} of its tables. */
+        RECOLLECTIONS;
 
         /** Whether a patch meets only what its own transaction has recalled. */
         public boolean needsOwnRecollections() {

@@ -252,6 +252,10 @@ record Match(
             return false;
         } else if (isCarrier ? !isCarried(fact) : fact.is(Fact.RECALLED) && !isRecalledForCarrier(fact)) {
             return false;
+        } else if (!isCarrier
+                && carrier().is(Fact.ERASURE)
+                && fact.isLaterThan(carrier().source())) {
+            return false;
         } else if (fact.is(Fact.ERASURE)) {
             return isCarrier
                     ? !isOfExistence || (cell.column() == Relation.EXISTS && rule.erases())
@@ -272,6 +276,7 @@ record Match(
             case PATCHES, PATCHES_WITH_CHILDREN -> isPatch;
             case PATCHES_OF_PARENTS -> isPatch && OriginRow.isKnown(fact.row());
             case OWN_ROWS -> fact.is(Fact.UNDER_DERIVED_PARENT);
+            case RECOLLECTIONS -> fact.is(Fact.RECALLED) && !fact.isRecalledWhileCurrent();
         };
     }
 
