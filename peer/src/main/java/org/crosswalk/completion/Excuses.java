@@ -64,7 +64,8 @@ final class Excuses {
                         }
                     }
                 }
-                for (End end : row.endsOf(next)) {
+                // What ends a binding ends its placements, and leaves the facts as they are spelt.
+                for (End end : next.isPlaced() ? List.<End>of() : row.endsOf(next)) {
                     Arrival arrival = new Arrival(table, Part.END, Part.editOf(transaction, end.edit()));
                     if (!arrivals.containsKey(arrival) && (next.parent() != null || takesAway(end, next, row))) {
                         arrivals.put(arrival, List.of());

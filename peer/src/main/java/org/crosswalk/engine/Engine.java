@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.crosswalk.admission.Listing;
 import org.crosswalk.completion.Gap;
@@ -47,8 +48,8 @@ public final class Engine {
         final @Nullable String id;
         final List<Edit> edits;
 
-        /** Until when it may wait for the transactions that it relies on. It is set by the first turn after it has come. */
-        long patientUntilMs;
+        /** Until when it may wait for the transactions that it relies on. It is set by the first turn after it has come, or once a large one has run. */
+        long patientUntilMs = Long.MAX_VALUE;
 
         List<Stamp> awaited = List.of();
 
@@ -256,6 +257,7 @@ public final class Engine {
                 core.recovery.onOneDisk(),
                 !hasWork()
                         && submissions.isEmpty()
+                        && largeSubmissions.isEmpty()
                         && events.isEmpty()
                         && core.completion.isIdle()
                         && core.recovery.isIdle(),
@@ -344,20 +346,28 @@ public final class Engine {
     /** They keep their order, so one that waits has the later ones wait too. */
     private void commitSubmissions() {
         for (Submission fresh : submissions.reversed()) {
-            if (fresh.patientUntilMs != 0) {
+            if (fresh.patientUntilMs != Long.MAX_VALUE) {
                 break;
             }
             fresh.patientUntilMs = timeMs + EDIT_PATIENCE_MS;
         }
-        for (int edits = 0; isSubmissionDue() && edits < EDITS_PER_TURN; ) {
+        for (int edits = 0; isDue(submissions) && edits < EDITS_PER_TURN; ) {
             Submission next = submissions.element();
             edits += next.edits.size() + 1;
-            try {
-                Outcome outcome = core.exchange.awaiting(other -> awaits(next, other), () -> commit(next));
-                answers.add(new Ready.Answer(submissions.remove().request, outcome));
-            } catch (TooEarlyException e) {
-                next.awaited = e.awaited();
-            }
+            attempt(submissions, () -> commit(next));
+        }
+    }
+
+    /** Answers the first in a queue, unless the commit gives null or has to wait for what it relies on. */
+    private void attempt(Queue<Submission> queue, Supplier<@Nullable Outcome> commit) {
+        Submission next = queue.element();
+        try {
+            Optional<Outcome> outcome =
+                    core.exchange.awaiting(other -> awaits(next, other), () -> Optional.ofNullable(commit.get()));
+            outcome.ifPresent(answer -> answers.add(new Ready.Answer(queue.remove().request, answer)));
+        } catch (TooEarlyException e) {
+            next.awaited = e.awaited();
+            next.patientUntilMs = Math.min(next.patientUntilMs, timeMs + EDIT_PATIENCE_MS);
         }
     }
 
@@ -366,8 +376,8 @@ public final class Engine {
         return !core.recovery.isRecovering() && core.workspace.runSweep.isOwed();
     }
 
-    private boolean isSubmissionDue() {
-        Submission next = submissions.peek();
+    private boolean isDue(Queue<Submission> queue) {
+        Submission next = queue.peek();
         return next != null && !isSweepingRuns() && next.awaited.stream().noneMatch(other -> awaits(next, other));
     }
 
@@ -377,23 +387,27 @@ public final class Engine {
     }
 
     private long wakeAtMs() {
-        Submission next = submissions.peek();
-        return Math.min(core.completion.wakeAtMs(), next == null ? Long.MAX_VALUE : next.patientUntilMs);
+        return Math.min(
+                core.completion.wakeAtMs(), Math.min(patientUntilMs(submissions), patientUntilMs(largeSubmissions)));
+    }
+
+    private static long patientUntilMs(Queue<Submission> queue) {
+        Submission next = queue.peek();
+        return next == null ? Long.MAX_VALUE : next.patientUntilMs;
     }
 
     private boolean hasWork() {
-        return isSubmissionDue() || isSweepingRuns() || !largeSubmissions.isEmpty() || large.isDue();
+        return isDue(submissions) || isSweepingRuns() || isDue(largeSubmissions) || large.isDue();
     }
 
     /** A job reads the store and goes by the last decision of what shows, so it comes before all that changes those. */
     private void doLargeWork() {
         boolean wasAdmitting = large.admit(timeMs);
-        Submission next = largeSubmissions.peek();
-        if (next != null && !wasAdmitting && !isSweepingRuns()) {
-            Outcome outcome = core.recovery.isRecovering() ? commit(next) : large.commit(next.id, next.edits, wallMs);
-            if (outcome != null) {
-                answers.add(new Ready.Answer(largeSubmissions.remove().request, outcome));
-            }
+        if (!wasAdmitting && isDue(largeSubmissions)) {
+            Submission next = largeSubmissions.element();
+            attempt(
+                    largeSubmissions,
+                    () -> core.recovery.isRecovering() ? commit(next) : large.commit(next.id, next.edits, wallMs));
         }
     }
 

@@ -94,6 +94,7 @@ final class LargeWork {
         }
         failedCommits = 0;
         if (job.result() instanceof Workspace.Applied applied) {
+            core.exchange.requireInTime(applied.exchanged());
             job.merge();
             core.log.observe(job.stamp.clock());
             applied.exchanged().unfinished().forEach(FanOut::rewind);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Offer;
 import org.crosswalk.plan.Plan;
@@ -206,13 +208,44 @@ final class Bindings {
         if (bindings.stream().anyMatch(Premise::isStirred)) {
             Candidates values = new Candidates(bindings, SAME_VALUE);
             Value name = alias.id.key().getFirst();
-            for (RowId id : parts.index().naming(name)) {
-                if (id.isOfTable()) {
-                    Row row = rows.get(id);
-                    rows.thaw(row, since);
-                    place(row, name, values, picks(row, Change.ALL, name, run), run);
-                }
+            List<Row> naming = parts.index().naming(name).stream()
+                    .filter(RowId::isOfTable)
+                    .map(rows::get)
+                    .toList();
+            for (Row row : naming) {
+                rows.thaw(row, since);
+                place(row, name, values, picks(row, Change.ALL, name, run), run);
             }
+            endEchoes(alias, naming, run.work());
+        }
+    }
+
+    /**
+     * An own edit shows before its ends have come round to its echoes. Once it has ended their binding, those would show as rows of
+     * their own. So the rows that have the placeholder get those of its ends that they rest on at once.
+     */
+    private void endEchoes(Row alias, List<Row> naming, Work work) {
+        if (work.isReturn || work.carrier.isRepair() || !parts.policy().isOwn(work.carrier)) {
+            return;
+        }
+        List<End> ofBindings = alias.endsSince(work.startedAt);
+        if (ofBindings.isEmpty()) {
+            return;
+        }
+        Map<Long, End> ends = new HashMap<>();
+        Stream.concat(ofBindings.stream(), naming.stream().flatMap(row -> row.endsSince(work.startedAt).stream()))
+                .filter(end -> end.version == 0 && end.time.stamp().equals(work.carrier))
+                .forEach(end -> ends.putIfAbsent(end.token, end));
+        for (Row row : naming) {
+            row.derivations.stream()
+                    .filter(next -> next.isAtHome() && next.sender != 0)
+                    .flatMapToLong(next -> Arrays.stream(next.witness()))
+                    .distinct()
+                    .filter(token ->
+                            ends.containsKey(token) && row.endsOf(token).isEmpty())
+                    .mapToObj(token -> requireNonNull(ends.get(token)))
+                    .forEach(end ->
+                            work.mail.to(parts.policy().self(), row.id).add(end, end.needs, end.lastBirth, null));
         }
     }
 

@@ -155,6 +155,12 @@ public final class Exchange {
             commit(transaction, position, work);
         }
         Result result = finish(work);
+        requireInTime(result);
+        return result;
+    }
+
+    /** Throws if an own transaction has relied on one that is {@linkplain #awaiting awaited}. */
+    public void requireInTime(Result result) {
         List<Stamp> awaited = result.reliances().stream()
                 .map(Reliance::on)
                 .filter(isAwaited)
@@ -163,7 +169,6 @@ public final class Exchange {
         if (!awaited.isEmpty()) {
             throw new TooEarlyException(awaited);
         }
-        return result;
     }
 
     /** Takes in again the writes that insert or delete a row, which have more entries once a column has a new default. */

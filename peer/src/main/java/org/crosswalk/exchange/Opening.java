@@ -5,6 +5,10 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.crosswalk.plan.Names;
+import org.crosswalk.plan.Relation;
+import org.crosswalk.value.Value;
 
 /** Lets this peer's reader see the items whose needs it shows, and notes what that changes. */
 public final class Opening {
@@ -109,13 +113,42 @@ public final class Opening {
         return false;
     }
 
-    private static boolean awaitsReturn(Row row, End end) {
-        for (Derivation derivation : row.derivations) {
-            if (derivation.isAtHome() && derivation.restsOn(end.token) && row.awaitsReturn(derivation, end)) {
-                return true;
-            }
+    /** A row that is to go does not outlast the binding of a placeholder in it, or it would show under a name that it never had. */
+    private boolean awaitsReturn(Row row, End end) {
+        List<Derivation> lingering = row.derivations.stream()
+                .filter(next -> next.isAtHome() && next.restsOn(end.token) && row.awaitsReturn(next, end))
+                .toList();
+        if (lingering.isEmpty()) {
+            return false;
         }
-        return false;
+        return !row.id.isOfTable()
+                || row.derivations.stream()
+                        .anyMatch(
+                                next -> next.isAtHome() && next.fact.column() == Relation.EXISTS && row.isLiving(next))
+                || Stream.concat(row.id.key().stream(), lingering.stream().map(next -> next.value))
+                        .noneMatch(value -> isUnboundAtOnce(value, end.time.stamp()));
+    }
+
+    /** Whether a transaction ends what a placeholder resolves by, with no neighbour's binding left to last until it is back. */
+    private boolean isUnboundAtOnce(Value name, Stamp transaction) {
+        if (!Names.isBindable(name)) {
+            return false;
+        }
+        Row alias = rows.get(RowId.alias(name));
+        boolean hasEnded = false;
+        for (Derivation binding : alias.derivations) {
+            Ends ends = alias.endsOf(binding);
+            if (binding.fact.column() != Fact.BINDING || ends.death().stamp().isBefore(transaction)) {
+                continue;
+            }
+            boolean goes = ends.stream()
+                    .anyMatch(end -> end.time.stamp().equals(transaction) && !alias.awaitsReturn(binding, end));
+            if (!goes && !isUnboundAtOnce(binding.value, transaction)) {
+                return false;
+            }
+            hasEnded = true;
+        }
+        return hasEnded;
     }
 
     /** An own value may come back under a placeholder after it was deleted here, whatever brings it. It then shows only with what comes of the delete. */

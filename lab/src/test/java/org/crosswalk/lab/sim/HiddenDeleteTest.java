@@ -7,6 +7,8 @@ import static org.crosswalk.lab.sim.Networks.update;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.crosswalk.completion.Limits;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
@@ -14,6 +16,8 @@ import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South's own mapping gives each exam of an open course a result. North closes the course, and that is still hidden at south. */
@@ -55,6 +59,22 @@ class HiddenDeleteTest implements Observer {
         assertThat(cluster.commit("south", null, List.of(delete(at("south", "exam"), 7))))
                 .isInstanceOf(Outcome.Committed.class);
         assertThat(wrongReads).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_500, 60_000})
+    void aLargeImportWaitsInTheSameWay(int lagMs) {
+        cluster.host("west").lag(lagMs);
+        cluster.host("north").engine().took(3_000);
+        close(delete(at("north", "course"), 1), 300);
+        List<Edit> exams = IntStream.range(0, Limits.USUAL.largeRows())
+                .mapToObj(id -> insert(at("south", "exam"), id, 1))
+                .toList();
+        long startMs = cluster.nowMs();
+
+        assertThat(cluster.commit("south", null, exams)).isInstanceOf(Outcome.Committed.class);
+        assertThat(cluster.nowMs() - startMs).isBetween(Math.min(lagMs - 500L, 4_000), 6_000L);
+        assertThat(lagMs < 4_000 ? wrongReads : List.of()).isEmpty();
     }
 
     @Test

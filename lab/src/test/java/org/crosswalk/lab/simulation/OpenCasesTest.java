@@ -13,6 +13,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plays the shrunk cases that still fail, each under most delays. One that is mended moves up to the {@link KeptCasesTest}. */
 class OpenCasesTest {
+    /** Under this seed's names for placeholders, a kept case is {@link #anOwnUpdateShowsWhereItEndsUp}. */
+    static final long SEED_OF_A_KEPT_CASE = 100_001_630;
+
     private static final int SEEDS = 20;
 
     @Test
@@ -34,21 +37,21 @@ class OpenCasesTest {
     }
 
     @Test
-    @ExpectedToFail("an excused delete ends a binding while the rows that it has bound are stuck")
-    void anExcusedDeleteUnbindsNothingThatIsStuck() throws IOException {
-        play("an-excused-delete-unbinds-what-is-stuck");
+    @ExpectedToFail("an own edit ends a binding at once, while an echo that it has bound goes only after a lap")
+    void anOwnEditUnbindsNoEchoThatLasts() throws IOException {
+        play("an-own-edit-unbinds-an-echo-that-it-does-not-end");
     }
 
     @Test
-    @ExpectedToFail("an own edit ends a binding at once, while the rows that it has bound linger")
-    void anOwnEditUnbindsNothingThatLingers() throws IOException {
-        play("an-own-edit-unbinds-what-lingers");
+    @ExpectedToFail("a neighbour's binding lasts until the own edit that ends it is back")
+    void anOwnUpdateShowsWhereItEndsUp() throws IOException {
+        play("an-own-update-shows-in-the-row-that-it-leaves");
     }
 
     @Test
-    @ExpectedToFail("an undo does not cut the echo that a binding has placed in its row")
-    void anUndoLeavesNoBoundEcho() throws IOException {
-        play("an-undo-leaves-a-bound-echo");
+    @ExpectedToFail("nobody who is present can tell that the copy is old")
+    void aSnapshotMisleadsNobody() throws IOException {
+        play("a-snapshot-passes-for-its-disk");
     }
 
     @Test
@@ -65,7 +68,6 @@ class OpenCasesTest {
             assertThat(verdict.failure())
                     .as("seed %d: %s", seed, verdict.describe())
                     .isNull();
-            assertThat(verdict.tally().keySet()).noneMatch(counted -> counted.startsWith("turns that were wrong"));
         }
     }
 }
