@@ -1,5 +1,9 @@
 package org.crosswalk.log;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +24,7 @@ import org.crosswalk.exchange.Transaction;
 import org.crosswalk.plan.Homes;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +86,7 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
         if (hold != null) {
             throw new RefusedException(hold.code(), hold.message());
         }
+        requireOneValueInEachCell(editor);
         Map<RowId, List<Entry>> markers = new LinkedHashMap<>();
         editor.drafts.forEach((named, draft) -> {
             RowId row = whereItShows(named, draft, editor.fills);
@@ -104,6 +110,37 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
         }
         Transaction amended = transaction.with(markers);
         return amended.equals(transaction) ? null : amended;
+    }
+
+    /** Entries of one transaction have no order among them. So where it merges two rows that it edits, either value could win. */
+    private void requireOneValueInEachCell(Editor editor) {
+        if (editor.drafts.keySet().stream().allMatch(row -> row.key().stream().allMatch(Value::isReal))) {
+            return;
+        }
+        Table<RowId, Integer, Value> entered = HashBasedTable.create();
+        editor.drafts.forEach((named, draft) -> {
+            List<Value> values = draft.after;
+            RowId row = admission.resolve(named);
+            for (int column :
+                    values == null ? new int[0] : draft.written.stream().toArray()) {
+                Value value = requireNonNull(values).get(column);
+                Value other = value.isReal() && draft.relation.keyPosition(column) < 0
+                        ? entered.put(row, column, value)
+                        : null;
+                if (other != null && !other.equals(value)) {
+                    throw new RefusedException(
+                            "duplicate_key",
+                            "%s would get two values of %s, since the same transaction also edits it under a placeholder"
+                                    .formatted(
+                                            describe(row),
+                                            draft.relation
+                                                    .table()
+                                                    .columns()
+                                                    .get(column)
+                                                    .name()));
+                }
+            }
+        });
     }
 
     /** A child that had its parent's id by a binding goes back to the placeholder if the transaction takes that away, and its update goes along. */
@@ -140,8 +177,11 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
     }
 
     private RefusedException gone(RowId row, String why) {
+        return new RefusedException("missing_row", describe(row) + " " + why);
+    }
+
+    private String describe(RowId row) {
         Relation relation = tables.relation(row);
-        return new RefusedException(
-                "missing_row", Violation.describe(relation, relation.table().key(), row.key()) + " " + why);
+        return Violation.describe(relation, relation.table().key(), row.key());
     }
 }
