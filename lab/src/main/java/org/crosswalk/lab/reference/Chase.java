@@ -61,10 +61,6 @@ final class Chase {
         return state(peer).history().meaning();
     }
 
-    boolean hasBindings(String peer) {
-        return state(peer).history().rows().stream().anyMatch(row -> !row.isOfTable());
-    }
-
     /** The chase after one more transaction. This one stays as it is, so histories share their common start. */
     Chase then(Transaction transaction) {
         return sequels.computeIfAbsent(transaction, _ -> {

@@ -48,11 +48,6 @@ public final class Reference {
         return chase(transactions, absence).meaning(peer);
     }
 
-    /** Whether any placeholder has ever been bound at a peer. */
-    public boolean hasBindings(String peer, Collection<Transaction> transactions) {
-        return chase(transactions, null).hasBindings(peer);
-    }
-
     /** The id by which clients know a transaction. */
     public String id(Stamp stamp) {
         return id(catalogue, stamp);

@@ -9,17 +9,24 @@ import static org.crosswalk.lab.faults.Lies.table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TangledRingTest {
     private static final Trial FIRST = new Trial(new Ring(5, true), 20, 3, List.of(Harm.values()), 2, 12_000, 1);
     private static final Logbook LOGBOOK = new VirtualTrial(FIRST).run();
 
-    /** A sheet's home is not in its key, so here a stuck sheet "may come" to every roster, and neighbours do wait for it. */
+    /** That promise fails here under some timings, so the next test judges it by a case that always fails. */
     @Test
     void everyPromiseHoldsButThatNeighboursGoOn() {
         List<Checker> checkers = Checker.all(10_000).stream()
@@ -27,6 +34,24 @@ class TangledRingTest {
                 .toList();
 
         assertThat(VirtualFaults.complaints(FIRST, 4, checkers)).isEmpty();
+    }
+
+    /** All of c3's sheet that c4 will ever get has come to it directly. */
+    @Test
+    @ExpectedToFail("what is stuck further on counts as a part that may come round the ring")
+    void neighboursGoOnWhileTwoOthersAreDead() {
+        AtomicInteger ports = new AtomicInteger(7_000);
+        Cluster cluster = new Cluster(
+                NetworkReader.read(FIRST.ring().files(ports::incrementAndGet)), 1, Timing.USUAL, new Observer() {});
+        cluster.startAll();
+        IntStream.range(0, FIRST.ring().size()).forEach(home -> write(cluster, 1_000 + home, 2_000 + home));
+        cluster.runUntilQuiet();
+        cluster.host("c2").kill();
+        cluster.host("c1").kill();
+        write(cluster, 4_003, 7_003);
+        cluster.runFor(10_000);
+
+        assertThat(cluster.host("c4").engine().held(null, 1)).isEmpty();
     }
 
     @Test
@@ -62,6 +87,12 @@ class TangledRingTest {
 
         assertThat(new WaitingEnds(10_000).complaints(calm)).hasSize(1);
         assertThat(new WaitingEnds(11_000).complaints(calm)).isEmpty();
+    }
+
+    private static void write(Cluster cluster, long id, long room) {
+        String home = FIRST.ring().name(Entry.origin(id));
+        Entry entry = new Entry(id, new Entry.Write(new Sheet(id, id, "K1", 4, false, new Sheet.Booking(room, 0))));
+        cluster.commit(home, null, entry.edits(cluster.host(home).tables().peer()));
     }
 
     /** In every row. */

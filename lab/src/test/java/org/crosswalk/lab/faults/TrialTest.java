@@ -19,7 +19,9 @@ import org.junit.jupiter.api.Test;
 
 /** One small run, which must keep every promise. Its record is then falsified, to show that each checker can fail. */
 class TrialTest {
-    /** Speed is for benchmarks to judge, and not for a test that may run on a busy machine. */
+    static final Trial TRIAL = new Trial(new Ring(5), 25, 4, Harm.PLAIN, 2, 2_000, 1);
+
+    /** The machine may be busy, so {@link VirtualFaultsTest} judges the ten seconds of this trial. */
     private static final long WITHIN_MS = Patience.LIMIT.toMillis();
 
     @SuppressWarnings("NullAway.Init")
@@ -27,7 +29,7 @@ class TrialTest {
 
     @BeforeAll
     static void run() throws IOException, InterruptedException {
-        logbook = new Trial(new Ring(5), 25, 4, Harm.PLAIN, 2, 2_000, 1).run();
+        logbook = TRIAL.run();
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.crosswalk.lab.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class VirtualFaultsTest {
@@ -10,5 +11,19 @@ class VirtualFaultsTest {
         Trial first = new Trial(new Ring(5), 40, 4, Harm.PLAIN, 2, 12_000, 1);
 
         assertThat(VirtualFaults.complaints(first, 8, Checker.all(10_000))).isEmpty();
+    }
+
+    /** {@link TrialTest} plays this on real processes, where a busy machine may make anything late. */
+    @Test
+    void theTrialOfRealProcessesKeepsTheTenSeconds() {
+        assertThat(VirtualFaults.complaints(TrialTest.TRIAL, 1, Checker.all(10_000)))
+                .isEmpty();
+    }
+
+    @Test
+    void theTenSecondsHoldWithLostDisksToo() {
+        Trial first = new Trial(new Ring(5), 20, 3, List.of(Harm.values()), 2, 12_000, 1);
+
+        assertThat(VirtualFaults.complaints(first, 4, Checker.all(10_000))).isEmpty();
     }
 }

@@ -5,10 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Sets;
-import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,11 +14,11 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.crosswalk.lab.simulation.script.Change;
 import org.crosswalk.network.Network;
-import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Outcome;
-import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One campus is away while another commits a notice, which gets everywhere, with one edit that enrolments route. A campus that
@@ -46,34 +44,25 @@ class WaitingTest {
         assertTrue(heldRightly > 0 && heldNeedlessly < untouched * 0.3, figures);
     }
 
-    private final class Term implements Observer {
+    @Test
+    @ExpectedToFail("whatever is not ruled out counts as a part that may come")
+    void noPeerWaitsForWhatNeverComes() {
+        new Term(0).play();
+        assertEquals(0, heldNeedlessly);
+    }
+
+    private final class Term {
         private final int seed;
         private final SplittableRandom random;
         private final Network network;
         private final Cluster cluster;
-        /** The campuses that have been sent a record. The promise lets them count an edit as arrived. */
-        private final Set<String> reached = new HashSet<>();
-
         private int serial;
 
         Term(int seed) {
             this.seed = seed;
             random = new SplittableRandom(seed);
             network = Campuses.drawn(random);
-            cluster = new Cluster(network, seed, Timing.USUAL, this);
-        }
-
-        @Override
-        public void sent(String from, String to, byte[] frame) {
-            if (RECORDS.stream()
-                    .anyMatch(table -> Bytes.indexOf(
-                                    frame,
-                                    new Encoder()
-                                            .fixed32(Ids.of(to + "." + table))
-                                            .toBytes())
-                            >= 0)) {
-                reached.add(to);
-            }
+            cluster = new Cluster(network, seed, Timing.USUAL, new Observer() {});
         }
 
         void play() {
@@ -98,14 +87,13 @@ class WaitingTest {
         }
 
         private void outage(String origin, String absent) {
-            reached.clear();
+            Map<String, Set<String>> before = records();
             cluster.host(absent).setOffline(true);
             List<Change> changes = new ArrayList<>(edit(origin));
             changes.add(new Change(Change.Op.INSERT, "notice", List.of(new Value.Int(++serial)), Map.of()));
             Outcome outcome = commit(origin, changes);
             cluster.runUntilQuiet();
             Map<String, Set<String>> during = records();
-            Set<String> arrived = Set.copyOf(reached);
             List<String> holding = Campuses.NAMES.stream()
                     .filter(campus -> outcome instanceof Outcome.Committed committed
                             && cluster.host(campus).engine().held(null, 1_000).stream()
@@ -115,10 +103,16 @@ class WaitingTest {
             cluster.host(absent).setOffline(false);
             cluster.runUntilQuiet();
             records().forEach((campus, after) -> {
-                if (campus.equals(absent) || campus.equals(origin) || arrived.contains(campus)) {
+                if (campus.equals(absent) || campus.equals(origin)) {
                     return;
                 }
-                if (after.equals(during.get(campus))) {
+                Set<String> arrived = tablesThatDiffer(before.get(campus), during.get(campus));
+                Set<String> late = tablesThatDiffer(during.get(campus), after);
+                if (!arrived.isEmpty() && arrived.containsAll(late)) {
+                    // The promise's one limit: what has come to a table by a live route counts as arrived there.
+                    return;
+                }
+                if (late.isEmpty()) {
                     untouched++;
                     heldNeedlessly += holding.contains(campus) ? 1 : 0;
                 } else if (holding.contains(campus)) {
@@ -134,6 +128,12 @@ class WaitingTest {
                                     Sets.symmetricDifference(during.get(campus), after)));
                 }
             });
+        }
+
+        private static Set<String> tablesThatDiffer(@Nullable Set<String> one, @Nullable Set<String> other) {
+            return Sets.symmetricDifference(requireNonNull(one), requireNonNull(other)).stream()
+                    .map(record -> record.substring(0, record.indexOf('(')))
+                    .collect(Collectors.toSet());
         }
 
         /** Any campus may edit any row that it shows, its visitors' too. */

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.crosswalk.lab.sim.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutageTest {
     @Test
@@ -30,6 +31,18 @@ class OutageTest {
         hub.start();
         offline.forEach(campus -> campus.setOffline(false));
         assertThat(troubled.audit()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("whatever is not ruled out counts as a part that may come")
+    void nothingIsHeldThatLacksNothing(@TempDir Path folder) throws IOException {
+        VirtualWeek troubled = new VirtualWeek(folder, 10, 2_000, 100, 1);
+        troubled.host(3).kill();
+        troubled.run(10);
+        troubled.cluster.runFor(10_000);
+        BitSet down = new BitSet();
+        down.set(3);
+        assertThat(troubled.heldWithNothingMissing(down)).isZero();
     }
 
     @Test

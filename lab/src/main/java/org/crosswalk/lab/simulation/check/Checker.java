@@ -6,8 +6,9 @@ import org.crosswalk.lab.sim.Observer;
 /** Watches one run for breaches of one promise. */
 public interface Checker extends Observer {
     static List<Checker> all(Scene scene) {
+        Checker ofReads = new OldCopiesMisleadNobody(ofSights(scene));
         return List.of(
-                new Lookout(scene, ofSights(scene)),
+                new Lookout(scene, List.of(ofReads)),
                 new ReadsKeepTheSchema(),
                 new AcknowledgedEditsAreKept(scene),
                 new OwnEditsShowAtOnce(scene),
@@ -18,7 +19,8 @@ public interface Checker extends Observer {
                 new StepsAreWholeTransactions(scene),
                 new MarkedPairsStayTogether(scene),
                 new DeletesStayDone(scene),
-                new OriginsKeepTheirOrder(scene));
+                new OriginsKeepTheirOrder(scene),
+                ofReads);
     }
 
     /** Those that a {@link Lookout} tells what it sees. */

@@ -68,7 +68,7 @@ final class Committed {
 
     /**
      * Whether a peer has shown a transaction of an old copy while that lacked an earlier one, since the last quiet phase. It takes
-     * the earlier one for complete, which the guarantees allow for a copy that is put back without {@code restore}.
+     * the earlier one for complete.
      */
     boolean isMisled(Host host) {
         if (missing.stream().anyMatch(lacking -> isPassedAt(host, lacking))) {

@@ -105,15 +105,14 @@ final class Lookout implements Checker {
                 .filter(gap -> engine.shows(gap.transaction()))
                 .forEach(gaps::add);
         boolean isMisled = committed.isMisled(host) || committed.hasBackdated();
-        boolean isExact = gaps.isEmpty() && !isMisled;
+        boolean isExact = gaps.isEmpty();
         if (!steps.isEmpty() || hasRecovered || (isExact && !watch.wasExact)) {
             Sight sight = look(host, watch, gaps, isMisled);
             watch.sight = sight;
             watch.latest = sight.shown().stream().map(Transaction::stamp).collect(Collectors.toSet());
             if (!steps.isEmpty()) {
                 watch.unpublished.put(steps.getLast().number(), watch.latest);
-                scene.count("turns with steps that were "
-                        + (isExact ? "judged exactly" : isMisled ? "not judged" : "judged within the limit"));
+                scene.count("turns with steps that were " + (isExact ? "judged exactly" : "judged within the limit"));
             }
             checkers.forEach(checker -> checker.sighted(sight));
         }

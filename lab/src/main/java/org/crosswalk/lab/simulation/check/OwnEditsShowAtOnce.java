@@ -10,20 +10,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.script.Change;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
 
 /**
- * Promise 3: by the time a transaction is acknowledged, its origin has shown all of its edits together. Rows that the
- * same transaction may rightly change again, through a placeholder, a cascade or a mapping within the peer, are left out.
- * So is a transaction that lifts a hold, which may bring better values that its author could not see.
+ * Promise 3: by the time a transaction is acknowledged, its origin has shown all of its edits together. A transaction that lifts
+ * a hold is left out, since that may bring better values that its author could not see.
  */
 final class OwnEditsShowAtOnce implements Checker {
     private final Scene scene;
@@ -113,20 +108,11 @@ final class OwnEditsShowAtOnce implements Checker {
                 : lifting.contains(attempt);
         // Another transaction of the peer may have gone first.
         Tables before = Objects.requireNonNullElse(shownBefore.remove(transaction), shown.getFirst());
-        List<Change> plain = IntStream.range(0, attempt.changes().size())
-                .filter(i -> isFinal(attempt, i))
-                .mapToObj(attempt.changes()::get)
-                .filter(change -> !mayMerge(change, before))
-                .toList();
+        OwnEdits edits = new OwnEdits(scene.network(), attempt.changes(), before);
         if (!liftsHold
-                && shown.stream()
-                        .noneMatch(tables ->
-                                plain.stream().allMatch(change -> showsUnderEitherId(tables, change, attempt)))) {
+                && shown.stream().allMatch(tables -> edits.missingFrom(tables).isPresent())) {
             Tables last = shown.getLast();
-            Change missing = plain.stream()
-                    .filter(change -> !showsUnderEitherId(last, change, attempt))
-                    .findFirst()
-                    .orElseThrow();
+            Change missing = edits.missingFrom(last).orElseThrow();
             String row = Difference.text(last.rows(missing.table()).get(missing.key()));
             List<String> held = Scene.holds(scene.cluster().host(attempt.peer()).engine()).stream()
                     .map(hold -> hold.transaction() + " as " + hold.reason())
@@ -136,105 +122,5 @@ final class OwnEditsShowAtOnce implements Checker {
                     "%s was acknowledged, but after %s it shows %s, and holds %s"
                             .formatted(attempt, missing, row, held));
         }
-    }
-
-    private boolean isFinal(Attempt attempt, int index) {
-        Change change = attempt.changes().get(index);
-        Table table = table(scene.network().peer(attempt.peer()), change);
-        boolean mayCascade = table.foreignKeys().stream()
-                .anyMatch(key -> key.onDelete() == Table.Action.CASCADE || key.onUpdate() == Table.Action.CASCADE);
-        boolean isFilledHere = scene.network().mappings().stream()
-                .filter(mapping -> mapping.source().equals(attempt.peer())
-                        && mapping.target().equals(attempt.peer()))
-                .flatMap(mapping -> mapping.head().stream())
-                .anyMatch(atom -> change.op() == Change.Op.DELETE
-                        ? isOrRefersTo(atom.table(), table, attempt.peer(), new HashSet<>())
-                        : atom.table().equals(table));
-        return !mayCascade
-                && !isFilledHere
-                && attempt.changes().stream()
-                        .filter(any -> any.table().equals(change.table()))
-                        .allMatch(any -> any.key().stream().allMatch(Value::isReal))
-                && !movesItsRow(table, change)
-                && attempt.changes().stream()
-                        .skip(index + 1L)
-                        .filter(later -> later.table().equals(change.table()))
-                        .noneMatch(later -> later.key().equals(change.key()) || movesItsRow(table, later));
-    }
-
-    /** A mapping also makes the parents that its rows refer to, though it gives them no values. */
-    private boolean isOrRefersTo(Table head, Table table, String peer, Set<Table> seen) {
-        return head.equals(table)
-                || (seen.add(head)
-                        && head.foreignKeys().stream()
-                                .map(key -> Objects.requireNonNull(
-                                        scene.network().peer(peer).tables().get(key.parent())))
-                                .anyMatch(parent -> isOrRefersTo(parent, table, peer, seen)));
-    }
-
-    /** A transaction that corrects an id moves every row that has it, in any table. */
-    private static boolean showsUnderEitherId(Tables tables, Change change, Attempt attempt) {
-        Map<Value, Value> corrections = new HashMap<>();
-        for (Change other : attempt.changes()) {
-            Table table = table(tables.peer(), other);
-            other.cells().forEach((column, value) -> {
-                int position = table.key().indexOf(table.position(column));
-                if (position >= 0 && other.op() == Change.Op.UPDATE) {
-                    corrections.put(other.key().get(position), value);
-                }
-            });
-        }
-        List<Value> moved = change.key().stream()
-                .map(id -> corrections.getOrDefault(id, id))
-                .toList();
-        return shows(tables, change)
-                || (change.op() != Change.Op.DELETE
-                        && !tables.rows(change.table()).containsKey(change.key())
-                        && shows(tables, new Change(change.op(), change.table(), moved, change.cells())))
-                || showsUnderAnotherParent(tables, change, attempt);
-    }
-
-    /** A transaction that also edits a parent may take away the binding by which a child had that parent's id in its key. */
-    private static boolean showsUnderAnotherParent(Tables tables, Change change, Attempt attempt) {
-        Table table = table(tables.peer(), change);
-        List<Integer> mayDiffer = table.foreignKeys().stream()
-                .filter(key -> attempt.changes().stream()
-                        .anyMatch(
-                                other -> !other.equals(change) && other.table().equals(key.parent())))
-                .flatMap(key -> key.columns().stream())
-                .toList();
-        Set<List<Value>> keys = tables.rows(change.table()).keySet();
-        return change.op() != Change.Op.DELETE
-                && !keys.contains(change.key())
-                && keys.stream()
-                        .filter(key -> IntStream.range(0, key.size())
-                                .allMatch(i -> mayDiffer.contains(table.key().get(i))
-                                        || key.get(i).equals(change.key().get(i))))
-                        .anyMatch(key -> shows(tables, new Change(change.op(), change.table(), key, change.cells())));
-    }
-
-    /** A new row may turn out to be one that had a placeholder for its key, and then any value beats a NULL. */
-    private static boolean mayMerge(Change change, Tables before) {
-        return change.cells().containsValue(Value.NULL)
-                && !before.rows(change.table()).containsKey(change.key());
-    }
-
-    private static boolean movesItsRow(Table table, Change change) {
-        return change.cells().keySet().stream().map(table::position).anyMatch(table.key()::contains);
-    }
-
-    private static boolean shows(Tables tables, Change change) {
-        List<Value> row = tables.rows(change.table()).get(change.key());
-        if (row == null || change.op() == Change.Op.DELETE) {
-            return row == null && change.op() == Change.Op.DELETE;
-        }
-        Table table = table(tables.peer(), change);
-        return change.cells().entrySet().stream()
-                .allMatch(cell -> cell.getValue() instanceof Value.Placeholder
-                        || cell.getValue().equals(row.get(table.position(cell.getKey()))));
-    }
-
-    private static Table table(Peer peer, Change change) {
-        return Objects.requireNonNull(peer.tables().get(change.table()));
     }
 }

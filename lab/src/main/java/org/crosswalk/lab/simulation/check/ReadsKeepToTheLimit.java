@@ -13,7 +13,6 @@ import org.crosswalk.completion.Gap;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.reference.Absence;
 import org.crosswalk.lab.simulation.check.Cells.Cell;
-import org.crosswalk.plan.Ids;
 
 /**
  * Promise 2's one limit. While more may come of the transactions that a peer shows, each row and value is the reference's, either
@@ -27,18 +26,11 @@ record ReadsKeepToTheLimit(Scene scene) implements Checker {
     @Override
     public void sighted(Sight sight) {
         if (sight.isExact()
-                || sight.isMisled()
                 || sight.readings().stream()
                         .anyMatch(shown -> objection(sight, shown).isEmpty())) {
             return;
         }
         List<Transaction> shown = sight.readings().getFirst();
-        if (sight.gaps().stream().anyMatch(gap -> gap.transaction().origin() == Ids.of(sight.peer()))
-                && scene.hasBindings(shown, sight.peer())) {
-            // A known failure: the bindings that an own edit changes here do not wait for what comes back of it.
-            scene.count("turns that were wrong while an own edit met bound placeholders");
-            return;
-        }
         throw new Violation(
                 this,
                 "at %d ms %s shows %s and not %s, and awaits %s, but %s"

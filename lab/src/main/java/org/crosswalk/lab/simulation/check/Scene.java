@@ -88,10 +88,6 @@ public final class Scene {
         return reference.at(peer, transactions, absence);
     }
 
-    boolean hasBindings(Collection<Transaction> transactions, String peer) {
-        return reference.hasBindings(peer, transactions);
-    }
-
     /** Whether the marks that an origin makes on one side are copied to a peer, by peers that all trust it. */
     boolean reaches(String origin, String side, String peer) {
         Set<String> reached = new HashSet<>(Set.of(origin));

@@ -34,7 +34,7 @@ public record Sight(
         @Nullable Sight previous) {
     /** Whether its tables must be just the meaning of what it shows. */
     boolean isExact() {
-        return gaps.isEmpty() && !isMisled;
+        return gaps.isEmpty();
     }
 
     String peer() {
