@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.crosswalk.lab.process.Api;
 import org.crosswalk.lab.process.Patience;
 import org.crosswalk.protocol.Outcome;
@@ -25,8 +26,8 @@ final class Clerk {
         workload = new Workload(api.peer().name(), logbook, random);
     }
 
-    void workUntil(long endMs, int meanGapMs) {
-        while (logbook.nowMs() < endMs) {
+    void workWhile(BooleanSupplier goesOn, int meanGapMs) {
+        while (goesOn.getAsBoolean()) {
             desk.lock();
             try {
                 enter(workload.next());

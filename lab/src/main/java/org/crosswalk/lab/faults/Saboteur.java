@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Machine;
 import org.crosswalk.lab.process.Patience;
@@ -32,8 +33,12 @@ final class Saboteur {
         this.longestMs = longestMs;
     }
 
-    void workUntil(long endMs, SplittableRandom random) throws IOException {
-        while (logbook.nowMs() < endMs) {
+    boolean hasBegunEachHarm() {
+        return turn.get() >= harms.size();
+    }
+
+    void workWhile(BooleanSupplier goesOn, SplittableRandom random) throws IOException {
+        while (goesOn.getAsBoolean()) {
             Patience.sleep(random.nextInt(longestMs / 4 + 1));
             String victim = logbook.ring.name(random.nextInt(logbook.ring.size()));
             if (victims.add(victim)) {

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import org.crosswalk.lab.process.Api;
 import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Machine;
@@ -54,17 +55,19 @@ record Trial(Ring ring, int seconds, int rate, List<Harm> harms, int faultsAtOnc
         SplittableRandom random = new SplittableRandom(seed);
         long endMs = logbook.nowMs() + seconds * 1_000L;
         Map<String, Clerk> clerks = new HashMap<>();
+        Saboteur saboteur = new Saboteur(fleet, logbook, clerks, harms, longestFaultMs);
+        // On a slow machine the time may be over before each harm has had its turn.
+        BooleanSupplier goesOn = () -> logbook.nowMs() < endMs || (faultsAtOnce > 0 && !saboteur.hasBegunEachHarm());
         List<Job> jobs = new ArrayList<>();
         for (Machine machine : fleet.machines()) {
             Clerk clerk = new Clerk(machine.api(), logbook, random.split());
             clerks.put(machine.name(), clerk);
-            jobs.add(() -> clerk.workUntil(endMs, 1_000 / rate));
-            jobs.add(() -> watchUntil(endMs, machine.api(), logbook));
+            jobs.add(() -> clerk.workWhile(goesOn, 1_000 / rate));
+            jobs.add(() -> watchWhile(goesOn, machine.api(), logbook));
         }
-        Saboteur saboteur = new Saboteur(fleet, logbook, clerks, harms, longestFaultMs);
         for (int i = 0; i < faultsAtOnce; i++) {
             SplittableRandom own = random.split();
-            jobs.add(() -> saboteur.workUntil(endMs, own));
+            jobs.add(() -> saboteur.workWhile(goesOn, own));
         }
         return jobs;
     }
@@ -92,8 +95,8 @@ record Trial(Ring ring, int seconds, int rate, List<Harm> harms, int faultsAtOnc
         }
     }
 
-    private static void watchUntil(long endMs, Api api, Logbook logbook) {
-        while (logbook.nowMs() < endMs) {
+    private static void watchWhile(BooleanSupplier goesOn, Api api, Logbook logbook) {
+        while (goesOn.getAsBoolean()) {
             try {
                 look(api, logbook);
             } catch (IOException _) {
