@@ -30,8 +30,12 @@ So some steps cannot be cut. Those are admitted in pieces of rows, as a recovery
 | Each piece's changes are a part of the step | A row that a later piece holds would be in the event twice, with a value that never showed. |
 | **One record for each changed row, with a hash of what it showed before** | A later piece replaces it, or deletes it if the row is as it was. |
 
+Parents first went before their children whatever happened to them. A cascade of 290,000 rows was then held from its first piece to its last, each of which tried all its rows so far, and had not ended after six minutes.
+Now the rows that show come last, children first, and a piece is as large as what is held of its transaction.
+
 With every step made in pieces of one to three rows, 4 of 800 seeds were wrong. Two of them fail without pieces too. The case of a third does so under other delays. The fourth has its wrong date in the rows before they are admitted, and also fails in a single piece.
 
 ## What is left
 
-A trial still has all rows of a held transaction in the heap, and all disputes that one change reopens. The transactions that do not show yet, and the keys of their rows, are in the heap too.
+A trial still has all rows of a held transaction in the heap, and of all that `strict_order` ties to it. What exchange makes of one message within a peer, by its own mappings or by
+bindings, is one write: it is not complete until the last row is done, and a crash must not leave half of it. A page of a supply is bounded by its own rows, and not by the texts that they are joined with. The transactions that do not show yet, and the keys of their rows, are in the heap too.

@@ -3,6 +3,7 @@ package org.crosswalk.admission;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,7 +51,11 @@ public final class Admission {
     private final Listing orphaned;
     private final Trial.Court court;
 
-    public Admission(Exchange.Parts parts, Tables tables, Holds holds) {
+    /** A trial with so many rows takes up no further holds that a parent may lift. */
+    private final long mostLifted;
+
+    public Admission(Exchange.Parts parts, Tables tables, Holds holds, long mostLifted) {
+        this.mostLifted = mostLifted;
         this.parts = parts;
         this.holds = holds;
         disputes = new Disputes(parts.batch());
@@ -65,6 +70,20 @@ public final class Admission {
     }
 
     public Result admit(Map<RowId, Opening.Opened> opened, Listener listener) {
+        return admit(opened, listener, false);
+    }
+
+    /** Whether a parent has come that more held rows were waiting for than one trial takes. */
+    public boolean hasPostponed() {
+        return disputes.hasPostponed();
+    }
+
+    /** Tries some more of their holds. */
+    public Result retryPostponed(Listener listener) {
+        return admit(Map.of(), listener, true);
+    }
+
+    private Result admit(Map<RowId, Opening.Opened> opened, Listener listener, boolean takesPostponed) {
         Map<Stamp, List<RowId>> named = new HashMap<>();
         Histories histories = new Histories(court);
         List<RowId> causes = new ArrayList<>();
@@ -80,6 +99,13 @@ public final class Admission {
         histories.addAffected(causes, rows);
         court.touched().add(named);
         Set<Stamp> wereHeld = new TreeSet<>();
+        if (takesPostponed) {
+            Trial empty = new Trial(court, histories);
+            disputes.visitPostponed(id -> {
+                reopen(id, empty, rows, wereHeld);
+                return rows.size() < mostLifted;
+            });
+        }
         Trial trial;
         Map<RowId, View> views;
         while (true) {
@@ -321,12 +347,23 @@ public final class Admission {
         named.forEach(stamp -> footprint.add(stamp, parts.policy()));
         trial.accused().keySet().forEach(unit -> footprint.add(unit.stamp(), parts.policy()));
         trial.scene.actors().values().forEach(actor -> footprint.add(actor, trial.scene.histories, false));
-        Set<Long> touched = disputes.watching(footprint.probes());
-        for (long id : touched) {
-            Disputes.Dispute dispute = disputes.remove(id);
-            dispute.accused().forEach(stamp -> rows.addAll(trial.rowsOf(stamp)));
-            wereHeld.addAll(dispute.held());
+        Set<Long> touched = disputes.watching(Sets.difference(footprint.probes(), footprint.ofParents()));
+        touched.forEach(id -> reopen(id, trial, rows, wereHeld));
+        boolean hasReopened = !touched.isEmpty();
+        for (long id : disputes.watching(footprint.ofParents())) {
+            if (rows.size() < mostLifted) {
+                reopen(id, trial, rows, wereHeld);
+                hasReopened = true;
+            } else {
+                disputes.postpone(id);
+            }
         }
-        return !touched.isEmpty();
+        return hasReopened;
+    }
+
+    private void reopen(long id, Trial trial, Set<RowId> rows, Set<Stamp> wereHeld) {
+        Disputes.Dispute dispute = disputes.remove(id);
+        dispute.accused().forEach(stamp -> rows.addAll(trial.rowsOf(stamp)));
+        wereHeld.addAll(dispute.held());
     }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
@@ -22,6 +23,11 @@ final class Disputes {
     record Dispute(List<Stamp> accused, List<Stamp> held, List<Long> watches) {}
 
     private static final String WATCHES = "watches";
+    private static final String POSTPONED = "postponed disputes";
+
+    /** A postponed dispute is listed as if it watched this fact. */
+    private static final long DUE = 0;
+
     private static final long MIN_CAPACITY = 20_000;
 
     private final Batch batch;
@@ -72,7 +78,33 @@ final class Disputes {
         dispute.watches()
                 .forEach(fact -> batch.delete(Space.WATCH.key().fixed64(fact).number(id)));
         batch.count(WATCHES, -dispute.watches().size());
+        if (hasPostponed() && batch.get(dueKey(id)) != null) {
+            batch.delete(dueKey(id));
+            batch.count(POSTPONED, -1);
+        }
         return dispute;
+    }
+
+    /** It stands as it is, but is to be tried again soon. */
+    void postpone(long id) {
+        if (batch.get(dueKey(id)) == null) {
+            batch.put(dueKey(id), Batch.NOTHING);
+            batch.count(POSTPONED, 1);
+        }
+    }
+
+    boolean hasPostponed() {
+        return !batch.hasNone(POSTPONED);
+    }
+
+    /** Visits them while the visitor returns true. */
+    void visitPostponed(LongPredicate visitor) {
+        Encoder prefix = Space.WATCH.key().fixed64(DUE);
+        batch.scan(prefix, prefix, (key, _) -> visitor.test(new Decoder(key, 9).number()));
+    }
+
+    private static Encoder dueKey(long id) {
+        return Space.WATCH.key().fixed64(DUE).number(id);
     }
 
     void add(Dispute dispute) {

@@ -17,8 +17,11 @@ import org.crosswalk.value.Value;
  * How a part of a trial bears on the rest of the tables, as two sets of hashed facts. Two parts are independent unless one
  * probes what the other watches. Merely sharing a parent, or missing the same one, does not tie them, or a popular course
  * would tie everything.
+ *
+ * @param ofParents the probes that say only that a parent has come or gone. What they touch may be tried a little later, since any
+ *     visible child that this bears on is inspected anyway
  */
-record Footprint(Set<Long> watches, Set<Long> probes) {
+record Footprint(Set<Long> watches, Set<Long> probes, Set<Long> ofParents) {
     private enum Kind {
         ORIGIN,
         ROW,
@@ -36,7 +39,7 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
     }
 
     Footprint() {
-        this(new HashSet<>(), new HashSet<>());
+        this(new HashSet<>(), new HashSet<>(), new HashSet<>());
     }
 
     /** Under strict order, an origin's transactions stand or fall together. */
@@ -72,6 +75,7 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
         }
         watches.add(itself);
         probes.add(missed);
+        ofParents.add(missed);
         for (List<Value> state : actor.states) {
             for (List<Integer> unique : relation.table().uniques()) {
                 Slot slot = Slot.of(relation, unique, state);
@@ -103,6 +107,7 @@ record Footprint(Set<Long> watches, Set<Long> probes) {
                         : Slot.of(relation, columns, state);
                 if (slot != null && !actor.states.stream().allMatch(slot::holds)) {
                     add(slot, Kind.FILLED, Kind.NEEDED);
+                    ofParents.add(hash(slot.write(start(Kind.NEEDED))));
                 }
             }
         }

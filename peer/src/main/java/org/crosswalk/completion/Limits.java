@@ -14,6 +14,16 @@ public record Limits(
         int rowsPerMessage, int unsealedRows, int untakenBytes, int fewClaims, int rowsPerSlice, int largeRows) {
     public static final Limits USUAL = new Limits(200, 4_000, 256 * 1024, 64);
 
+    /** How much one admission takes, unless it is a job. */
+    public long weightAtOnce() {
+        return 5L * unsealedRows;
+    }
+
+    /** How many held rows one step takes up when their parent comes. Readers notice this one, so it is never tiny. */
+    public long rowsLifted() {
+        return Math.max(500, weightAtOnce());
+    }
+
     /** How much of the board is kept in the heap. */
     long boardBytes() {
         return 96L * untakenBytes;

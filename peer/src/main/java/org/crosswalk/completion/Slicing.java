@@ -1,7 +1,6 @@
 package org.crosswalk.completion;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +20,9 @@ import org.crosswalk.plan.Catalogue;
  * of one table come whole, after all other ends and before all other values.
  */
 final class Slicing {
+    /** A message ends with the row that passes this. */
+    private static final int CHARS_PER_MESSAGE = 1 << 20;
+
     private final int rowsPerMessage;
 
     /** The ids of the tables whose rows a mapping joins with each other. */
@@ -40,8 +42,22 @@ final class Slicing {
 
     /** A repair brings whole histories, and needs no order. */
     List<List<Delivery>> cut(List<Delivery> deliveries, boolean isRepair) {
-        return Lists.partition(
-                isRepair || deliveries.size() <= rowsPerMessage ? deliveries : endsFirst(deliveries), rowsPerMessage);
+        List<List<Delivery>> messages = partition(deliveries);
+        return isRepair || messages.size() <= 1 ? messages : partition(endsFirst(deliveries));
+    }
+
+    private List<List<Delivery>> partition(List<Delivery> deliveries) {
+        List<List<Delivery>> messages = new ArrayList<>();
+        long chars = 0;
+        for (int from = 0, to = 1; to <= deliveries.size(); to++) {
+            chars += deliveries.get(to - 1).textChars();
+            if (to - from == rowsPerMessage || chars >= CHARS_PER_MESSAGE || to == deliveries.size()) {
+                messages.add(deliveries.subList(from, to));
+                from = to;
+                chars = 0;
+            }
+        }
+        return messages;
     }
 
     private List<Delivery> endsFirst(List<Delivery> deliveries) {

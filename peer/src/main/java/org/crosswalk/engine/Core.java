@@ -75,8 +75,7 @@ final class Core {
         Supplier<CellFlows> flows = Suppliers.memoize(() -> new CellFlows(catalogue));
         IdBlocks ids = new IdBlocks(
                 identity.idRange(), self, catalogue.network().peers().keySet(), Reset.isRestored(batch), start.nonce());
-        setup = new Workspace.Setup(
-                catalogue, plan, flows, new Names(identity.networkKey()), ids, start, limits.rowsPerSlice());
+        setup = new Workspace.Setup(catalogue, plan, flows, new Names(identity.networkKey()), ids, start, limits);
         workspace = new Workspace(setup, batch, new Marks(catalogue.connectedWith(self)), start.nonce());
         Exchange.Parts parts = workspace.parts;
         rows = parts.rows();
@@ -88,7 +87,7 @@ final class Core {
         completion = new Completion(self, parts, exchange, log, holds, admission::rowsOf, flows, limits);
         visibility = completion.visibility();
         steps = new Steps(batch, catalogue, self, start.nonce());
-        mostAtOnce = 5L * limits.unsealedRows();
+        mostAtOnce = limits.weightAtOnce();
         mostInAJob = 128L * limits.largeRows();
         piecewise = new PiecewiseStep(workspace, visibility, steps, limits.largeRows(), this::saveAll);
         Recovery.Parts all = new Recovery.Parts(parts, plan, exchange, completion, log, admission);
@@ -150,7 +149,7 @@ final class Core {
     /** Shows, in one step, the transactions whose turn has come. */
     void show(long nowMs) {
         while (visibility.isDue(nowMs)) {
-            Map<Stamp, Set<RowId>> decided = visibility.decide(nowMs);
+            Map<Stamp, Set<RowId>> decided = rows.onlyReading(() -> visibility.decide(nowMs));
             completion.showings().add(decided.keySet());
             if (recovery.isAboutToShowAllRows()) {
                 continue;
@@ -165,6 +164,7 @@ final class Core {
                 admit(opening);
             }
         }
+        liftPostponed();
     }
 
     /** The same as {@link #save}, with what completion has only in memory. Nobody may keep a row across this. */
@@ -172,6 +172,14 @@ final class Core {
         completion.save();
         rows.trim();
         batch.commit();
+    }
+
+    /** Lifts the holds that were too many for the step in which their parent came, in steps of their own. */
+    private void liftPostponed() {
+        while (admission.hasPostponed()) {
+            saveAll();
+            addStep(admission.retryPostponed((_, _) -> {}));
+        }
     }
 
     private boolean weighsOver(long most, Collection<Set<RowId>> some) {
@@ -186,6 +194,7 @@ final class Core {
     /** Shows what a recovery has brought back to these rows. */
     void show(List<Row> recovered) {
         admit(open(recovered));
+        liftPostponed();
     }
 
     /** The steps since the last call. */

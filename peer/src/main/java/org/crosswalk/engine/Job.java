@@ -99,7 +99,7 @@ final class Job<T> implements Opening.Shown {
 
     private void spend(int more) {
         looks += more;
-        if (looks > core.setup.rowsPerSlice() * LOOKS_PER_READ) {
+        if (looks > core.setup.limits().rowsPerSlice() * LOOKS_PER_READ) {
             looks = 0;
             coroutine.pause();
         }

@@ -57,7 +57,7 @@ final class PiecewiseStep {
         batch = parts.batch();
     }
 
-    /** Lists the rows with parents before their children, so that few pieces hold what a later one lifts. */
+    /** Lists new rows with parents first, and then those that show with children first. So few pieces hold what a later one lifts. */
     void begin(Map<Stamp, Set<RowId>> decided) {
         Map<Integer, Integer> ranks = new HashMap<>();
         for (Relation table : parts.catalogue()
@@ -65,9 +65,13 @@ final class PiecewiseStep {
             ranks.put(table.id(), ranks.size() + 1);
         }
         Map<Integer, List<Due>> byRank = new TreeMap<>();
-        decided.forEach((carrier, rows) ->
-                rows.forEach(row -> byRank.computeIfAbsent(ranks.getOrDefault(row.owner(), 0), _ -> new ArrayList<>())
-                        .add(new Due(carrier, row))));
+        decided.forEach((carrier, rows) -> rows.forEach(row -> {
+            int rank = ranks.getOrDefault(row.owner(), 0);
+            boolean shows = row.isOfTable()
+                    && parts.rows().onlyReading(() -> parts.rows().get(row).shown() != null);
+            byRank.computeIfAbsent(shows ? Integer.MAX_VALUE - rank : rank, _ -> new ArrayList<>())
+                    .add(new Due(carrier, row));
+        }));
         int number = 0;
         for (List<Due> some : Iterables.partition(Iterables.concat(byRank.values()), weightOfAPiece)) {
             batch.put(prefix().fixed32(number++), write(some));
@@ -80,43 +84,52 @@ final class PiecewiseStep {
 
     /** Returns the step, unless the tables are as they were. It is stored with the batch as this leaves it. */
     Optional<Step> finish() {
-        Optional<Chunks.Stored> next = firstFrom(prefix());
-        while (next.isPresent()) {
+        Encoder key = prefix();
+        long weight = weightOfAPiece;
+        while (firstFrom(key).isPresent()) {
             save.run();
-            Encoder key = new Encoder().raw(next.get().key());
-            Decoder in = new Decoder(next.get().value());
-            List<Due> left = admitSome(in.list(() -> new Due(Stamp.read(in), RowId.read(in))));
-            if (left.isEmpty()) {
+            List<Due> listed = new ArrayList<>();
+            for (Optional<Chunks.Stored> next = firstFrom(key);
+                    next.isPresent() && listed.size() < weight;
+                    next = firstFrom(key)) {
+                key = new Encoder().raw(next.get().key());
+                Decoder in = new Decoder(next.get().value());
+                listed.addAll(in.list(() -> new Due(Stamp.read(in), RowId.read(in))));
                 batch.delete(key);
-            } else {
+            }
+            List<Due> left = admitSome(listed, weight);
+            // Some of the postponed holds may be only for the order of the pieces.
+            if (!left.isEmpty() || workspace.admission.hasPostponed()) {
                 batch.put(key, write(left));
             }
-            next = firstFrom(key);
+            weight = Math.max(weightOfAPiece, mostRowsOfAHeldOne(listed));
         }
         long changes = batch.counter(CHANGES);
         batch.setCounter(CHANGES, 0);
         if (changes == 0) {
-            batch.forEach(StepParts.key(steps.last() + 1), (key, _) -> batch.delete(key));
+            batch.forEach(StepParts.key(steps.last() + 1), (part, _) -> batch.delete(part));
             return Optional.empty();
         }
         return Optional.of(steps.addParts(changes));
     }
 
-    /** Returns those that it had no room for. */
-    private List<Due> admitSome(List<Due> listed) {
+    /** Returns those that it had no room for. With none, it tries postponed holds. */
+    private List<Due> admitSome(List<Due> listed, long mostWeight) {
         long number = steps.last() + 1;
         Opening opening = workspace.opening(visibility);
         int count = 0;
-        for (long weight = 0; count < listed.size() && weight < weightOfAPiece; count++) {
+        for (long weight = 0; count < listed.size() && weight < mostWeight; count++) {
             Due due = listed.get(count);
             opening.open(due.row(), due.carrier());
             weight += parts.rows().weightOf(due.row());
         }
         Set<Stamp> named = new HashSet<>();
-        if (!opening.opened().isEmpty()) {
-            Admission.Result admitted = workspace.admission.admit(
-                    opening.opened(),
-                    (change, before) -> batch.count(CHANGES, steps.parts.merge(number, change, before)));
+        if (listed.isEmpty() || !opening.opened().isEmpty()) {
+            Admission.Listener merging =
+                    (change, before) -> batch.count(CHANGES, steps.parts.merge(number, change, before));
+            Admission.Result admitted = listed.isEmpty()
+                    ? workspace.admission.retryPostponed(merging)
+                    : workspace.admission.admit(opening.opened(), merging);
             admitted.newlyHeld().stream()
                     .filter(held -> !workspace.admission.mayBeNamed(held))
                     .forEach(held -> steps.parts.unname(number, held));
@@ -132,6 +145,17 @@ final class PiecewiseStep {
         }
         named.forEach(transaction -> steps.parts.name(number, transaction));
         return listed.subList(count, listed.size());
+    }
+
+    /** Each piece of a held transaction tries all its rows so far. So the next is as large as those, or the cost would be quadratic. */
+    private int mostRowsOfAHeldOne(List<Due> listed) {
+        return listed.stream()
+                .map(Due::carrier)
+                .distinct()
+                .filter(carrier -> workspace.admission.holdOn(carrier) != null)
+                .mapToInt(held -> workspace.admission.rowsOf(held).size())
+                .max()
+                .orElse(0);
     }
 
     private Optional<Chunks.Stored> firstFrom(Encoder key) {

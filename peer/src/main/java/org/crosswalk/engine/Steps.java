@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest steps of the visible tables, kept for readers that have fallen behind. */
 final class Steps {
-    /** A heavier step is stored in parts. */
+    /** A step that weighs this much is stored in parts. */
     private static final int MOST_WEIGHT = 20_000;
 
     private static final String SERIES = Reset.STEP_SERIES;
@@ -59,7 +59,7 @@ final class Steps {
 
     Step add(SortedSet<Stamp> shown, List<Step.Change> changes) {
         long number = last() + 1;
-        if (changes.stream().mapToLong(Step.Change::weight).sum() > MOST_WEIGHT) {
+        if (changes.stream().mapToLong(Step.Change::weight).sum() >= MOST_WEIGHT) {
             shown.forEach(transaction -> parts.name(number, transaction));
             parts.addAll(number, changes);
             return addParts(changes.size());

@@ -1,11 +1,13 @@
 package org.crosswalk.engine;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Holds;
 import org.crosswalk.admission.Tables;
+import org.crosswalk.completion.Limits;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Index;
 import org.crosswalk.exchange.Marks;
@@ -45,7 +47,7 @@ final class Workspace {
             Names names,
             IdBlocks idBlocks,
             Recovery.Start start,
-            int rowsPerSlice) {}
+            Limits limits) {}
 
     /** What has come of a client's request. */
     sealed interface Attempt {}
@@ -83,10 +85,16 @@ final class Workspace {
                 new Index(catalogue, self, setup.plan(), batch, rows),
                 new Policy(catalogue, self),
                 marks);
-        exchange = new Exchange(self, parts, setup.plan(), setup.names(), peerKey, setup.rowsPerSlice());
+        exchange = new Exchange(
+                self,
+                parts,
+                setup.plan(),
+                setup.names(),
+                peerKey,
+                setup.limits().rowsPerSlice());
         holds = new Holds(catalogue, batch);
         tables = new Tables(parts, self);
-        admission = new Admission(parts, tables, holds);
+        admission = new Admission(parts, tables, holds, setup.limits().rowsLifted());
         Runs runs = new Runs(batch, admission, setup.flows(), self);
         runSweep = new RunSweep(runs, parts, self);
         author = new Author(self, parts, tables, admission, runs, setup.plan(), setup.names());
@@ -124,9 +132,14 @@ final class Workspace {
         record Run(Exchange.Result exchanged, Admission.Result admitted) {}
         List<Run> runs = new ArrayList<>(1);
         Transaction transaction;
+        OwnLimits limits = new OwnLimits(parts.rows());
         try {
+            limits.beginDrafting();
             transaction = author.apply(request, stamp, own -> {
+                limits.endDrafting();
+                limits.require(Lists.transform(own.writes(), Transaction.Write::row));
                 Exchange.Result exchanged = exchange.commit(own, stamp);
+                limits.require(exchanged.arrivals());
                 Opening opening = opening(shown);
                 exchanged.arrivals().forEach(row -> opening.open(row, stamp));
                 runs.add(new Run(exchanged, admission.admit(opening.opened())));
@@ -134,6 +147,8 @@ final class Workspace {
             });
         } catch (RefusedException e) {
             return new Answered(e.outcome());
+        } finally {
+            limits.endDrafting();
         }
         byte[] page = Log.encode(transaction, request.memo(), parts.catalogue());
         return new Applied(

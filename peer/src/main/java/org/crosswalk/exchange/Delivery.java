@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.crosswalk.value.Weights;
 import org.jspecify.annotations.Nullable;
 
 /** The items for one row. A child comes with the derivations of its gathered parents, which it keeps for them. */
@@ -36,6 +37,13 @@ public final class Delivery {
 
     public List<RowId> parents() {
         return parents;
+    }
+
+    public long textChars() {
+        return Weights.chars(row.key())
+                + derivations.stream()
+                        .mapToLong(next -> Weights.chars(next.fact.value()))
+                        .sum();
     }
 
     /** The same without its derivations. */

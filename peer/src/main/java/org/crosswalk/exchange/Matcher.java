@@ -23,7 +23,7 @@ final class Matcher {
      * @param trigger the atom of the changed row
      * @param since what had ended before this transaction is left out
      * @param matched the rows that were chosen before this step, by atom
-     * @param next the first row that it has not visited
+     * @param next the first row that it has not visited, unless the match is complete
      */
     @SuppressWarnings("ArrayRecordComponent")
     record Rest(
@@ -130,6 +130,10 @@ final class Matcher {
     }
 
     private void lookUp(int step, Value[] slots, @Nullable RowId first) {
+        if (step == lookups.size() && quota.isOutOfText()) {
+            leave(step, rows[trigger].id, slots);
+            return;
+        }
         if (step == lookups.size()) {
             for (Row row : rows) {
                 quota.spendOn(row);
@@ -168,9 +172,13 @@ final class Matcher {
             visit(step + 1, lookups.get(step).atom(), store.get(id), slots);
             return true;
         }
+        leave(step, id, slots);
+        return false;
+    }
+
+    private void leave(int step, RowId id, Value[] slots) {
         Map<Integer, RowId> matched = new TreeMap<>(Map.of(trigger, rows[trigger].id));
         lookups.subList(0, step).forEach(done -> matched.put(done.atom(), rows[done.atom()].id));
         quota.rests.add(new Rest(program, trigger, since, step, matched, slots.clone(), id));
-        return false;
     }
 }

@@ -11,9 +11,13 @@ final class Quota {
     /** So much text in a match costs as much as a further row. */
     private static final int CHARS_PER_ROW = 8_192;
 
+    /** After so many slices' worth of text, even the first match of a changed row is left for later. */
+    private static final int SLICES_OF_TEXT = 8;
+
     final List<Matcher.Rest> rests = new ArrayList<>(0);
     private final int slice;
     private int left;
+    private long spentOnTexts;
     private boolean isBinding;
 
     /** It does not bind until it is told to. */
@@ -28,7 +32,11 @@ final class Quota {
     }
 
     boolean isSpent() {
-        return isBinding && left == 0;
+        return (isBinding && left == 0) || isOutOfText();
+    }
+
+    boolean isOutOfText() {
+        return isBinding && spentOnTexts > (long) SLICES_OF_TEXT * slice;
     }
 
     /** Returns whether one more row may be visited. */
@@ -40,6 +48,8 @@ final class Quota {
 
     /** Counts the texts of a row that is part of a match, since each match may make a copy of them. */
     void spendOn(Row row) {
-        left = isBinding ? (int) Math.max(0, left - row.textChars() / CHARS_PER_ROW) : left;
+        long cost = isBinding ? row.textChars() / CHARS_PER_ROW : 0;
+        spentOnTexts += cost;
+        left = (int) Math.max(0, left - cost);
     }
 }

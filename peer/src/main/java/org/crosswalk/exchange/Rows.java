@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
@@ -28,6 +30,8 @@ public final class Rows {
     private Map<RowId, Row> young = new HashMap<>();
     private Map<RowId, Row> old = new HashMap<>();
     private long youngBytes;
+    private boolean isOnlyReading;
+    private IntConsumer onRead = _ -> {};
 
     /** The work that is under way. */
     @Nullable
@@ -46,9 +50,28 @@ public final class Rows {
         if (row == null) {
             row = old.remove(id);
             row = row == null ? decode(id, batch.get(key(id))) : row;
-            cache(row);
+            if (!isOnlyReading
+                    || row.isDirty
+                    || (young.size() < 16 * GENERATION && youngBytes < 16 * GENERATION_BYTES)) {
+                cache(row);
+            }
         }
         return row;
+    }
+
+    /** Runs an action that changes no row, and so need not get the same object each time. However many it reads, few are kept. */
+    public <T> T onlyReading(Supplier<T> action) {
+        isOnlyReading = true;
+        try {
+            return action.get();
+        } finally {
+            isOnlyReading = false;
+        }
+    }
+
+    /** From now on, the watcher is told the stored size of each row that was not in use. It may throw. */
+    public void watchReads(IntConsumer watcher) {
+        onRead = watcher;
     }
 
     /** The weight of a row that has just been used, or 1 if it is not in the heap. */
@@ -165,6 +188,7 @@ public final class Rows {
     private void cache(Row row) {
         young.put(row.id, row);
         youngBytes += row.storedBytes;
+        onRead.accept(row.storedBytes);
     }
 
     private void scan(Encoder prefix, Encoder first, Predicate<Row> visitor) {

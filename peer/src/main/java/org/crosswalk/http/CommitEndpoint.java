@@ -39,6 +39,9 @@ final class CommitEndpoint implements Route.Endpoint {
         long startNs = System.nanoTime();
         int edits = transaction.edits().size();
         return keeper.submit(transaction.id(), transaction.edits()).thenApply(outcome -> switch (outcome) {
+            case Outcome.Refused refused
+            when refused.code().equals(Outcome.Refused.TOO_LARGE) ->
+                ApiError.tooLarge(refused.message()).reply();
             case Outcome.Refused refused -> new ApiError(409, refused.code(), refused.message()).reply();
             case Outcome.Unavailable later -> new ApiError(503, later.code(), later.message()).reply();
             case Outcome.Committed committed -> {

@@ -9,7 +9,7 @@ public final class RefusedException extends RuntimeException {
 
     private final String code;
 
-    RefusedException(String code, String message) {
+    public RefusedException(String code, String message) {
         super(message, null, false, false);
         this.code = code;
     }

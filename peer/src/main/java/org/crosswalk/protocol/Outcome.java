@@ -15,7 +15,9 @@ public sealed interface Outcome {
     record Generated(int edit, int column, Value value) {}
 
     /** Nothing changed. The code is the one that the API gives with its 409. */
-    record Refused(String code, String message) implements Outcome {}
+    record Refused(String code, String message) implements Outcome {
+        public static final String TOO_LARGE = "too_large";
+    }
 
     /** Nothing changed, and the same request may succeed later. */
     record Unavailable(String code, String message) implements Outcome {}

@@ -122,6 +122,26 @@ class LargeStepsTest implements Observer {
     }
 
     @Test
+    void aDeleteOfAParentWithAllItsChildrenGoesInPieces() {
+        commit("north", List.of(insert(at("north", "course"), 1, "x")));
+        enterSheets();
+        cluster.runUntilQuiet();
+        List<Edit> deletes = new ArrayList<>(edits(0, EXAMS, id -> delete(at("north", "exam"), id)));
+        deletes.add(delete(at("north", "course"), 1));
+        cluster.host("east").setOffline(true);
+        commit("north", deletes);
+        commit("north", List.of(insert(at("north", "course"), 2, "x")));
+        cluster.runUntilQuiet();
+        published.clear();
+        cluster.host("east").setOffline(false);
+        cluster.runUntilQuiet();
+
+        assertThat(cluster.host("south").tables().rows("exam")).isEmpty();
+        assertThat(published.get("south").getFirst().changes()).hasSizeGreaterThan(EXAMS);
+        assertThat(cluster.host("south").disk().largestWrite()).isLessThan(FEW_BYTES);
+    }
+
+    @Test
     void aLongTextFansOutAFewRowsAtATimeAndShowsInOneStep() {
         String syllabus = "y".repeat(50_000);
         commit("north", List.of(insert(at("north", "course"), 1, "x")));
@@ -137,6 +157,45 @@ class LargeStepsTest implements Observer {
                 .allMatch(row -> row.get(1).equals(value(syllabus)));
         assertThat(cluster.host("north").disk().largestWrite()).isLessThan(20 * syllabus.length());
         assertThat(cluster.host("west").disk().largestWrite()).isLessThan(20 * syllabus.length());
+    }
+
+    @Test
+    void newExamsThatEachRepeatALongTextLeaveAFewAtATime() {
+        String syllabus = "y".repeat(50_000);
+        commit("north", List.of(insert(at("north", "course"), 1, syllabus)));
+        commit("north", edits(0, 99, id -> insert(at("north", "exam"), id, 1)));
+        commit("north", edits(99, 400, id -> insert(at("north", "exam"), id, 1)));
+        cluster.runUntilQuiet();
+
+        assertThat(published.get("west"))
+                .extracting(step -> step.changes().size())
+                .containsExactly(99, 301);
+        assertThat(cluster.host("north").disk().largestWrite()).isLessThan(50 * syllabus.length());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"east", "south"})
+    void aParentLiftsVeryManyHoldsInSeveralStepsOfWholeSheets(String author) {
+        commit("north", List.of(insert(at("north", "course"), 1, "x")));
+        cluster.runUntilQuiet();
+        String deleter = commit(author, List.of(delete(at(author, "course"), 1)));
+        enterSheets();
+        cluster.runUntilQuiet();
+        assertThat(cluster.host("south").engine().status().held()).isEqualTo(SHEETS);
+        published.clear();
+        commit(author, List.of(new Edit.Undo(deleter, null, List.of())));
+        cluster.runUntilQuiet();
+
+        assertThat(cluster.host("south").engine().status().held()).isZero();
+        assertThat(cluster.host("south").tables().rows("exam")).hasSize(EXAMS);
+        assertThat(published.get("south"))
+                .allSatisfy(step -> assertThat(step.changes())
+                        .filteredOn(change -> change.table().name().equals("exam"))
+                        .hasSize(SHEET
+                                * (int) step.transactions().stream()
+                                        .filter(name -> name.startsWith("north"))
+                                        .count())
+                        .hasSizeLessThan(EXAMS / 2));
     }
 
     @Test
