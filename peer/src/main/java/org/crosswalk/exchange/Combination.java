@@ -60,13 +60,14 @@ final class Combination {
         return ends == null ? List.of() : ends;
     }
 
-    /** For ends: from when on some lead had no member, before the fresh ones came. */
-    Time diedBefore() {
-        Time died = Time.NEVER;
+    /** Whether all is stable that has brought the premises, and so is the transaction in which this ends one. */
+    boolean hasSettled(End end) {
         for (int i = 0; i < count; i++) {
-            died = died.min(leads[i].died);
+            if (!work.marks.areStable(premises[i].derivation.needs)) {
+                return false;
+            }
         }
-        return died;
+        return work.marks.isStable(end.time.stamp());
     }
 
     /** The array may be longer than {@link #count}. */

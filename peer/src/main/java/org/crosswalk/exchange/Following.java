@@ -121,7 +121,7 @@ final class Following {
             }
         }
         Choice.Step step = combination -> {
-            if (former.withholds(combination, alias, neighbour, run.work())) {
+            if (former.withholds(combination, alias, neighbour)) {
                 return;
             }
             Delivery delivery = run.work().mail.to(neighbour, alias.id);

@@ -37,8 +37,8 @@ final class FormerBindings {
         return from.isBefore(firstSent(alias, neighbour));
     }
 
-    /** Whether nothing of a step that has a binding follow may leave. The work then relies on the reason. */
-    boolean withholds(Combination combination, Row alias, int neighbour, Work work) {
+    /** Whether nothing of a step that has a binding follow may leave. */
+    boolean withholds(Combination combination, Row alias, int neighbour) {
         Premise binding = combination.premises()[0];
         End killer = binding.killer;
         if (!combination.derives()) {
@@ -50,10 +50,7 @@ final class FormerBindings {
         }
         boolean isFormer = killer.time.stamp().isBefore(firstSent(alias, neighbour))
                 || starts.isAfter(oldestMapping(neighbour), killer.time);
-        if (isFormer
-                && work.marks.isStable(killer.time.stamp())
-                && (!work.isSupply() || work.mayLeaveOut(combination.needs(), killer))) {
-            work.rely(killer.needs, alias.id);
+        if (isFormer && combination.hasSettled(killer) && parts.marks().areStable(killer.needs)) {
             return true;
         }
         starts.reachBack(oldestMapping(neighbour), killer);

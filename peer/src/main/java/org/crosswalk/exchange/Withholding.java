@@ -11,19 +11,22 @@ import org.crosswalk.plan.Rule;
  * is due again, like one that was dead at birth.
  *
  * <p>What may change a table all the same does go: an erasure, and a passing fact in a cell that {@linkplain Catalogue#keepsTraces keeps
- * traces}. So does what an unstable transaction has ended, or the target would have no excuse for a stuck part of that.
+ * traces}. So does a past that an unstable transaction or repair has brought or ended, or the target would have no excuse for a stuck
+ * part of that.
  */
 record Withholding(Catalogue catalogue, MappingStarts starts, int mapping) {
     /** Whether nothing of a combination's conclusion may leave, not even its key. The work then relies on the reason, for that row. */
     boolean applies(Combination combination, Rule rule, Rule.Cell cell, boolean isErasure, RowId about, Work work) {
         if (isErasure || !combination.derives()) {
-            return !isErasure && keepsEnds(combination);
+            combination.ends().forEach(end -> starts.reachBack(mapping, end));
+            return false;
         }
         End first = null;
         for (int i = 0; i < combination.count(); i++) {
             End killer = combination.premises()[i].killer;
             if (killer != null
-                    && (isPast(killer.time, work) || passesUnnoticed(combination.born(), killer.time, rule, cell))
+                    && ((starts.isAfter(mapping, killer.time) && combination.hasSettled(killer))
+                            || passesUnnoticed(combination.born(), killer.time, rule, cell))
                     && (!work.isSupply() || work.mayLeaveOut(combination.needs(), killer))) {
                 work.rely(killer.needs, about);
                 return true;
@@ -36,22 +39,8 @@ record Withholding(Catalogue catalogue, MappingStarts starts, int mapping) {
         return false;
     }
 
-    private boolean isPast(Time died, Work work) {
-        return work.marks.isStable(died.stamp()) && starts.isAfter(mapping, died);
-    }
-
     private boolean passesUnnoticed(Time born, Time died, Rule rule, Rule.Cell cell) {
         return !born.stamp().isBefore(died.stamp())
                 && !catalogue.keepsTraces(requireNonNull(rule.target()), cell.column());
-    }
-
-    /** A sweep further up takes back whole histories, also those that have never come this way. */
-    private boolean keepsEnds(Combination combination) {
-        boolean areWithdrawals = true;
-        for (End end : combination.ends()) {
-            areWithdrawals &= end.isWithdrawal;
-            starts.reachBack(mapping, end);
-        }
-        return areWithdrawals && starts.isAfter(mapping, combination.diedBefore());
     }
 }

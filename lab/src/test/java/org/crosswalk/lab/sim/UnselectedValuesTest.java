@@ -49,6 +49,7 @@ class UnselectedValuesTest {
     }
 
     @Test
+    @ExpectedToFail("a repair's past goes to every neighbour, since each may need it as an excuse for a stuck copy")
     void norWhenAMappingFurtherUpIsReplaced() {
         String first =
                 "mapping up: west.student(id: s, note: n, faculty: f) -> north.student(id: s, note: n, faculty: f).\n";
