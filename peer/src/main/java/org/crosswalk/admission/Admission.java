@@ -183,13 +183,13 @@ public final class Admission {
     /** Why the edits of an own transaction are held, or what this peer's own mappings make of them; null if neither is. */
     public Outcome.@Nullable Refused holdOnEdits(Stamp transaction) {
         Holds.Reason reason = holds.get(transaction);
-        return reason != null && (reason.direct() || isOfOwnMaking(reason))
+        return reason != null && (reason.direct() || isOfOwnMaking(transaction, reason))
                 ? new Outcome.Refused(reason.code(), reason.message())
                 : null;
     }
 
     /** Where neighbours write too, a fault may be that of an echo which has yet to follow the transaction. */
-    private boolean isOfOwnMaking(Holds.Reason reason) {
+    private boolean isOfOwnMaking(Stamp transaction, Holds.Reason reason) {
         Relation table = court.tables().relation(reason.row());
         boolean isOfValue = reason.code().equals(Violation.Reason.TYPE.code())
                 || reason.code().equals(Violation.Reason.CHECK.code());
@@ -200,7 +200,24 @@ public final class Admission {
                 .map(Mapping::source)
                 .toList();
         return writers.stream().allMatch(table.peer()::equals)
-                || (isOfValue && inspect(reason.row()).isLocal());
+                || (isOfValue && inspect(reason.row()).isLocal())
+                || (reason.code().equals(Violation.Reason.UNIQUE.code()) && clashesWithLocalRow(reason.row(), transaction));
+    }
+
+    /** Whether it would share a UNIQUE value with another row, and neither has anything from a neighbour. */
+    private boolean clashesWithLocalRow(RowId row, Stamp transaction) {
+        Histories histories = new Histories(court);
+        View view = View.unheld(row, histories);
+        Overlay unheld = new Overlay(court.tables(), each -> View.unheld(each, histories).values());
+        rowsOf(transaction).stream()
+                .filter(each -> each.isOfTable() && each.owner() == row.owner())
+                .forEach(each -> unheld.note(each, View.unheld(each, histories).values()));
+        return new Inspection(view).isLocal()
+                && view.relation.table().uniques().stream()
+                        .map(unique -> Slot.of(view.relation, unique, view.values()))
+                        .filter(Objects::nonNull)
+                        .flatMap(slot -> unheld.find(slot).stream())
+                        .anyMatch(other -> !other.equals(row) && inspect(other).isLocal());
     }
 
     /** See {@link Inspection#heldEntries}. */

@@ -199,8 +199,16 @@ public final class Policy {
                 ? order
                 : Integer.compare(
                         rank(table, b.fact().source()), rank(table, a.fact().source()));
+        order = order != 0 ? order : dateOf(table, b.fact()).compareTo(dateOf(table, a.fact()));
         order = order != 0 ? order : b.fact().source().compareTo(a.fact().source());
         return order != 0 || grade != Grade.ENTERED ? order : Integer.compare(height(a.value()), height(b.value()));
+    }
+
+    /** A value that was computed on a cycle keeps the source of an input on that. Behind the cycle it is as new as its latest input. */
+    private Stamp dateOf(int table, Fact fact) {
+        return fact.others().hasOneAfter(fact.source()) && !catalogue.isOnCycle(catalogue.relation(table), fact.column())
+                ? fact.others().transactions().last()
+                : fact.source();
     }
 
     /** Of two ids that claim one placeholder, this prefers the latest correction, and else the one that admission will let in. */

@@ -118,6 +118,11 @@ public final class Catalogue {
         return name != null ? name : formerPeers.getOrDefault(id, UNKNOWN);
     }
 
+    /** Whether mappings can bring a column's values back into it. */
+    public boolean isOnCycle(Relation table, int column) {
+        return drafts().inputFlows.isOnCycle(new Flows.Column(table, column));
+    }
+
     /** One that is gone has nothing but names. */
     public Mapping mapping(int id) {
         Mapping mapping = mappings.get(id);

@@ -133,6 +133,10 @@ final class InputFlows {
                         .breadthFirst(columns));
     }
 
+    boolean isOnCycle(Column column) {
+        return inputsOf.get(column).stream().anyMatch(input -> shareCycle(input, column));
+    }
+
     private Set<Integer> tablesOnCycleOf(Column head) {
         return ImmutableSortedSet.copyOf(ancestors(List.of(head), column -> !shareCycle(column, head)).stream()
                 .map(column -> column.relation().id())

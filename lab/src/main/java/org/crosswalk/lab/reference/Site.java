@@ -74,6 +74,13 @@ final class Site {
         return stamp.origin() == id;
     }
 
+    /** The later of a fact's source and contributors; on a cycle, its source. */
+    Stamp date(Relation table, Fact fact) {
+        return fact.others().transactions().isEmpty() || catalogue.isOnCycle(table, fact.column())
+                ? fact.source()
+                : fact.source().max(fact.others().transactions().last());
+    }
+
     int rank(Relation relation, Stamp stamp) {
         return trust.rank(relation.table().name(), origin(stamp));
     }

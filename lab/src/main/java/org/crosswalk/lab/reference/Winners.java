@@ -118,6 +118,7 @@ record Winners(Site site, boolean namesCount) {
                 .compare(tier(a), tier(b))
                 .compare(a.value(), b.value(), (x, y) -> tier(a) == Tier.LINKED ? Values.compare(x, y) : 0)
                 .compare(site.rank(relation, other.source()), site.rank(relation, one.source()))
+                .compare(site.date(relation, other), site.date(relation, one))
                 .compare(other.source(), one.source())
                 .compare(a, b, (x, y) -> tier(a) == Tier.REAL ? rawTier(x).compareTo(rawTier(y)) : 0)
                 .compare(one.conversions(), other.conversions())
