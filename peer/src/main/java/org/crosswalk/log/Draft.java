@@ -233,10 +233,9 @@ final class Draft {
                         .anyMatch(column -> !row.get(column).equals(before.get(column)));
     }
 
-    /** An own patch of a row that has had this key may still count at that row's origin. */
+    /** A patch of a row that has had this key may still count at that row's origin. */
     private boolean isPatchOfAnotherRow(Spell spell, Inspection visible, Stamp stamp) {
-        return spell.isEnteredHere()
-                && spell.fact().is(Fact.PATCH)
+        return spell.fact().is(Fact.PATCH)
                 && (before == null ? spell.fact().reference().isBefore(stamp) : visible.isStale(spell));
     }
 

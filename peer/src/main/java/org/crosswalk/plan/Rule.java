@@ -97,8 +97,11 @@ public record Rule(
                 && !namesCorrectedParent(cell, read);
     }
 
-    /** A correction stays with the parent that its author saw when its row moves on. A UNIQUE value may pass to another parent. */
+    /** A correction stays with the parent that its author saw when the child moves on. A UNIQUE value may pass to another parent. */
     private boolean namesCorrectedParent(Cell cell, Read read) {
+        if (carries == Carries.PATCHES_WITH_CHILDREN) {
+            return cell.recalled().contains(read) && cell.carrier().atom() == driver() && read.atom() != driver();
+        }
         return carries == Carries.PATCHES_OF_PARENTS
                 && cell.recalled().contains(read)
                 && Term.slotsOf(key).contains(read.slot())
