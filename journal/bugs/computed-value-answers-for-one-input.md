@@ -19,6 +19,7 @@ Its spell does not start while one of those transactions is held, and the transa
 |---|---|
 | keep every source that was read | facts that differ in those are different facts, so a mesh in which each campus has its own scale would make one for each path |
 | keep the distrusted origins of joined rows too | on rings of eight campuses that each enrol the student, 3 of 80 seeds that had passed were too slow or sent over 2 MB. So an enrolment is judged only by the next peer, and one that is distrusted further on **still lets rows through** |
+| the same, now that a fact with fewer suspects covers one with more | it mends the scenario, and 80 seeds of campuses with distrust gave the same counts as without. But a cell that has suspects is not recalled, so a host's grade would leave home when a distrusted peer's enrolment ends. Not taken: an entry would first have to log its suspects |
 | add the row's insert to the sources of a joined value, to find the gap | ten thousand exams would each bring their own fact for the course's credits. Admission finds the gap from the row's existence instead |
 | hold with the rows of look-up tables too | one held import would stop every later grade. They count for distrust only |
 | blame only the start of a spell that lasts | after two later regrades the first was not held, and the total showed NULL |

@@ -201,14 +201,16 @@ public final class Admission {
                 .toList();
         return writers.stream().allMatch(table.peer()::equals)
                 || (isOfValue && inspect(reason.row()).isLocal())
-                || (reason.code().equals(Violation.Reason.UNIQUE.code()) && clashesWithLocalRow(reason.row(), transaction));
+                || (reason.code().equals(Violation.Reason.UNIQUE.code())
+                        && clashesWithLocalRow(reason.row(), transaction));
     }
 
     /** Whether it would share a UNIQUE value with another row, and neither has anything from a neighbour. */
     private boolean clashesWithLocalRow(RowId row, Stamp transaction) {
         Histories histories = new Histories(court);
         View view = View.unheld(row, histories);
-        Overlay unheld = new Overlay(court.tables(), each -> View.unheld(each, histories).values());
+        Overlay unheld =
+                new Overlay(court.tables(), each -> View.unheld(each, histories).values());
         rowsOf(transaction).stream()
                 .filter(each -> each.isOfTable() && each.owner() == row.owner())
                 .forEach(each -> unheld.note(each, View.unheld(each, histories).values()));

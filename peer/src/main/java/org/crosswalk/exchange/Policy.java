@@ -206,7 +206,8 @@ public final class Policy {
 
     /** A value that was computed on a cycle keeps the source of an input on that. Behind the cycle it is as new as its latest input. */
     private Stamp dateOf(int table, Fact fact) {
-        return fact.others().hasOneAfter(fact.source()) && !catalogue.isOnCycle(catalogue.relation(table), fact.column())
+        return fact.others().hasOneAfter(fact.source())
+                        && !catalogue.isOnCycle(catalogue.relation(table), fact.column())
                 ? fact.others().transactions().last()
                 : fact.source();
     }

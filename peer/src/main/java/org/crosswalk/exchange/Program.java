@@ -222,7 +222,9 @@ final class Program {
 
     /** Whether it only makes a placeholder parent in case the rule that copies the parents themselves leaves one out. None copies that of an invented id. */
     boolean isFallback(Rule rule) {
-        return !rule.ifPlaceholder().isEmpty() && rule.ifPlaceholder().stream().noneMatch(Term::converts) && supplied.contains(rule.target());
+        return !rule.ifPlaceholder().isEmpty()
+                && rule.ifPlaceholder().stream().noneMatch(Term::converts)
+                && supplied.contains(rule.target());
     }
 
     int listCount() {
