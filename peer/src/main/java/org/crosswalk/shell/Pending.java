@@ -1,6 +1,7 @@
 package org.crosswalk.shell;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -206,6 +207,27 @@ final class Pending {
                 seen.addAll(new KeyFilter(table, statement).select(byKey));
             }
         });
+        return seen;
+    }
+
+    /** The same, with what others have since committed to the cells that the transaction has left alone. */
+    List<Step.Change> seenAfresh(RemoteTables remote, ParseTree statement) throws IOException {
+        List<Step.Change> seen = new ArrayList<>();
+        for (var ofTable : seenBy(statement).stream()
+                .collect(groupingBy(Step.Change::table))
+                .entrySet()) {
+            Table table = ofTable.getKey();
+            Set<List<Value>> keys = ofTable.getValue().stream()
+                    .flatMap(change -> reads.firstKey(change).stream())
+                    .collect(toSet());
+            Map<List<Value>, List<Value>> stored = new HashMap<>();
+            rowsWith(remote, table, table.key(), keys, List.of()).forEach(row -> stored.put(key(table, row), row));
+            ofTable.getValue()
+                    .forEach(change -> seen.add(reads.firstKey(change)
+                            .map(stored::get)
+                            .map(row -> reads.laidOver(row, change))
+                            .orElse(change)));
+        }
         return seen;
     }
 }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
 
 /**
@@ -27,6 +28,7 @@ final class Reads {
         final Table table;
         final List<Value> firstKey;
         final Map<Integer, Value> cells;
+        final Set<Integer> written = new HashSet<>();
         boolean isReachedByAction;
 
         Row(Table table, List<Value> firstKey, Map<Integer, Value> cells) {
@@ -54,11 +56,36 @@ final class Reads {
         for (Pending.Change change : changes) {
             Optional<Row> row = change.edit() instanceof Edit.Insert ? Optional.empty() : take(table, change);
             row.ifPresent(old -> old.isReachedByAction |= isAction);
+            if (row.isPresent() && change.edit() instanceof Edit.Update update) {
+                row.get().written.addAll(update.cells().keySet());
+            }
             if (change.row() != null) {
                 coming.put(new Name(table.name(), Pending.key(table, change.row())), row);
             }
         }
         rows.putAll(coming);
+    }
+
+    /** The key that the peer knows a row by, unless the transaction has inserted or deleted it. */
+    Optional<List<Value>> firstKey(Step.Change pending) {
+        return row(pending).map(row -> row.firstKey);
+    }
+
+    /** A pending row with the cells that the transaction has not written taken from the stored one. */
+    Step.Change laidOver(List<Value> stored, Step.Change pending) {
+        List<Value> cells = new ArrayList<>(stored);
+        row(pending)
+                .orElseThrow()
+                .written
+                .forEach(column ->
+                        cells.set(column, requireNonNull(pending.row()).get(column)));
+        return new Step.Change(pending.table(), pending.key(), cells);
+    }
+
+    private Optional<Row> row(Step.Change pending) {
+        return pending.row() == null
+                ? Optional.empty()
+                : rows.getOrDefault(new Name(pending.table().name(), pending.key()), Optional.empty());
     }
 
     List<Edit> expects() {

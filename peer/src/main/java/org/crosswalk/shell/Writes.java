@@ -53,7 +53,7 @@ public final class Writes {
             case SqlParser.InsertContext insert -> insert(insert, ids);
             case SqlParser.UpdateContext update -> update(update, ids);
             case SqlParser.DeleteContext delete -> delete(delete);
-            default -> new Effect(null, remote.query(Syntax.source(statement), pending.seenBy(statement)));
+            default -> new Effect(null, remote.query(Syntax.source(statement), pending.seenAfresh(remote, statement)));
         };
         tables.forEach(table -> pending.queried.add(statement, table, isRead || effect.message() != null));
         return effect;

@@ -11,10 +11,12 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import org.crosswalk.client.Answer;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.client.RemoteTables;
 import org.crosswalk.shell.Session;
 import org.crosswalk.sql.syntax.Script;
+import org.crosswalk.value.Value;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.impl.DumbTerminal;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +45,22 @@ class ShellTransactionsTest extends WithRegistry {
                 INSERT INTO unit VALUES (1, NULL), (2, 1), (3, 2)""");
         client = PeerClient.of(registry.folder, registry.network.peer("north"));
         shell = new Session(new RemoteTables(registry.network.peer("north"), client));
+    }
+
+    @Test
+    void aQuerySeesWhatOthersHaveCommittedToTheRestOfAnEditedRow() throws IOException {
+        sql("INSERT INTO note (id, text, points) VALUES (1, 'old', 1)");
+        shell.run("BEGIN");
+        shell.run("UPDATE note SET points = 5 WHERE id = 1");
+        shell.run("UPDATE student SET id = 9 WHERE id = 1");
+        sql("UPDATE note SET text = 'new', points = 2; UPDATE exam SET grade = 4 WHERE student = 1");
+        assertThat(shell.run("SELECT text || points || grade FROM note, exam WHERE student = 9")
+                        .rows())
+                .extracting(Answer::rows)
+                .isEqualTo(List.of(List.of(new Value.Text("new54"))));
+        shell.run("COMMIT");
+        assertThat(rows("SELECT text, points, grade FROM note, exam WHERE student = 9"))
+                .containsExactly("new,5,4");
     }
 
     @Test
