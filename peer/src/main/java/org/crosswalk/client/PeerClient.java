@@ -165,7 +165,8 @@ public final class PeerClient {
     /** The stream of server-sent events. Every step after this returns is in it. */
     public InputStream changes(@Nullable String lastEventId) throws IOException {
         HttpRequest.Builder request = request("/v1/changes");
-        return open(lastEventId == null ? request : request.header("Last-Event-ID", lastEventId));
+        return respond(lastEventId == null ? request : request.header("Last-Event-ID", lastEventId))
+                .body();
     }
 
     /** A zip file of the peer's data as it is now. */
@@ -178,7 +179,7 @@ public final class PeerClient {
 
     public Export export(String table) throws IOException {
         HttpResponse<InputStream> response = respond(request("/v1/export?table=" + encoded(table)));
-        return new Export(response.headers().firstValueAsLong("Row-Count").orElseThrow(), response.body());
+        return new Export(response.headers().firstValueAsLong("Row-Count").orElseThrow(), body(response));
     }
 
     public JsonNode get(String path) throws IOException {
@@ -208,7 +209,11 @@ public final class PeerClient {
     }
 
     private InputStream open(HttpRequest.Builder request) throws IOException {
-        return respond(request).body();
+        return body(respond(request));
+    }
+
+    private InputStream body(HttpResponse<InputStream> response) {
+        return new TimedBody(response.body(), peer, timeout);
     }
 
     private HttpResponse<InputStream> respond(HttpRequest.Builder request) throws IOException {
@@ -230,7 +235,7 @@ public final class PeerClient {
             throw new InterruptedIOException("interrupted while waiting for " + peer);
         }
         if (response.statusCode() != 200) {
-            JsonNode error = parse(response.body()).path("error");
+            JsonNode error = parse(body(response)).path("error");
             throw new ApiException(
                     response.statusCode(),
                     error.path("code").asText(),

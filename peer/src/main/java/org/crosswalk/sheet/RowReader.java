@@ -66,9 +66,11 @@ final class RowReader {
         }
     }
 
-    /** A file whose commas only part its cells has decimal points. */
+    /** A file whose commas only part its cells has decimal points. One column of whole numbers shows neither separator nor mark. */
     void observedAll() {
-        if (!commaInNumber && header.format().getDelimiterString().equals(",")) {
+        boolean isBare = header.columns().size() == 1
+                && table.columns().get(header.columns().getFirst()).type().kind() == Type.Kind.INTEGER;
+        if (!commaInNumber && !isBare && header.format().getDelimiterString().equals(",")) {
             numbers.presume(DecimalMark.POINT);
         }
     }

@@ -116,6 +116,7 @@ class SheetTest {
             student_id;mark~1;1,2E+03              | line 2: mark: '1,2E+03' has lost digits
             student_id,name~1,a~Name,Student ID    | line 3: it reads like the header in another order
             Student ID~Student ID;Room~1;7         | line 2: grade has no column 'Room'
+            student_id~12.000                      | line 2: student_id: '12.000' may mean
             student_id,name~,Ada                   | line 2: student_id: it is empty
             Title~student_id,grade~1,8             | line 2: grade has no column 'grade'
             student_id,name,Name~1,a,b             | line 1: the column 'Name' is there twice
