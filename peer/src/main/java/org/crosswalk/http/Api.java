@@ -42,6 +42,7 @@ public final class Api {
     private final Keyring keyring;
     private final boolean plain;
     private final Upload.Budget budget = new Upload.Budget();
+    private final UnreadAnswers unread = new UnreadAnswers();
     private final Set<Channel> clients = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Lobby lobby;
 
@@ -131,6 +132,6 @@ public final class Api {
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
                         new HttpServerCodec(LIMITS, MAX_PIPELINED),
                         new TokenWatch(keyring, !plain),
-                        new ClientConnection(ready, budget));
+                        new ClientConnection(ready, budget, unread));
     }
 }

@@ -36,6 +36,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private final Lobby lobby;
     private final Upload upload;
+    private final UnreadAnswers unread;
 
     /** What a client sent without waiting for the last answer. */
     private final Deque<HttpObject> parked = new ArrayDeque<>();
@@ -44,10 +45,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean answering;
     private boolean keepAlive;
     private boolean shared;
+    private boolean knowsChunks;
     private boolean lingering;
     private long droppedBytes;
 
-    ClientConnection(Lobby lobby, Upload.Budget budget) {
+    ClientConnection(Lobby lobby, Upload.Budget budget, UnreadAnswers unread) {
+        this.unread = unread;
         this.lobby = lobby;
         this.upload = new Upload(budget);
     }
@@ -69,7 +72,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 take(context, part);
             } catch (ApiError error) {
                 receiving = null;
-                send(context, error.reply());
+                send(context, error.reply(), 0);
             } finally {
                 ReferenceCountUtil.release(part);
             }
@@ -108,6 +111,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         // A client that waits for leave to send its body may or may not send it once refused.
         boolean waits = HttpUtil.is100ContinueExpected(head);
         keepAlive = HttpUtil.isKeepAlive(head) && !waits;
+        knowsChunks = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
         droppedBytes = 0;
         QueryStringDecoder uri = new QueryStringDecoder(head.uri());
         Router router = lobby.router();
@@ -138,15 +142,25 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         var _ = reply.whenCompleteAsync(
                 (result, problem) -> {
                     answering = false;
-                    send(
-                            context,
-                            problem == null ? result : ApiError.of(problem).reply());
+                    if (problem != null) {
+                        send(context, ApiError.of(problem).reply(), 0);
+                        return;
+                    }
+                    // The answer to a write cannot be taken back.
+                    int bytes = request.route().needs() == Keyring.Access.READ && result instanceof Reply.Body body
+                            ? body.content().readableBytes()
+                            : 0;
+                    if (unread.admit(bytes)) {
+                        send(context, result, bytes);
+                    } else {
+                        send(context, ApiError.overloaded().reply(), 0);
+                    }
                 },
                 context.executor());
     }
 
     /** The next request waits until this answer has left, so a client that does not read cannot pile answers up. */
-    private void send(ChannelHandlerContext context, Reply reply) {
+    private void send(ChannelHandlerContext context, Reply reply, int countedBytes) {
         upload.release();
         switch (reply) {
             case Reply.Body body -> {
@@ -157,6 +171,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 }
                 answering = true;
                 context.writeAndFlush(response).addListener(sent -> {
+                    unread.release(countedBytes);
                     if (sent.isSuccess() && keepAlive) {
                         answering = false;
                         proceed(context);
@@ -167,7 +182,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             }
             case Reply.Stream stream -> {
                 answering = true;
-                var _ = context.writeAndFlush(stream.head());
+                var _ = context.writeAndFlush(stream.head(knowsChunks));
                 stream.writer().accept(context.channel());
             }
         }

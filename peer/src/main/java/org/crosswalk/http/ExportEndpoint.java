@@ -64,8 +64,10 @@ final class ExportEndpoint implements Route.Endpoint {
             Csv csv = new Csv(new BufferedWriter(Channels.newWriter(file, UTF_8), CHUNK_BYTES));
             tables.scan(table, csv);
             ChunkedNioFile chunks = new ChunkedNioFile(file, 0, file.size(), CHUNK_BYTES);
-            return new Reply.Stream(
-                    TYPE, Map.of("Row-Count", Long.toString(csv.rows)), channel -> send(chunks, channel));
+            // The length is sent where chunks are not, so that any client notices a cut.
+            Map<String, String> headers =
+                    Map.of("Row-Count", Long.toString(csv.rows), "Content-Length", Long.toString(file.size()));
+            return new Reply.Stream(TYPE, headers, channel -> send(chunks, channel));
         } catch (IOException e) {
             file.close();
             throw new ApiError(

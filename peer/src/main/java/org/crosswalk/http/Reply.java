@@ -49,13 +49,14 @@ sealed interface Reply {
             channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
         }
 
-        HttpResponse head() {
+        /** Chunks take the place of a length among the headers. Without either, the body ends with the connection. */
+        HttpResponse head(boolean isChunked) {
             HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
             head.headers()
                     .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                     .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
             headers.forEach(head.headers()::set);
-            HttpUtil.setTransferEncodingChunked(head, true);
+            HttpUtil.setTransferEncodingChunked(head, isChunked);
             HttpUtil.setKeepAlive(head, false);
             return head;
         }

@@ -8,6 +8,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.process.TestNetwork.await;
 
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -17,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.Keyring;
@@ -65,6 +68,20 @@ class ServerTest {
                         "/slow",
                         Access.READ,
                         _ -> supplyAsync(() -> say("slow"), delayedExecutor(200, MILLISECONDS))),
+                new Route(
+                        "GET",
+                        "/large",
+                        Access.READ,
+                        _ -> completedFuture(
+                                new Reply.Body(200, Reply.JSON, Unpooled.wrappedBuffer(new byte[90 << 20]), Map.of()))),
+                new Route(
+                        "GET",
+                        "/stream",
+                        Access.READ,
+                        _ -> completedFuture(new Reply.Stream("text/csv", Map.of(), channel -> {
+                            var _ = channel.write(new DefaultHttpContent(Unpooled.copiedBuffer("a,b", UTF_8)));
+                            Reply.Stream.end(channel);
+                        }))),
                 new Route("GET", "/open/*", Access.NONE, _ -> completedFuture(say("open")))));
         int free = TestNetwork.freePort();
         SOCKETS.listen(new Peer.Address("127.0.0.1", free), api::accept);
@@ -155,6 +172,34 @@ class ServerTest {
         assertThat(exchange(head("GET /open/a", "", "Transfer-Encoding: chunked\r\n" + CLOSE)
                         + "%x\r\n%s\r\n0\r\n\r\n".formatted(chunk.length(), chunk)))
                 .contains(" 413 ");
+    }
+
+    @Test
+    void unreadAnswersShareABudgetThatSmallOnesBypassAndThatAbandonedOnesGiveBack() throws Exception {
+        String large = head("GET /large", credentials.readToken(), CLOSE);
+        try (Socket first = send(large);
+                Socket second = send(large)) {
+            assertThat(List.of(status(first), status(second))).containsExactly("200", "200");
+            try (Socket third = send(large)) {
+                assertThat(status(third)).isEqualTo("503");
+            }
+            assertThat(exchange(head("GET /slow", credentials.readToken(), CLOSE)))
+                    .contains(" 200 ");
+        }
+        await("there is room again", () -> {
+            try (Socket again = send(large)) {
+                return status(again).equals("200");
+            }
+        });
+    }
+
+    @Test
+    void onlyAClientThatKnowsChunksIsSentThem() throws IOException {
+        String request = head("GET /stream", credentials.readToken(), "");
+        assertThat(exchange(request)).endsWith("3\r\na,b\r\n0\r\n\r\n");
+        assertThat(exchange(request.replace("HTTP/1.1", "HTTP/1.0")))
+                .endsWith("\r\n\r\na,b")
+                .doesNotContain("chunked");
     }
 
     @Test
