@@ -53,7 +53,7 @@ export async function foreseeDelete(network, table, row) {
       const found = await children(child, reference, rows);
       isPartial ||= found.length === MOST_ROWS;
       const fresh = found.filter(cells => !deleted.has(identity(child, cells)));
-      reached.push(...fresh.map(cells => ({id: identity(child, cells), table: child.name, reference})));
+      reached.push(...fresh.map(cells => ({id: identity(child, cells), table: child.name, key: pick(cells, child.key), reference})));
       if (reference.on_delete === 'cascade' && fresh.length) {
         fresh.forEach(cells => deleted.add(identity(child, cells)));
         pending.push({parent: child, rows: fresh});
@@ -76,7 +76,8 @@ export async function foreseeDelete(network, table, row) {
   const {existence} = await why(table.name, pick(row, table.key));
   const origins = accepting.filter(peer => existence.some(source => source.origin === peer && isInView(source)));
   return {
-    rows: reached.map(({id}) => id),
+    rows: reached.map(({table, key}) => ({table, key})),
+    isPartial,
     isFinal: origins.length > 0,
     // A row that seems to stay may be deleted by way of one that was not read. The commit knows.
     obstacle: staying.length > 0 && (!isPartial || !gone.length)

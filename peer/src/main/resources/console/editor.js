@@ -13,6 +13,7 @@ import {inPlainWords} from './wording.js';
 
 const UNSURE = 'It is not known whether this was saved. Try again: it will not be saved twice.';
 const SAVED_BEFORE = 'Your first try was saved after all, without what you have changed since. Close this, and edit that row.';
+const REACHED = 'Nothing was saved, because this row or those that refer to it have changed meanwhile. ';
 const GONE = 'Nothing was saved: meanwhile this row has been deleted, or has got another key.';
 
 /** `row` is as the user saw it, or null for a new one. `done` gets the answer to the commit, with the row that it has `left` and whether it `isFinal`. */
@@ -28,6 +29,8 @@ export function editRow(network, table, row, done) {
   /** The columns of the tries that got no answer, or null if there was none. */
   let unanswered = null;
   let isSaved = false;
+  /** What a delete was foreseen to do. While it is in doubt it is repeated as it was. */
+  let deletion = null;
 
   /** Runs what a button does, and shows what went wrong. */
   async function attempt(action) {
@@ -48,14 +51,16 @@ export function editRow(network, table, row, done) {
   }
 
   /** The edit counts only if the row is still as the user saw it. */
-  async function commit(edit, isFinal) {
-    const edits = [...row ? [{op: 'expect', key, row}] : [], edit].map(part => ({table: table.name, ...part}));
+  async function commit(edit, isFinal, reached = []) {
+    const others = reached.map(other => ({op: 'expect', ...other, row: {}}));
+    const edits = [...row ? [{op: 'expect', key, row}] : [], ...others, edit].map(part => ({table: table.name, ...part}));
     try {
       const answer = await call('POST', '/v1/transactions', {id, edits});
       isSaved = true;
       dialog.close();
       done({...answer, isFinal, left: leftBy(table, row, edit, answer.generated?.[0].row)});
     } catch (error) {
+      if (error.status === 409) deletion = null;
       if (error.code === 'outcome_unknown' || error.status === 0) {
         unanswered = new Set([...unanswered ?? [], ...Object.keys(edit.set ?? key ?? {})]);
         refuse(UNSURE);
@@ -76,7 +81,7 @@ export function editRow(network, table, row, done) {
       .map(({name}) => html('span', {class: 'difference'}, `${name} was `, show(row[name]), ', and is now ', show(current[name])));
     row = current;
     fields.forEach(({name, rebase}) => rebase(row[name]));
-    return ['Nothing was saved, because this row has changed meanwhile. ', differences,
+    return [differences.length ? 'Nothing was saved, because this row has changed meanwhile. ' : REACHED, differences,
       // A second Enter or click, which may be on its way already, must not do what the first was stopped from.
       html('label', {class: 'consent'}, html('input', {type: 'checkbox', required: true}), 'I have seen this, and still mean it')];
   }
@@ -96,7 +101,9 @@ export function editRow(network, table, row, done) {
 
   async function remove() {
     const foreseen = await agreed(`Delete ${subject.textContent} from ${table.name}?`, () => foreseeDelete(network, table, row), true);
-    if (foreseen) await commit({op: 'delete', key}, foreseen.isFinal);
+    if (!foreseen) return;
+    const {rows, isPartial, isFinal} = deletion ??= foreseen;
+    await commit({op: 'delete', key, only_expected: !isPartial}, isFinal, isPartial ? [] : rows);
   }
 
   /** Asks until what the user has agreed to is what would happen now, and gives that. */

@@ -12,10 +12,16 @@ const frame = (node, at, {width, height}, ...texts) =>
     svg('rect', {x: -width / 2, y: -height / 2, rx: 7, width, height}),
     texts);
 
+/** Names often differ only at their ends, so a long one is narrowed, and then loses its middle. */
+function name(peer, attributes, chars, width) {
+  const text = peer.length > 2 * chars ? `${peer.slice(0, chars - 1)}…${peer.slice(-chars)}` : peer;
+  return svg('text', {...attributes, ...peer.length > chars && {textLength: width, lengthAdjust: 'spacingAndGlyphs'}}, text);
+}
+
 const BOX = {width: 150, height: 44};
 
 const box = (node, at) => frame(node, at, BOX,
-  svg('text', {y: node.detail ? -3 : 5}, shorten(node.peer, 16)),
+  name(node.peer, {y: node.detail ? -3 : 5}, 16, BOX.width - 12),
   svg('text', {y: 13, class: 'detail'}, shorten(node.detail, 24)));
 
 const head = (x, y, direction) => svg('path', {class: 'head', d: `M${x} ${y}l${-direction * HEAD} -4.5v9z`});
@@ -67,7 +73,7 @@ export function fan(centre, neighbours, edges) {
         svg('path', {d: `M${start} ${middle.y}C${half} ${middle.y} ${half} ${at.y} ${bend} ${at.y}H${end}`}),
         own.map(edge => edge.target === node.peer ? head(end, at.y, side) : head(bend, at.y, -side))),
       frame(node, at, STRIP,
-        svg('text', {x: 8 - STRIP.width / 2, y: 4, class: 'left'}, shorten(node.peer, 14)),
+        name(node.peer, {x: 8 - STRIP.width / 2, y: 4, class: 'left'}, 14, STRIP.width / 2 - 12),
         svg('text', {x: STRIP.width / 2 - 8, y: 4, class: 'detail right'}, shorten(node.detail, 24))),
     ];
   });

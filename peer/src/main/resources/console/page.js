@@ -53,7 +53,8 @@ export function present(main, network, firstState) {
     }));
     if (isOutdated()) return;
     if (isWorthRetrying) loadedState = null;
-    restsUntil = start + Math.max(LEAST_GAP_MS, (1 + REST) * (performance.now() - start));
+    // Waiting in vain is no sign of a slow view.
+    restsUntil = start + Math.max(LEAST_GAP_MS, isWorthRetrying ? 0 : (1 + REST) * (performance.now() - start));
   }
 
   try {

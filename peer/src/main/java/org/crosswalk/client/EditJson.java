@@ -34,8 +34,11 @@ public final class EditJson {
                 writeKey(out, table, key);
                 ValueJson.writeCells(out, "set", table, cells);
             }
-            case Edit.Delete(var table, var key) -> {
+            case Edit.Delete(var table, var key, var isOnlyExpected) -> {
                 out.writeStringField("op", "delete");
+                if (isOnlyExpected) {
+                    out.writeBooleanField("only_expected", true);
+                }
                 writeKey(out, table, key);
             }
             case Edit.Expect(var table, var key, var cells) -> {

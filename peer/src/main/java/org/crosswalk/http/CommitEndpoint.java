@@ -38,7 +38,7 @@ final class CommitEndpoint implements Route.Endpoint {
     private CompletableFuture<Reply> commit(Transaction transaction) {
         long startNs = System.nanoTime();
         int edits = transaction.edits().size();
-        return keeper.submit(transaction.id(), transaction.edits()).thenApply(outcome -> switch (outcome) {
+        return outcome(transaction).thenApply(outcome -> switch (outcome) {
             case Outcome.Refused refused
             when refused.code().equals(Outcome.Refused.TOO_LARGE) ->
                 ApiError.tooLarge(refused.message()).reply();
@@ -58,6 +58,15 @@ final class CommitEndpoint implements Route.Endpoint {
                 });
             }
         });
+    }
+
+    private CompletableFuture<Outcome> outcome(Transaction transaction) {
+        ApiError refusal = transaction.refusal();
+        return refusal == null
+                ? keeper.submit(transaction.id(), transaction.edits())
+                : Readiness.instance(keeper)
+                        .read(engine -> engine.answerTo(transaction.id(), transaction.edits()))
+                        .thenApply(earlier -> earlier.orElseThrow(() -> refusal));
     }
 
     private static void writeGenerated(JsonGenerator out, List<Outcome.Generated> generated, List<Edit> edits)

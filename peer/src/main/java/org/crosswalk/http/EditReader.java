@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.crosswalk.json.MalformedException;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
@@ -24,8 +25,8 @@ final class EditReader {
 
     private EditReader() {}
 
-    /** The parser stands on the start of the edit. */
-    static Edit read(JsonParser in, Peer peer) throws IOException {
+    /** The parser stands on the start of the edit. {@code unlessRepeated} gets a refusal that an earlier definition may not have had. */
+    static Edit read(JsonParser in, Peer peer, Consumer<ApiError> unlessRepeated) throws IOException {
         if (!in.hasToken(JsonToken.START_OBJECT)) {
             throw new MalformedException("an edit must be an object");
         }
@@ -33,6 +34,7 @@ final class EditReader {
         Table table = null;
         String transaction = null;
         boolean isOverriding = false;
+        boolean isOnlyExpected = false;
         boolean hasNullRow = false;
         Map<String, Map<Integer, Value>> parts = new HashMap<>();
         Map<String, TokenBuffer> early = new HashMap<>();
@@ -42,6 +44,7 @@ final class EditReader {
                 case "op" -> op = text(in, field);
                 case "transaction" -> transaction = text(in, field);
                 case "overriding" -> isOverriding = flag(in, field);
+                case "only_expected" -> isOnlyExpected = flag(in, field);
                 case "table" -> table = RowReader.table(peer, text(in, field));
                 case "row", "key", "set" -> {
                     if (field.equals("row") && in.hasToken(JsonToken.VALUE_NULL)) {
@@ -59,6 +62,9 @@ final class EditReader {
         if ("undo".equals(op) != (transaction != null)) {
             throw new MalformedException("'transaction' and the op undo go together");
         }
+        if (isOnlyExpected && !"delete".equals(op)) {
+            throw new MalformedException("only a delete takes 'only_expected'");
+        }
         if (transaction != null && table == null && early.isEmpty() && parts.isEmpty()) {
             return new Edit.Undo(transaction, null, List.of());
         }
@@ -75,7 +81,10 @@ final class EditReader {
         }
         Edit edit = edit(op, table, transaction, parts);
         if (edit instanceof Edit.Insert insert && !isOverriding) {
-            refuseOverriddenIds(insert);
+            refuseOverriddenIds(insert, unlessRepeated);
+        }
+        if (isOnlyExpected && edit instanceof Edit.Delete delete) {
+            return new Edit.Delete(table, delete.key(), true);
         }
         return hasNullRow && edit instanceof Edit.Expect expect ? new Edit.Expect(table, expect.key(), null) : edit;
     }
@@ -84,14 +93,14 @@ final class EditReader {
         return RowReader.cells(in, table, part.equals("key") || op.equals("expect") ? RowReader::unrounded : Type::fit);
     }
 
-    private static void refuseOverriddenIds(Edit.Insert insert) {
+    private static void refuseOverriddenIds(Edit.Insert insert, Consumer<ApiError> refuse) {
         List<Integer> overridden = insert.table().overriddenIds(insert.cells());
         if (!overridden.isEmpty()) {
-            throw new ApiError(
+            refuse.accept(new ApiError(
                     409,
                     "generated_always",
                     RowReader.name(insert.table(), overridden.getFirst())
-                            + " is GENERATED ALWAYS; leave it out, or add \"overriding\": true to the edit");
+                            + " is GENERATED ALWAYS; leave it out, or add \"overriding\": true to the edit"));
         }
     }
 

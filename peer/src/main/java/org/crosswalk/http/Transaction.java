@@ -7,6 +7,8 @@ import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.crosswalk.client.RemoteTables;
 import org.crosswalk.json.Json;
 import org.crosswalk.json.MalformedException;
@@ -15,14 +17,20 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.ValueException;
 import org.jspecify.annotations.Nullable;
 
-/** The body of a commit, read in one pass and with no tree in between. */
-record Transaction(@Nullable String id, List<Edit> edits) {
+/**
+ * The body of a commit, read in one pass and with no tree in between.
+ *
+ * @param refusal its answer, unless it repeats a request that was committed under an earlier definition
+ */
+record Transaction(
+        @Nullable String id, List<Edit> edits, @Nullable ApiError refusal) {
     static final int MAX_EDITS = RemoteTables.MAX_EDITS;
     static final int MAX_ID_CHARS = 1000;
 
     static Transaction read(byte[] body, Peer peer) throws IOException {
         String id = null;
         List<Edit> edits = List.of();
+        AtomicReference<@Nullable ApiError> refusal = new AtomicReference<>();
         try (JsonParser in = Json.FACTORY.createParser(body)) {
             if (in.nextToken() != JsonToken.START_OBJECT) {
                 throw new MalformedException("the body must be a JSON object with 'edits'");
@@ -31,7 +39,7 @@ record Transaction(@Nullable String id, List<Edit> edits) {
                 in.nextToken();
                 switch (field) {
                     case "id" -> id = in.hasToken(JsonToken.VALUE_NULL) ? null : id(in);
-                    case "edits" -> edits = edits(in, peer);
+                    case "edits" -> edits = edits(in, peer, found -> refusal.compareAndSet(null, found));
                     default ->
                         throw new MalformedException("unknown field '" + field + "'; the fields are 'id' and 'edits'");
                 }
@@ -43,7 +51,7 @@ record Transaction(@Nullable String id, List<Edit> edits) {
         if (edits.stream().allMatch(Edit.Expect.class::isInstance)) {
             throw new MalformedException("a transaction needs 'edits', with at least one edit that is not an expect");
         }
-        return new Transaction(id, edits);
+        return new Transaction(id, edits, refusal.get());
     }
 
     private static String id(JsonParser in) throws IOException {
@@ -58,7 +66,7 @@ record Transaction(@Nullable String id, List<Edit> edits) {
         return id;
     }
 
-    private static List<Edit> edits(JsonParser in, Peer peer) throws IOException {
+    private static List<Edit> edits(JsonParser in, Peer peer, Consumer<ApiError> unlessRepeated) throws IOException {
         if (!in.hasToken(JsonToken.START_ARRAY)) {
             throw new MalformedException("'edits' must be an array");
         }
@@ -66,7 +74,7 @@ record Transaction(@Nullable String id, List<Edit> edits) {
         int expects = 0;
         while (in.nextToken() != JsonToken.END_ARRAY) {
             try {
-                edits.add(EditReader.read(in, peer));
+                edits.add(EditReader.read(in, peer, unlessRepeated));
             } catch (MalformedException e) {
                 throw new MalformedException("edits[" + edits.size() + "]: " + e.getMessage());
             } catch (ValueException e) {

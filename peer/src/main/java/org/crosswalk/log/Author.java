@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Tables;
 import org.crosswalk.exchange.Entry;
@@ -18,6 +19,7 @@ import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.request.Expectations;
 import org.crosswalk.request.Intake;
 
 /** Makes a transaction of a client's edits. */
@@ -70,6 +72,9 @@ public record Author(
             }
             editor.apply(relation(ofRow.table()), ofRow);
         });
+        if (edits.stream().anyMatch(edit -> edit instanceof Edit.Delete delete && delete.isOnlyExpected())) {
+            refuseUnexpectedActions(request.expects(), editor);
+        }
         editor.checkRestrictions();
         editor.drafts.forEach(
                 (row, draft) -> Checks.draft(row, draft, tables, editor, merging, this::isWrittenByOwnMappings));
@@ -90,6 +95,20 @@ public record Author(
         Transaction applied = rehearsal.apply(new Transaction(stamp, writes), editor);
         runs.keep();
         return applied;
+    }
+
+    private void refuseUnexpectedActions(List<Edit.Expect> expects, Editor editor) {
+        Set<RowId> expected = expects.stream()
+                .map(expect -> RowId.of(relation(expect.table()), expect.key()))
+                .collect(Collectors.toSet());
+        editor.drafts.forEach((row, draft) -> {
+            if (!draft.isNamed && draft.before != null && !expected.contains(row)) {
+                Table table = draft.relation.table();
+                throw new RefusedException(
+                        Expectations.STALE,
+                        table.describe(table.key(), row.key()) + " would be changed too, but was not expected");
+            }
+        });
     }
 
     private boolean isWrittenByOwnMappings(Relation table) {

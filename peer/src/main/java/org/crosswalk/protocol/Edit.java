@@ -23,7 +23,12 @@ public sealed interface Edit {
 
     record Update(Table table, List<Value> key, Map<Integer, Value> cells) implements OfRow {}
 
-    record Delete(Table table, List<Value> key) implements OfRow {}
+    /** @param isOnlyExpected whether the transaction is refused if an action reaches a row that no {@link Expect} names */
+    record Delete(Table table, List<Value> key, boolean isOnlyExpected) implements OfRow {
+        public Delete(Table table, List<Value> key) {
+            this(table, key, false);
+        }
+    }
 
     /**
      * Changes nothing, but has the transaction refused unless the row had these cells before it began.

@@ -35,8 +35,8 @@ final class Fingerprint {
                 cells(table, out.octet('p').text(table.name()), cells);
             case Edit.Update(var table, var key, var cells) ->
                 cells(table, out.octet('u').text(table.name()).values(fitted(table, key)), cells);
-            case Edit.Delete(var table, var key) ->
-                out.octet('d').text(table.name()).values(fitted(table, key));
+            case Edit.Delete(var table, var key, var isOnlyExpected) ->
+                out.octet(isOnlyExpected ? 'o' : 'd').text(table.name()).values(fitted(table, key));
             case Edit.Expect(var table, var key, var cells) ->
                 cells == null
                         ? out.octet('a').text(table.name()).values(fitted(table, key))

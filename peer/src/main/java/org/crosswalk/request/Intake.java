@@ -29,7 +29,14 @@ public sealed interface Intake {
             return edits.stream().filter(edit -> !(edit instanceof Edit.Expect)).toList();
         }
 
-        /** Hands over each of them with its ids, which depend on the rows as the ones before it have left them. */
+        public List<Edit.Expect> expects() {
+            return edits.stream()
+                    .filter(Edit.Expect.class::isInstance)
+                    .map(Edit.Expect.class::cast)
+                    .toList();
+        }
+
+        /** Hands over each change with its ids, which depend on the rows as the ones before it have left them. */
         public void forEachChange(VisibleRows rows, Consumer<Edit> run) {
             for (int place = 0; place < edits.size(); place++) {
                 if (!(edits.get(place) instanceof Edit.Expect)) {

@@ -8,7 +8,6 @@ import java.util.List;
 import org.crosswalk.credentials.Credentials;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
@@ -138,7 +137,6 @@ class ConsoleKeepsEditsTest extends AtTheOffice {
     }
 
     @Test
-    @ExpectedToFail("a commit cannot expect that a row has no further child")
     void aChildThatComesAfterTheLastCountIsNotDeletedUnasked() {
         browser.intercept(COMMITS, "await new Promise(go => window.go = go);");
         browser.click("Edit");

@@ -1,0 +1,11 @@
+# The console deleted a child that came after its last count
+
+**Found by.** The tester of the console.
+
+**Symptom.** An exam that was entered between the question and the commit went with its student.
+
+**Cause.** A commit could expect rows, but not that there are no others.
+
+**Fix.** A delete may ask that actions reach only expected rows, and the console expects those that it has counted. A bare number would miss a child that replaces another. A delete in doubt is repeated with its first list, since its id would otherwise count as reused. Past 1,000 children in a table the console says "at least", and sends no list.
+
+**Test.** `ConsoleKeepsEditsTest`, `ConsoleAfterFaultsTest`.
