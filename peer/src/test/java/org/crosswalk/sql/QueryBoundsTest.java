@@ -55,6 +55,14 @@ class QueryBoundsTest {
     }
 
     @Test
+    void aWithQueryIsCountedAsItIsOnceMerged() {
+        String query = "WITH a AS (SELECT name || '" + "w".repeat(1_500) + "' AS x FROM student),"
+                + " b AS (SELECT 1 FROM a WHERE 'z' IN (x" + ", x".repeat(1_500) + ")) SELECT 1 FROM b"
+                + " UNION ALL SELECT 1 FROM b".repeat(100);
+        assertThatThrownBy(() -> new Translation(query, FakeEngine.NORTH)).hasMessageContaining("too large");
+    }
+
+    @Test
     void theTranslationLooksAtTheDeadlineWithoutAnyConstant() {
         Runnable late = () -> {
             throw new IllegalStateException("late");

@@ -27,7 +27,8 @@ record Common(Scope.Source source, String sql) {
                     source(name, common.names(), plain.rows(), program),
                     plain.sql(),
                     plain.merged(),
-                    plain.expansion());
+                    plain.expansion(),
+                    program);
         }
         // SQLite runs the recursive part for one row at a time, and not for a round of them.
         if (union.ALL() != null && union.body(1) instanceof SqlParser.SelectContext step && step.DISTINCT() != null) {
@@ -53,7 +54,8 @@ record Common(Scope.Source source, String sql) {
                 self,
                 first.sql() + Queries.operator(union) + rest,
                 List.of(),
-                start.expansion().and(again.expansion()));
+                start.expansion().and(again.expansion()),
+                program);
     }
 
     /** The names that a list after an alias gives the columns, or else their own. */
@@ -75,7 +77,8 @@ record Common(Scope.Source source, String sql) {
                 name, program.freshName(), columnNames(given, rows), rows.types(), List.of(), Expansion.NONE);
     }
 
-    private static Common of(Scope.Source source, String query, List<Term> merged, Expansion expansion) {
+    private static Common of(
+            Scope.Source source, String query, List<Term> merged, Expansion expansion, Program program) {
         return new Common(
                 new Scope.Source(
                         source.name(),
@@ -83,7 +86,7 @@ record Common(Scope.Source source, String sql) {
                         source.columnNames(),
                         source.types(),
                         merged,
-                        expansion.copied(query)),
+                        expansion.copied(program.merging.chars(query))),
                 source.sql() + " AS (" + query + ")");
     }
 }

@@ -25,9 +25,9 @@ record Expansion(long copiedChars, int depth) {
         return new Expansion(copiedChars + other.copiedChars, Math.max(depth, other.depth));
     }
 
-    /** Of a WITH query with this text. */
-    Expansion copied(String sql) {
-        return new Expansion(copiedChars + sql.length(), depth);
+    /** Of a WITH query that is this long once its own subqueries are merged. */
+    Expansion copied(long chars) {
+        return new Expansion(copiedChars + chars, depth);
     }
 
     /** Of a source that is named this deep in the syntax. */

@@ -30,19 +30,20 @@ final class Merging {
         for (int i = 0; i < halves.getFirst().size(); i++) {
             long chars = 0;
             for (List<Term> half : halves) {
-                chars += chars(half.get(i));
+                chars += chars(half.get(i).peek());
             }
             columnChars.merge(columns.get(i).peek(), chars, Math::max);
         }
     }
 
     boolean isSafe(Relation subquery) {
-        return subquery.terms().stream().allMatch(term -> chars(term) <= MAX_CHARS / statementWords);
+        return subquery.terms().stream().allMatch(term -> chars(term.peek()) <= MAX_CHARS / statementWords);
     }
 
-    private long chars(Term term) {
-        long chars = term.peek().length();
-        for (Matcher mention = MENTION.matcher(term.sql()); mention.find(); ) {
+    long chars(String sql) {
+        Budget.spend(sql.length());
+        long chars = sql.length();
+        for (Matcher mention = MENTION.matcher(sql); mention.find(); ) {
             chars += columnChars.getOrDefault(mention.group(), 0L);
         }
         return Math.min(chars, MAX_CHARS + 1);
