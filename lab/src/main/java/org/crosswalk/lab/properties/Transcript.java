@@ -23,7 +23,7 @@ final class Transcript {
             case Edit.Insert(Table table, var cells) -> commit("insert", table, cells(table, cells));
             case Edit.Update(Table table, var key, var cells) ->
                 commit("update", table, tuple(key) + " set " + cells(table, cells));
-            case Edit.Delete(Table table, var key) -> commit("delete", table, tuple(key));
+            case Edit.Delete(Table table, var key, var _) -> commit("delete", table, tuple(key));
             default -> "undoes e" + commits;
         };
         if (placeholders.size() > known) {
