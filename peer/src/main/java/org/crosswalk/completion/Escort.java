@@ -9,8 +9,8 @@ public interface Escort {
     /** Deposits this peer's log as far as is needed, and returns whether messages may follow. */
     boolean clear(String neighbour);
 
-    /** A message of this own transaction is about to leave. */
-    void accompany(String neighbour, Stamp own);
+    /** A message of this transaction is about to leave. */
+    void accompany(String neighbour, Stamp transaction);
 
     /** A neighbour has sent something under an own transaction. Returns false if the log lacks that. */
     boolean cameHome(Stamp own);

@@ -53,7 +53,7 @@ final class Framer {
             connection.gossip.await(message.carrier());
             connection.gossip.follow(message.carrier().origin());
             message.needs().forEach(connection.gossip::await);
-            if (message.carrier().origin() == self && !message.carrier().isRepair()) {
+            if (!message.carrier().isRepair()) {
                 escort.accompany(link.name, message.carrier());
             }
             if (message.carrier().origin() == self) {

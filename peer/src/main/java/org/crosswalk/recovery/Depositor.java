@@ -184,7 +184,7 @@ final class Depositor {
     }
 
     void keep(Neighbour owner, Session session, Deposit deposit) {
-        batch.put(Space.DEPOSIT.key().fixed32(owner.id).fixed64(deposit.clock()), deposit.sealed());
+        batch.put(Deposit.key(owner.id, deposit.clock()), deposit.sealed());
         session.kept++;
     }
 
@@ -192,14 +192,11 @@ final class Depositor {
     List<Deposit> keptFor(int owner, long afterClock) {
         List<Deposit> found = new ArrayList<>();
         long[] bytes = {0};
-        batch.scan(
-                Space.DEPOSIT.key().fixed32(owner),
-                Space.DEPOSIT.key().fixed32(owner).fixed64(afterClock + 1),
-                (key, value) -> {
-                    found.add(new Deposit(new Decoder(key, key.length - Long.BYTES).fixed64(), value));
-                    bytes[0] += value.length;
-                    return bytes[0] < WINDOW_BYTES / 8;
-                });
+        batch.scan(Space.DEPOSIT.key().fixed32(owner), Deposit.key(owner, afterClock + 1), (key, value) -> {
+            found.add(new Deposit(new Decoder(key, key.length - Long.BYTES).fixed64(), value));
+            bytes[0] += value.length;
+            return bytes[0] < WINDOW_BYTES / 8;
+        });
         return found;
     }
 

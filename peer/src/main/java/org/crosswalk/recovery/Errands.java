@@ -24,10 +24,12 @@ final class Errands {
     private static final int SWEEP = 4;
     private static final int REVISED = 5;
     private static final int STARTS = 8;
+    private static final int RELAYED = 9;
 
     private final Recovery.Parts parts;
     private final Pages pages;
     private final Depositor depositor;
+    private final RelayedDeposits relayed;
     private final Rebuild rebuild;
     private final Revision revision;
     private final Runnable startOver;
@@ -36,6 +38,7 @@ final class Errands {
             Recovery.Parts parts,
             Pages pages,
             Depositor depositor,
+            RelayedDeposits relayed,
             Rebuild rebuild,
             Revision revision,
             Runnable startOver) {
@@ -43,6 +46,7 @@ final class Errands {
         this.parts = parts;
         this.pages = pages;
         this.depositor = depositor;
+        this.relayed = relayed;
         this.rebuild = rebuild;
         this.revision = revision;
     }
@@ -51,6 +55,12 @@ final class Errands {
     static Encoder giveBack(List<Deposit> deposits) {
         Encoder out = new Encoder().octet(RETURN);
         return out.list(deposits, deposit -> out.bytes(deposit.sealed()));
+    }
+
+    /** Gives a neighbour other origins' deposits that it has had. */
+    static Encoder giveRelayed(List<Deposit> deposits) {
+        Encoder out = new Encoder().octet(RELAYED);
+        return out.list(deposits, deposit -> deposit.write(out));
     }
 
     /** Tells a neighbour what its lost disk had shown. */
@@ -98,6 +108,11 @@ final class Errands {
             case RETURN -> {
                 List<Runnable> adoptions = in.list(() -> adoption(in.bytes()));
                 yield atOnce(() -> adoptions.forEach(Runnable::run));
+            }
+            case RELAYED -> {
+                List<Deposit> deposits = in.list(() -> Deposit.read(in));
+                checkArgument(deposits.stream().allMatch(Deposit::isRelayed));
+                yield atOnce(() -> relayed.takeBack(sender, deposits));
             }
             case REMIND -> {
                 List<Stamp> showings = in.list(() -> Stamp.read(in));

@@ -64,6 +64,7 @@ public final class Recovery {
     private final Map<String, Neighbour> neighbours = new LinkedHashMap<>();
     private final Lineage lineage;
     private final Depositor depositor;
+    private final RelayedDeposits relayed;
     private final Reclaim reclaim;
     private final LostCuts lostCuts;
     private final Map<String, Fragments> fragments = new HashMap<>();
@@ -97,6 +98,7 @@ public final class Recovery {
         lineage = new Lineage(batch, start.nonce());
         Vault vault = new Vault(start.peerKey(), start.nonce());
         depositor = new Depositor(batch, log, vault, neighbours.values());
+        relayed = new RelayedDeposits(parts, neighbours.values());
         Pages pages = new Pages(parts, vault);
         reclaim = new Reclaim(parts, start.formers(), depositor, pages);
         memory = new Memory(parts, neighbours.values());
@@ -104,8 +106,8 @@ public final class Recovery {
         rebuild = new Rebuild(parts, memory, depositor, reclaim, lostCuts, neighbours.values());
         revision = new Revision(parts, start.name(), neighbours.values(), definition, start.nonce());
         inheritance = new Inheritance(parts);
-        errands = new Errands(parts, pages, depositor, rebuild, revision, () -> hasForgotten = true);
-        supply = new Supply(parts, depositor, memory, () -> rebuild.stage() == Stage.GATHERING);
+        errands = new Errands(parts, pages, depositor, relayed, rebuild, revision, () -> hasForgotten = true);
+        supply = new Supply(parts, depositor, relayed, memory, () -> rebuild.stage() == Stage.GATHERING);
     }
 
     public void connected(String neighbour, long connection) {
@@ -389,7 +391,11 @@ public final class Recovery {
             neighbour.set(Fact.SEEN_TURN, envelope.turn());
             depositor.confirmed(neighbour, session, envelope.confirmed());
             for (Deposit deposit : envelope.deposits()) {
-                depositor.keep(neighbour, session, deposit);
+                if (deposit.isRelayed()) {
+                    relayed.keep(deposit);
+                } else {
+                    depositor.keep(neighbour, session, deposit);
+                }
                 changed();
             }
             session.heardAt = ++frames;
@@ -504,8 +510,12 @@ public final class Recovery {
         }
 
         @Override
-        public void accompany(String name, Stamp own) {
-            depositor.accompany(requireNonNull(neighbour(name).open()), own.clock());
+        public void accompany(String name, Stamp transaction) {
+            if (transaction.origin() == self) {
+                depositor.accompany(requireNonNull(neighbour(name).open()), transaction.clock());
+            } else {
+                relayed.accompany(neighbour(name), transaction);
+            }
         }
 
         /** The neighbour that brings it may not have heard from this peer since the copy was made. */

@@ -39,6 +39,7 @@ public final class Reset {
             Space.LOG_END,
             Space.ID_BLOCK,
             Space.DEPOSIT,
+            Space.ROUTE,
             Space.DEFINITION,
             Space.SIGHTING);
 

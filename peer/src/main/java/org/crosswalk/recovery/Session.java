@@ -2,8 +2,10 @@ package org.crosswalk.recovery;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.SequencedSet;
 import org.crosswalk.exchange.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,8 @@ final class Session {
 
     long sent;
     long accompanied;
+    /** The latest transactions of other origins whose messages have left. */
+    final SequencedSet<Stamp> relayed = new LinkedHashSet<>();
     /** How many deposits have left. */
     long deposited;
 

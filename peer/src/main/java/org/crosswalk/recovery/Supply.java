@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Supply {
     /** A restart begins it again, which does no harm. */
     private static final class Job {
+        final RelayedDeposits.Cursor relayed = new RelayedDeposits.Cursor();
         long returnedUpTo;
 
         @Nullable
@@ -24,6 +25,7 @@ final class Supply {
 
     private final Recovery.Parts parts;
     private final Depositor depositor;
+    private final RelayedDeposits relayed;
     private final Memory memory;
     private final BooleanSupplier isGathering;
 
@@ -32,9 +34,15 @@ final class Supply {
 
     private final Map<Neighbour, Job> jobs = new HashMap<>();
 
-    Supply(Recovery.Parts parts, Depositor depositor, Memory memory, BooleanSupplier isGathering) {
+    Supply(
+            Recovery.Parts parts,
+            Depositor depositor,
+            RelayedDeposits relayed,
+            Memory memory,
+            BooleanSupplier isGathering) {
         this.parts = parts;
         this.depositor = depositor;
+        this.relayed = relayed;
         this.memory = memory;
         this.isGathering = isGathering;
         carrier = Stamp.sealedRepair(parts.shared().policy().self());
@@ -63,7 +71,9 @@ final class Supply {
         Job job = jobs.computeIfAbsent(neighbour, _ -> new Job());
         RowWalk walk = job.walk;
         Completion completion = parts.completion();
-        if (walk == null) {
+        if (!job.relayed.isDone()) {
+            relayed.give(neighbour, relayed.hadBy(neighbour, job.relayed));
+        } else if (walk == null) {
             List<Deposit> deposits = depositor.keptFor(neighbour.id, job.returnedUpTo);
             if (deposits.isEmpty() && !neighbour.is(Neighbour.Fact.IS_OWED_SUPPLY)) {
                 neighbour.set(Neighbour.Fact.IS_OWED_DEPOSITS, 0);

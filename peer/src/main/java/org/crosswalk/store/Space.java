@@ -42,8 +42,10 @@ public enum Space {
     STEP('s'),
     /** step, kind, a transaction or a place: some of a step that is too large for one record. */
     STEP_PART('P'),
-    /** neighbour, position: a piece of its encrypted log. */
+    /** origin, position: a piece of its encrypted log. */
     DEPOSIT('n'),
+    /** transaction, keeper: through which peers a relayed deposit came to this peer, or to a neighbour. */
+    ROUTE('U'),
     /** origin: how its log ended at its latest recovery. */
     LOG_END('N'),
     /** transaction: a neighbour has sent a cut of it. */

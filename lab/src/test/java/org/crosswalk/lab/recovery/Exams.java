@@ -13,8 +13,12 @@ import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.recovery.Reset;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Chunks;
+import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
 
 /** Simulated peers that copy exams along arrows such as {@code "north>south"} or {@code "north>south?i=2"}, and keep their rooms to themselves. */
@@ -59,6 +63,14 @@ final class Exams {
         MemoryStore backup = host(peer).disk().copy();
         Reset.markRestored(backup);
         return backup;
+    }
+
+    /** Leaves this peer with an origin's rows alone, as if it were a laptop, or had had them from an earlier release. */
+    void dropDeposits(String origin, String peer) {
+        Batch batch = new Batch(host(peer).disk());
+        Chunks.clear(batch, Space.DEPOSIT.key().fixed32(Ids.of(origin)));
+        Chunks.clear(batch, Space.ROUTE.key().fixed32(Ids.of(origin)));
+        batch.commit();
     }
 
     /** Destroys these disks at once, and starts the peers. */

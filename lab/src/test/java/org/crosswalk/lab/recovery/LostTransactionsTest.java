@@ -36,6 +36,7 @@ class LostTransactionsTest {
             net.cluster.commit("north", null, List.of(new Edit.Update(exam, TWO, Map.of(1, new Value.Int(9)))));
             net.cluster.runUntilQuiet();
 
+            net.cluster.hosts().forEach(host -> net.dropDeposits("north", host.name()));
             net.host("north").restore(north);
             net.host("relay").restore(relay);
             if (variant.equals("west is away")) {

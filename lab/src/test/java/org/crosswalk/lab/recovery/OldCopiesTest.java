@@ -14,11 +14,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What lost disks and old copies still cost. */
 class OldCopiesTest {
     @Test
-    @ExpectedToFail("only an origin's neighbours keep its log")
-    void aTransactionThatHasReachedAThirdPeerOutlivesTwoDisks() {
+    @ExpectedToFail("two peers that recover together no longer know which deposits one had relayed to the other")
+    void aRelayedTransactionOutlivesTwoDisksAndThenTwoMore() {
         Exams net = new Exams("north>relay relay>south");
         net.enter("north", "exam", 1);
         net.cluster.runUntilQuiet();
+        net.wipe("relay", "south");
 
         net.wipe("north", "relay");
 
@@ -73,6 +74,7 @@ class OldCopiesTest {
         net.enter("north", "room", 2_001);
         net.cluster.runUntilQuiet();
 
+        net.dropDeposits("north", "south");
         net.host("relay").restore(relay);
         net.host("north").wipe();
         net.start("north", "relay");

@@ -1,0 +1,108 @@
+package org.crosswalk.lab.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.lab.sim.MemoryStore;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A transaction lasts while any campus that has had a part of it keeps its disk. */
+class RelayedDepositsTest {
+    private static final String CHAIN = "north>relay relay>hub hub>south";
+
+    @Test
+    void aTransactionThatHasReachedAThirdPeerOutlivesTwoDisks() {
+        Exams net = new Exams("north>relay relay>south");
+        net.enter("north", "exam", 1);
+        net.cluster.runUntilQuiet();
+
+        net.wipe("north", "relay");
+
+        assertThat(net.count("north", "exam")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "north relay hub",
+                "hub relay north",
+                "south,north relay hub",
+                "relay hub,north relay",
+                "relay hub,south,north relay hub",
+                "north relay hub,north relay hub"
+            })
+    void theOriginIsNeverReadyWithLess(String losses) {
+        Exams net = new Exams(CHAIN);
+        net.enter("north", "exam", 3);
+        net.cluster.runUntilQuiet();
+
+        for (String together : losses.split(",", -1)) {
+            List<String> struck = List.of(together.split(" "));
+            struck.forEach(peer -> net.host(peer).wipe());
+            struck.forEach(peer -> net.host(peer).start());
+            assertThat(net.cluster.runUntil(() -> isReadyWithFewer(net, 3), 60_000))
+                    .isFalse();
+
+            assertThat(net.cluster.hosts()).allMatch(host -> net.count(host.name(), "exam") == 3);
+        }
+    }
+
+    @Test
+    void anInsertDoesNotOutliveItsDelete() {
+        Exams net = new Exams("north>relay relay>south east>north");
+        net.host("relay").kill();
+        net.enter("north", "exam", 2);
+        net.cluster.runUntilQuiet();
+        net.host("east").kill();
+        net.start("relay");
+        net.cluster.commit(
+                "north", null, List.of(new Edit.Delete(net.table("north", "exam"), List.of(new Value.Int(1)))));
+        net.cluster.runUntilQuiet();
+
+        net.wipe("north", "relay");
+        net.start("east");
+
+        for (String peer : List.of("north", "relay", "south")) {
+            assertThat(net.host(peer).read().rows("exam")).containsOnlyKeys(List.of(List.of(new Value.Int(2))));
+        }
+    }
+
+    @Test
+    void whatWasSentNowhereComesBackWithTheRestOfItsTransaction() {
+        Exams net = new Exams(CHAIN);
+        MemoryStore relay = net.backUp("relay");
+        net.cluster.commit(
+                "north",
+                null,
+                List.of(
+                        new Edit.Insert(net.table("north", "exam"), Map.of(0, new Value.Int(1))),
+                        new Edit.Insert(net.table("north", "room"), Map.of(0, new Value.Int(1)))));
+        net.cluster.runUntilQuiet();
+
+        net.host("north").wipe();
+        net.host("relay").restore(relay);
+        net.start("north", "relay");
+
+        assertThat(net.count("north", "room")).isEqualTo(1);
+    }
+
+    @Test
+    void moreThanFitInOneMessageComeBack() {
+        Exams net = new Exams(CHAIN);
+        net.enter("north", "exam", 3_000);
+        net.cluster.runUntilQuiet();
+
+        net.wipe("north", "relay");
+
+        assertThat(net.count("north", "exam")).isEqualTo(3_000);
+    }
+
+    private static boolean isReadyWithFewer(Exams net, int exams) {
+        return net.host("north").engine().status().state().equals("ready") && net.count("north", "exam") < exams;
+    }
+}
