@@ -11,8 +11,7 @@ import java.nio.file.Path;
 
 /**
  * A number in a log that is known to have been synced. Damage to the last writes that were acknowledged looks like a torn
- * tail; falling short of this mark tells them apart. The mark itself is never synced, because an older one is only a
- * weaker check.
+ * tail; falling short of this mark tells them apart. It is synced after the log, since it must never be ahead of that.
  */
 final class SyncMark implements AutoCloseable {
     private static final int BYTES = 2 * Long.BYTES;
@@ -31,6 +30,7 @@ final class SyncMark implements AutoCloseable {
 
     void write(long number) throws IOException {
         file.write(ByteBuffer.allocate(BYTES).putLong(number).putLong(~number).flip(), 0);
+        file.force(false);
     }
 
     @Override

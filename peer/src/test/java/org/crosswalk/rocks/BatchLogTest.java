@@ -9,18 +9,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.crosswalk.process.NativeLibraries;
 import org.crosswalk.store.Store.Write;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -126,14 +129,30 @@ class BatchLogTest {
         assertThat(batchesKept()).isEqualTo(2);
     }
 
+    /** The power cut takes the mark back to what it was before, unless the JVM has recorded a sync of it, after that of the log. */
     @Test
-    @ExpectedToFail("the mark is not synced, and without it damage to the last record looks like a torn tail")
-    void damageToTheLastSyncedRecordShowsWhenAPowerCutHasTakenTheMark() throws IOException {
-        try (RocksStore store = RocksStore.open(folder)) {
+    void damageToTheLastSyncedRecordShowsAfterAPowerCut(@TempDir Path other) throws IOException {
+        Path mark = folder.resolve("synced-v2");
+        Path events = other.resolve("syncs.jfr");
+        byte[] before;
+        try (RocksStore store = RocksStore.open(folder);
+                Recording recording = new Recording()) {
+            before = Files.readAllBytes(mark);
             write(store, 0, 1, 10);
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
             store.sync();
+            recording.stop();
+            recording.dump(events);
         }
-        Files.delete(folder.resolve("synced-v2"));
+        List<String> synced = RecordingFile.readAllEvents(events).stream()
+                .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                .map(event -> event.getString("path"))
+                .filter(path -> path != null && path.startsWith(folder.toString()))
+                .toList();
+        if (!synced.equals(List.of(segments().getLast().toString(), mark.toString()))) {
+            Files.write(mark, before);
+        }
         RocksStoreTest.flipByte(segments().getLast(), 30);
 
         assertRefused();
