@@ -1,5 +1,6 @@
 package org.crosswalk.network;
 
+import java.util.HashMap;
 import java.util.Map;
 import org.crosswalk.value.Value;
 
@@ -14,6 +15,13 @@ public record FirstDefaults(Map<String, Value> changed) {
 
     public static String name(String peer, Table table, int column) {
         return peer + " " + table.name() + " " + column;
+    }
+
+    /** Where both have a column, the other's default counts. */
+    public FirstDefaults with(FirstDefaults other) {
+        Map<String, Value> both = new HashMap<>(changed);
+        both.putAll(other.changed);
+        return new FirstDefaults(both);
     }
 
     public Value of(String peer, Table table, int column) {

@@ -27,7 +27,7 @@ public final class Catalogue {
     private static final Mapping UNKNOWN_MAPPING = former(UNKNOWN, UNKNOWN, UNKNOWN);
 
     private final Network network;
-    private final FirstDefaults firstDefaults;
+    private volatile FirstDefaults firstDefaults;
     private final Map<Integer, String> peers = new HashMap<>();
     private final Map<Integer, Relation> relations = new LinkedHashMap<>();
     private final HashBasedTable<String, String, Relation> byName = HashBasedTable.create();
@@ -64,6 +64,11 @@ public final class Catalogue {
 
     public FirstDefaults firstDefaults() {
         return firstDefaults;
+    }
+
+    /** Those that the peer has given its rows count for more than those of its folder, which may have seen other definitions. */
+    public void prefer(FirstDefaults given) {
+        firstDefaults = firstDefaults.with(given);
     }
 
     /** What a column has in the own rows that were inserted before it was added. */

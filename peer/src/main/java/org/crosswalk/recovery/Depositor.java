@@ -124,6 +124,7 @@ final class Depositor {
         for (Neighbour neighbour : neighbours) {
             Session session = neighbour.open();
             if (session != null) {
+                offerDefaults(session);
                 if (neighbour.is(Fact.IS_REFILLING)) {
                     offer(neighbour, session);
                 }
@@ -198,6 +199,15 @@ final class Depositor {
             return bytes[0] < WINDOW_BYTES / 8;
         });
         return found;
+    }
+
+    /** They change only when the peer starts, and every neighbour has a new session then. */
+    private void offerDefaults(Session session) {
+        Log.Page defaults = session.hasDefaults ? null : GivenDefaults.page(batch);
+        session.hasDefaults = true;
+        if (defaults != null) {
+            add(defaults, session);
+        }
     }
 
     private void add(Log.Page page, Session session) {

@@ -141,7 +141,7 @@ final class Errands {
 
     private Runnable adoption(byte[] sealed) {
         Pages.Opened page = pages.open(sealed);
-        if (rebuild.stage() != Stage.GATHERING && parts.log().find(page.clock()) == null) {
+        if (rebuild.stage() != Stage.GATHERING && pages.isMissing(page)) {
             // The rows have been made without it. The next recovery asks its keeper too.
             startOver.run();
         }

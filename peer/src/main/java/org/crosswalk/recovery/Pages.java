@@ -1,6 +1,7 @@
 package org.crosswalk.recovery;
 
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.upgrade.Upgrade;
 
@@ -16,8 +17,21 @@ record Pages(Recovery.Parts parts, Vault vault) {
         return new Opened(Stamp.read(new Decoder(page)).clock(), page, isOfFormat4);
     }
 
+    /** Whether it is a transaction that the log lacks. */
+    boolean isMissing(Opened page) {
+        return page.clock() != GivenDefaults.CLOCK && parts.log().find(page.clock()) == null;
+    }
+
     /** Returns whether the log lacked it. A page that was converted with the rest of its log is better than one that is converted alone. */
     boolean adopt(Opened page) {
+        if (page.clock() == GivenDefaults.CLOCK) {
+            Batch batch = parts.shared().batch();
+            // Later, the rows have been made with those that it has.
+            if (Rebuild.stage(batch) == Stage.GATHERING) {
+                GivenDefaults.adopt(batch, parts.shared().catalogue(), page.bytes());
+            }
+            return false;
+        }
         if (!page.isConverted()) {
             parts.log().replace(page.bytes());
         }

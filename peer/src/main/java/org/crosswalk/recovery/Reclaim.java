@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.crosswalk.log.Log;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
@@ -36,7 +35,6 @@ final class Reclaim {
 
     private final FormerNeighbours formers;
     private final Batch batch;
-    private final Log log;
     private final Depositor depositor;
     private final Pages pages;
     private final Map<String, Line> lines = new HashMap<>();
@@ -46,7 +44,6 @@ final class Reclaim {
         this.depositor = depositor;
         this.pages = pages;
         batch = parts.shared().batch();
-        log = parts.log();
     }
 
     static boolean isItsFrame(byte[] frame) {
@@ -102,7 +99,7 @@ final class Reclaim {
             return true;
         }
         for (Pages.Opened page : opened) {
-            if (log.find(page.clock()) == null && !isAwaited(keeper)) {
+            if (pages.isMissing(page) && !isAwaited(keeper)) {
                 // The rows may have been made without it.
                 batch.setCounter(provenNeeded(keeper), 1);
                 return false;

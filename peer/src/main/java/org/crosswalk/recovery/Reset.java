@@ -92,7 +92,9 @@ public final class Reset {
         boolean isRevised = old != null && old.fingerprint() != definition.fingerprint();
         if (old != null && isRevised) {
             old.requireReadableBy(network.peer(start.name()), catalogue.firstDefaults());
+            GivenDefaults.note(batch, old, network.peer(start.name()), catalogue.firstDefaults());
         }
+        catalogue.prefer(GivenDefaults.stored(batch));
         Definition.recall(batch, catalogue);
         boolean lacksItsLog = Upgrade.prepare(batch, catalogue, start.name(), RESTORED);
         // A recovery makes all rows by one definition, so it begins again with another.

@@ -26,6 +26,9 @@ final class Session {
     /** The neighbour has, or has been sent, every {@link LogEnd} from before this turn. */
     boolean hasLogEnds;
 
+    /** The neighbour has been sent the {@link GivenDefaults}, if there are any. */
+    boolean hasDefaults;
+
     /** Deposits that leave with this turn. */
     final List<Deposit> deposits = new ArrayList<>();
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
@@ -25,6 +26,7 @@ import org.crosswalk.value.Value;
 final class Exams {
     final Cluster cluster;
     private final List<String> peers;
+    private final Map<String, UnaryOperator<String>> rewrites = new HashMap<>();
     private int lastId;
 
     /** It can later run any definition whose arrows join no other peers than these do. */
@@ -84,6 +86,11 @@ final class Exams {
         cluster.runUntilQuiet();
     }
 
+    /** All later definitions have this file rewritten so. */
+    void rewrite(String file, UnaryOperator<String> rewrite) {
+        rewrites.put(file, rewrite);
+    }
+
     /** The peers that are down stay so. */
     void redefine(String arrows) {
         define(arrows);
@@ -116,6 +123,7 @@ final class Exams {
                     "CREATE TABLE exam (id INTEGER PRIMARY KEY, grade INTEGER); CREATE TABLE room (id INTEGER PRIMARY KEY);");
             files.put("peers/" + peer + "/peer.toml", "api = \"%s:7001\"\nlink = \"%s:8001\"\n".formatted(peer, peer));
         }
+        rewrites.forEach((file, rewrite) -> files.computeIfPresent(file, (_, text) -> rewrite.apply(text)));
         return NetworkReader.read(files);
     }
 }
