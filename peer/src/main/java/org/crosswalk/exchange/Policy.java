@@ -38,7 +38,7 @@ public final class Policy {
     private final Set<Integer> distrustedSomewhere = new TreeSet<>();
     private final Map<Integer, Boolean> outranking = new HashMap<>();
     private final boolean isRanked;
-    private final boolean mayErase;
+    private final Set<Integer> acceptingOwnDeletes = new TreeSet<>();
 
     public Policy(Catalogue catalogue, String peer) {
         this.catalogue = catalogue;
@@ -49,7 +49,11 @@ public final class Policy {
                 .toList();
         all.forEach(rules -> rules.distrust().forEach(name -> distrustedSomewhere.add(Ids.of(name))));
         isRanked = rulesOf(trust).anyMatch(rules -> !rules.rank().isEmpty());
-        mayErase = all.stream().anyMatch(rules -> rules.acceptDeletes().contains(peer));
+        catalogue.network().peers().forEach((name, other) -> {
+            if (rulesOf(other.trust()).anyMatch(rules -> rules.acceptDeletes().contains(peer))) {
+                acceptingOwnDeletes.add(Ids.of(name));
+            }
+        });
     }
 
     public int self() {
@@ -60,9 +64,9 @@ public final class Policy {
         return stamp.origin() == self;
     }
 
-    /** Whether any peer accepts this one's deletes. If none does, they need not travel. */
-    public boolean mayErase() {
-        return mayErase;
+    /** Whether the origin of a value lists this peer's deletes now. Otherwise a delete only hides it, whatever is granted later. */
+    public boolean mayErase(Stamp source) {
+        return !isOwn(source) && acceptingOwnDeletes.contains(source.origin());
     }
 
     public int rank(Stamp stamp) {

@@ -131,7 +131,12 @@ final class Draft {
                         && policy.leavesAsLoser(spell.fact(), patched)
                         && row.get(spell.column()).isReal();
                 if (!isOnlyBeaten) {
-                    add(entries, spell.spelt(), Entry.ending(spell.fact(), erases && policy.mayErase() && isRemote));
+                    add(
+                            entries,
+                            spell.spelt(),
+                            Entry.ending(
+                                    spell.fact(),
+                                    erases && policy.mayErase(spell.fact().source())));
                 }
                 overridden.set(spell.column() + 1, overridden.get(spell.column() + 1) || isRemote);
             }
@@ -167,10 +172,13 @@ final class Draft {
         for (int column :
                 isInserted ? new int[0] : written.stream().filter(this::clears).toArray()) {
             add(entries, home, Entry.clearing(column, patched, stamp));
-            if (policy.mayErase() && before != null && !(before.get(column) instanceof Value.Null)) {
+            if (before != null && !(before.get(column) instanceof Value.Null)) {
                 // Their origins still have the values that an earlier edit has replaced only here.
-                visible.forEachOverridden(
-                        column, stamp, (spelt, fact) -> add(entries, spelt, Entry.ending(fact, true)));
+                visible.forEachOverridden(column, stamp, (spelt, fact) -> {
+                    if (policy.mayErase(fact.source())) {
+                        add(entries, spelt, Entry.ending(fact, true));
+                    }
+                });
             }
         }
     }
