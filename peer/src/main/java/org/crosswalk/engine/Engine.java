@@ -119,7 +119,10 @@ public final class Engine {
 
     /** New ids for a generated column. The store notes them with the next turn. */
     public List<Value> reserveIds(Table table, int column, int count) {
-        return core.workspace.reserveIds(table, column, count);
+        List<Value> ids = core.workspace.reserveIds(table, column, count);
+        // It is asked between turns, and the sync before the answer must cover the blocks of these ids.
+        core.batch.commit();
+        return ids;
     }
 
     /** A new connection, with a number never used before, replaces any older one to this neighbour. */
