@@ -269,8 +269,8 @@ public final class Keyring {
         X509Certificate listed = known == null ? null : known.certificateOf(Tls.peerName(own));
         boolean isNow =
                 isRevoked(own) && listed != null && !listed.getPublicKey().equals(own.getPublicKey());
-        if (isNow) {
-            tokenKeys.replaced(own.getPublicKey());
+        if (isNow && known != null) {
+            tokenKeys.replaced(own.getPublicKey(), known.time());
         }
         isReplaced = isNow;
     }

@@ -5,10 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.security.PublicKey;
+import java.time.Instant;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,24 +17,31 @@ import org.jspecify.annotations.Nullable;
 final class TokenKeys {
     private record Place(PublicKey key, String file) {}
 
-    private final Map<HashCode, Place> places = new HashMap<>();
-    private final Set<PublicKey> replaced = new HashSet<>();
+    /** When a token was first read there. It is {@link Instant#MIN} for the first in its place. */
+    private record Sighting(Place place, Instant time) {}
 
-    /** A key has the first token that is seen with it, unless that is another key's. */
+    private final Map<HashCode, Sighting> sightings = new HashMap<>();
+    private final Map<PublicKey, Instant> replaced = new HashMap<>();
+
     synchronized void seen(PublicKey key, String file, @Nullable String token) {
         Place place = new Place(key, file);
-        if (token != null && !places.containsValue(place)) {
-            places.putIfAbsent(hash(token), place);
+        boolean isFirst =
+                sightings.values().stream().noneMatch(known -> known.place().equals(place));
+        if (token != null) {
+            sightings.putIfAbsent(hash(token), new Sighting(place, isFirst ? Instant.MIN : Instant.now()));
         }
     }
 
-    synchronized void replaced(PublicKey key) {
-        replaced.add(key);
+    /** The time is the authority's. */
+    synchronized void replaced(PublicKey key, Instant time) {
+        replaced.putIfAbsent(key, time);
     }
 
+    /** One that first came after its key was replaced is the next key's, and is early. */
     synchronized boolean isOfReplacedKey(String token) {
-        Place place = replaced.isEmpty() ? null : places.get(hash(token));
-        return place != null && replaced.contains(place.key());
+        Sighting first = replaced.isEmpty() ? null : sightings.get(hash(token));
+        return first != null
+                && first.time().isBefore(replaced.getOrDefault(first.place().key(), Instant.MIN));
     }
 
     private static HashCode hash(String token) {

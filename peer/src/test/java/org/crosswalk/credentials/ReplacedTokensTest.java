@@ -17,6 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** In whatever order a replaced peer's files come, its new tokens work in the end and its old ones never do. */
 class ReplacedTokensTest {
+    private static final String BY_HAND = "written-by-hand";
+
     @TempDir
     Path folder;
 
@@ -38,6 +40,11 @@ class ReplacedTokensTest {
         running = Credentials.of(folder.resolve("running"), "north");
         fresh = Credentials.of(net, "north");
         keyring = new Keyring(running);
+        Files.writeString(running.folder().resolve("read-token"), BY_HAND);
+        Files.setLastModifiedTime(running.folder().resolve("read-token"), FileTime.fromMillis(1));
+        keyring.refresh();
+        // A roster has its time in whole seconds.
+        Thread.sleep(1100);
         issuer.replace("north");
         roster = issuer.dispatch().roster().bytes();
     }
@@ -50,6 +57,7 @@ class ReplacedTokensTest {
 
         assertThat(keyring.access(fresh.token())).isEqualTo(Access.WRITE);
         assertThat(keyring.access(old.readToken())).isEqualTo(Access.NONE);
+        assertThat(keyring.access(BY_HAND)).isEqualTo(Access.NONE);
     }
 
     @Test
