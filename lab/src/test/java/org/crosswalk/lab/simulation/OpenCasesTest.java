@@ -49,6 +49,12 @@ class OpenCasesTest {
     }
 
     @Test
+    @ExpectedToFail("what has come by a live route excuses the stuck part of another mapping")
+    void anExcusedUpdateRenamesNoPlaceholder() throws IOException {
+        play("an-excused-update-changes-a-placeholder-whose-binding-is-stuck");
+    }
+
+    @Test
     @ExpectedToFail("nobody who is present can tell that the copy is old")
     void aSnapshotMisleadsNobody() throws IOException {
         play("a-snapshot-passes-for-its-disk");

@@ -1,13 +1,17 @@
 package org.crosswalk.lab.simulation.check;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import org.crosswalk.exchange.Transaction;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.plan.Ids;
 
 /** Promise 2, under any fault: a transaction that has had its turn at a peer never waits there again. */
 record ShownTransactionsStay(Scene scene) implements Checker {
     @Override
     public void sighted(Sight sight) {
         for (Transaction transaction : sight.pending()) {
-            if (sight.shownBefore().contains(transaction.stamp())) {
+            if (sight.shownBefore().contains(transaction.stamp()) && mayReach(transaction, sight.peer())) {
                 throw new Violation(
                         this,
                         "%s showed %s, and at %d ms no longer does"
@@ -17,5 +21,15 @@ record ShownTransactionsStay(Scene scene) implements Checker {
                                         scene.cluster().nowMs()));
             }
         }
+    }
+
+    /** A peer also hears the seals of origins from which no mappings lead to it, and need not remember those. */
+    private boolean mayReach(Transaction transaction, String peer) {
+        Traverser<String> upstream = Traverser.forGraph(target -> scene.network().mappings().stream()
+                .filter(mapping -> mapping.target().equals(target))
+                .map(Mapping::source)
+                .toList());
+        return Streams.stream(upstream.breadthFirst(peer))
+                .anyMatch(origin -> Ids.of(origin) == transaction.stamp().origin());
     }
 }
