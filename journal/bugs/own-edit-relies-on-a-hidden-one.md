@@ -11,7 +11,7 @@ Of 1,500 seeds with no wrong read excused, 15 had one before, and 9 afterwards; 
 
 **Cost.** An edit of a contested row can take a seal longer, up to four seconds, and later edits at that peer keep their place behind it. Each wait runs the edit once more.
 
-**Left.** The wrong read stays if the other transaction waits for a peer or is a repair, and for edits of 2,000 rows or more.
+**Left.** The wrong read stays if the other transaction waits for a peer or is a repair. Deriving locally what is dead at birth only by a hidden end mended `HiddenDeleteTest` in a trial, but not for a second mapping within the peer. It is not in the product.
 
 **Test.** `HiddenDeleteTest`, whose last case is expected to fail.
 

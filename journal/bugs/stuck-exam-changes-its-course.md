@@ -21,4 +21,4 @@ then waits somewhere. Counting reliances on courses as harmless did not change t
 
 A cure needs a proof from the sender that the addressee has had the same course before, or fewer transactions that rely on each other.
 
-**Test.** The scenario `2-a-stuck-exam-brings-a-course-that-lets-another-through`, a known gap.
+**Test.** The scenario `2-a-stuck-exam-brings-a-course-that-lets-another-through`, a known gap, and `OpenStormsTest`.

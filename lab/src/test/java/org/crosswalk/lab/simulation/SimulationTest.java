@@ -63,6 +63,7 @@ class SimulationTest {
                 3088554, // An echo passes in an alias.
                 3013489, // A link is seconds behind, with no fault.
                 3010877, // A later transaction derives an old insert again.
+                3062285, // A derivation is void only with an unsealed edit, and must not be forgotten.
                 7348050, // A gathered row is derived again while another derivation covers it.
                 7016572, // The same round a cycle, where some peer gives ranks.
                 3015962 // An echo that could not be computed passes in a table.
@@ -80,17 +81,6 @@ class SimulationTest {
             })
     void knotsMeanWhatTheReferenceSays(long seed) {
         rareCasesMeanWhatTheReferenceSays(seed);
-    }
-
-    /** Under some timings it ends at a wrong read while an own edit is incomplete, of which {@link OpenCasesTest} has small cases. */
-    @Test
-    void aDerivationThatIsVoidOnlyWithAnUnsealedEditIsNotForgotten() {
-        Verdict verdict = Trial.play(3062285, Menu.without().unstaged());
-        assertTrue(
-                verdict.failure() == null
-                        || (verdict.kind().equals("ReadsKeepToTheLimit")
-                                && verdict.describe().contains("from anybody to")),
-                verdict::describe);
     }
 
     /** Its iterations are of the cheapest kind, so five seconds have room for more of them. */
