@@ -25,6 +25,6 @@ Nor was anything logged for a correction on the host's laptop, whose own rules r
 (`plan.Copies`, `4-a-grade-from-the-hosts-laptop-stays-at-home`).
 
 **Still open.** Nothing is logged for a correction that is older than the way back or the upgrade, or that comes from a peer with another schema. Only the host could make up for that, with a transaction that no client has asked for,
-and it has none such. Making the correction again at the host cures it.
+and it has none such. Making the correction again at the host cures it. The known gap is `4-a-grade-from-a-third-campus-stays-at-home`.
 
 **Tests.** `4-a-grade-stays-at-home-when-the-enrolment-ends`, `4-a-grade-stays-at-home-without-the-ids-that-named-it`.
