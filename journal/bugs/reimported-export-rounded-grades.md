@@ -6,6 +6,6 @@
 
 **Cause.** Every cell of the file was sent, and so entered at west.
 
-**Fix.** The import reads its rows first, sends the cells that differ, and expects the others to stay. The API's `upsert` still enters all that it is sent: when it did not, a value could vanish with its twin (see [admission](../admission.md)). The cost is a query for each 1,000 rows, and that an equal cell goes on following its origin. A row under a placeholder that has been filled since the export is not found, and is entered whole.
+**Fix.** The import reads its rows first, and sends the cells that differ. The API's `upsert` still enters all that it is sent: when it did not, a value could vanish with its twin (see [admission](../admission.md)). The cost is a query for each 1,000 rows, and that an equal cell goes on following its origin. A row under a placeholder that has been filled since the export is not found, and is entered whole.
 
 **Test.** `ImportEchoTest`.

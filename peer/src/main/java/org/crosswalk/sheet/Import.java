@@ -172,7 +172,7 @@ public final class Import {
         witness = 0;
     }
 
-    /** Compares the batch with the table again if a cell that it leaves alone has changed meanwhile. */
+    /** Compares the batch with the table again if a row that it changes has gone meanwhile. */
     private void upsert(CheckedSheet sheet) throws IOException {
         long startNs = System.nanoTime();
         while (true) {

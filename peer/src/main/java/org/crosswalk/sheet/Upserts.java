@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.client.ApiException;
 import org.crosswalk.client.RemoteTables;
@@ -20,7 +22,7 @@ import org.crosswalk.value.Value;
 
 /**
  * The edits that make a table show a batch of rows. A value that is sent counts as entered, and would replace the one that it
- * was derived from. So a cell that the peer shows already is only expected to stay.
+ * was derived from. So a cell that the peer shows already is left out, unless a foreign key's action may change it first.
  */
 final class Upserts {
     private static final int KEYS_OF_A_QUERY = 1000;
@@ -32,35 +34,54 @@ final class Upserts {
     private final CheckedSheet sheet;
     private final Table table;
 
+    /** The old values of the UNIQUE columns that the batch changes. */
+    private final Set<Value> replaced = new HashSet<>();
+
     Upserts(RemoteTables remote, CheckedSheet sheet, Collection<Map<Integer, Value>> rows) throws IOException {
         this.remote = remote;
         this.sheet = sheet;
         table = sheet.table;
+        Map<List<Value>, Map<Integer, Value>> shown = new HashMap<>();
         for (List<Map<Integer, Value>> part : Lists.partition(List.copyOf(rows), KEYS_OF_A_QUERY)) {
-            Map<List<Value>, Map<Integer, Value>> shown = shown(part);
-            part.forEach(cells -> add(cells, shown.getOrDefault(sheet.key(cells), Map.of())));
+            shown.putAll(shown(part));
         }
+        rows.forEach(cells -> noteReplaced(cells, shown.getOrDefault(sheet.key(cells), Map.of())));
+        rows.forEach(cells -> add(cells, shown.getOrDefault(sheet.key(cells), Map.of())));
+    }
+
+    private void noteReplaced(Map<Integer, Value> cells, Map<Integer, Value> shown) {
+        table.uniques().stream()
+                .flatMap(List::stream)
+                .filter(column ->
+                        cells.containsKey(column) && !cells.get(column).equals(shown.get(column)))
+                .forEach(column -> replaced.add(shown.getOrDefault(column, Value.NULL)));
+        replaced.remove(Value.NULL);
     }
 
     private void add(Map<Integer, Value> cells, Map<Integer, Value> shown) {
-        if (shown.isEmpty()) {
+        List<Integer> acted = table.foreignKeys().stream()
+                .filter(key -> key.onUpdate() != Table.Action.NO_ACTION)
+                .map(Table.ForeignKey::columns)
+                .filter(columns -> columns.stream().anyMatch(column -> replaced.contains(shown.get(column))))
+                .flatMap(List::stream)
+                .toList();
+        // An action may also move the row to another key.
+        if (shown.isEmpty() || acted.stream().anyMatch(table.key()::contains)) {
             edits.add(new Edit.Upsert(table, cells));
             return;
         }
-        Map<Integer, Value> same = new HashMap<>();
-        Map<Integer, Value> changed = new HashMap<>();
-        cells.forEach((column, value) -> {
-            if (!table.key().contains(column)) {
-                (value.equals(shown.get(column)) ? same : changed).put(column, value);
-            }
-        });
-        edits.add(new Edit.Expect(table, sheet.key(cells), same));
-        if (changed.isEmpty()) {
+        Map<Integer, Value> sent = new HashMap<>(cells);
+        sent.entrySet()
+                .removeIf(cell ->
+                        !acted.contains(cell.getKey()) && cell.getValue().equals(shown.get(cell.getKey())));
+        if (sent.isEmpty()) {
             unchangedRows++;
-        } else {
-            table.key().forEach(column -> changed.put(column, shown.get(column)));
-            edits.add(new Edit.Upsert(table, changed));
+            return;
         }
+        table.key().forEach(column -> sent.put(column, shown.get(column)));
+        // Were the row gone by then, these cells alone would make a new one.
+        edits.add(new Edit.Expect(table, sheet.key(cells), Map.of()));
+        edits.add(new Edit.Upsert(table, sent));
     }
 
     /** By their keys. Long texts may make a query or its answer too large, and then it is asked in halves. */

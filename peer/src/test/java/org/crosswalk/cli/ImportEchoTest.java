@@ -1,10 +1,19 @@
 package org.crosswalk.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.crosswalk.client.PeerClient;
+import org.crosswalk.client.RemoteTables;
+import org.crosswalk.network.Peer;
+import org.crosswalk.shell.Session;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -36,6 +45,54 @@ class ImportEchoTest extends WithRegistry {
                 .containsExactly("71", "76", "90", "50");
         assertThat(registry.rows("west", "SELECT note FROM result WHERE id = 1"))
                 .containsExactly("late");
+    }
+
+    @Test
+    void aReferenceStaysAsTheFileHasItWhenItsCodeChangesHands() throws IOException {
+        registry.commit(
+                "west",
+                "INSERT INTO unit VALUES (1, 'A', NULL, NULL), (2, 'B', NULL, NULL), (3, 'C', 'A', NULL), (4, 'D', 'C', 'A')");
+        String lines = "1,Z,,\n2,A,,\n3,C,A,\n4,D,C,A\n";
+        Path file = Files.writeString(scratch.resolve("units.csv"), "id,code,parent,partner\n" + lines);
+        registry.ok("import", "west", "unit", file, "--upsert");
+        assertThat(registry.rows("west", "SELECT * FROM unit ORDER BY id"))
+                .isEqualTo(lines.lines().toList());
+    }
+
+    @Test
+    void anotherClientsEditsOfUnchangedCellsDoNotStopIt() throws IOException {
+        registry.commit("west", "INSERT INTO unit (id, code) VALUES (1, 'A'), (2, 'B')");
+        Peer west = registry.network.peer("west");
+        PeerClient direct = PeerClient.of(registry.folder, west);
+        HttpServer line = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        line.createContext("/", exchange -> {
+            try (exchange) {
+                String path = exchange.getRequestURI().getPath();
+                if (path.equals("/v1/transactions")) {
+                    new Session(new RemoteTables(west, direct)).run("UPDATE unit SET code = 'X' WHERE id = 2");
+                }
+                JsonNode answer =
+                        direct.send("POST", path, exchange.getRequestBody().readAllBytes());
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(answer.toString().getBytes(UTF_8));
+            }
+        });
+        line.start();
+        try {
+            Path toml = registry.folder.resolve("peers/west/peer.toml");
+            Files.writeString(
+                    toml,
+                    Files.readString(toml)
+                            .replace(
+                                    ":" + west.api().port() + '"',
+                                    ":" + line.getAddress().getPort() + '"'));
+            Path file = Files.writeString(scratch.resolve("units.csv"), "id,code\n1,Z\n2,B\n");
+            registry.ok("import", "west", "unit", file, "--upsert");
+            assertThat(registry.rows("west", "SELECT code FROM unit ORDER BY id"))
+                    .containsExactly("Z", "X");
+        } finally {
+            line.stop(0);
+        }
     }
 
     @Test
