@@ -24,4 +24,4 @@ Logging those bindings at the upgrade would commit in the user's name, and fail 
 Each row has a bid and a verdict for each further rule. A row can no longer be merged into another by typing one of its `UNIQUE` values while a second one differs.
 
 **Tests.** The scenarios `3-exams-that-clash-merge-no-courses`, `3-a-taken-locker-merges-no-students`, `3-a-shared-address-*`, `3-a-new-address-*`, `3-a-freed-code-merges-no-courses`, `3-swapped-codes-merge-no-courses`, `3-a-corrected-parent-id-leaves-its-children-theirs`, `3-a-new-course-under-a-freed-code-replaces-no-course` and `3-a-laptops-old-fill-yields-to-its-own-course`.
-Known gap: `3-a-new-course-under-a-freed-code-is-not-held`.
+Known gaps: `3-a-new-course-under-a-freed-code-is-not-held` and `3-a-shared-address-that-is-declared-first-merges-no-students`.
