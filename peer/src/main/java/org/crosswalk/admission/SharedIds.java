@@ -52,7 +52,9 @@ final class SharedIds {
         List<Unit> starts = new ArrayList<>(1);
         for (Spell spell : view.spells) {
             Fact fact = spell.fact();
-            if (spell.history().equals(source) && view.isOn(spell)) {
+            // A code that has been undone still has its echo for a while, and that is no other row.
+            boolean isPatch = spell.column() == column && fact.is(Fact.PATCH);
+            if (spell.history().equals(source) && (isPatch || view.isOn(spell))) {
                 if (spell.column() == EXISTS) {
                     starts.add(requireNonNull(view.histories.withBinders(spell.start(), key, view.isHeld)));
                 } else if (spell.column() == column && fact.statesValue()) {

@@ -153,8 +153,9 @@ final class View {
     /** The writers of the parties that a column tells apart in this row, if one is spelt with a named placeholder. */
     Stream<Unit> claimants(int column) {
         MutableGraph<Object> sharing = GraphBuilder.undirected().build();
-        on.stream()
-                .filter(part -> part.column() == column && part.spell().fact().statesValue())
+        parts(column)
+                .filter(part -> on.contains(part) || part.placement().is(Fact.PATCH))
+                .filter(part -> part.spell().fact().statesValue())
                 .filter(part -> writerOfRow(part.speltKey()::equals).isPresent())
                 .forEach(part ->
                         sharing.putEdge(part.speltKey(), part.spell().fact().value()));
