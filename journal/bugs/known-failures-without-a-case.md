@@ -6,7 +6,7 @@ Earlier runs of the simulator and the storms found these. None has a test that s
 |---|---|
 | Disks are lost while the network is split. A row vanishes for a step, a deleted one shows again, or a transaction is split, overtaken or held again | `LostDiskStormTest` with 12000049 and 12000393, which once failed. Both pass. A seed takes about 45 s, so no others were tried |
 | In those storms the change stream names a transaction too early or not at all, and once a peer refused an edit of rows that it must have | 12000422, the seed of the refusal, passes. No seed is known for the names |
-| A peer loses its disk seconds after its frames have ceased to get out, and recovers while another is away. What it had shown is held again | Nothing, for lack of time |
+| A peer loses its disk seconds after its frames have ceased to get out, and recovers while another is away. What it had shown is held again | Three small networks, each with the other peer cut off just before or 30 s before. In the three runs in which the peer showed the row, it still did after its recovery |
 | A peer recovers where placeholders are bound to each other, and its first read lacks a row or has other holds | `simulate --seed 880000 --seeds 700 --with wipes,cycles,invented_ids,foreign_keys,uniques`: 684 passed, 14 were slow, one was undecided, and 880343 failed `ReadsAreExact`. That one was not traced, so it may be another bug |
 | A peer on a cycle recovers while another deletes one of its rows, and a neighbour later holds a transaction for a foreign key that is not broken | The same seeds. None failed `PeersConverge` |
 | A peer that is being restored shows a row beside joined rows of another version of it | `faults --virtual 1 --seed 8200233 --peers 5 --seconds 40 --rate 4 --tangled`, which once failed, passes |

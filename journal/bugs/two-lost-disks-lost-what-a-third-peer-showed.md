@@ -19,6 +19,8 @@
 
 **Cost.** Each hop carries and stores the whole encrypted transaction, and writes two small keys. That was not measured under the benchmark's load. A campus learns the size and route of each transaction of which it gets a part. An origin may gather its log twice.
 
+With this change alone, seed 3062285 went from passing to a read with one row too many (`ReadsKeepToTheLimit`). That was not traced. The seed has wipes and restores, and is known to end at a wrong read under some timings. 120 fresh seeds with wipes and restores, from 716000000, pass with and without the change.
+
 **Still open.**
 
 - Laptops are sent no relayed deposits. One that gets a row of each bulk import would otherwise have to fetch them whole over a slow line.
