@@ -45,11 +45,7 @@ record Undo(String self, Exchange.Parts parts, Tables tables, Admission admissio
                     && !write.isRecollection()
                     && !isUndone(write.row(), undone.stamp())) {
                 write.entries().forEach(entry -> requireUndoable(entry, edit.transaction()));
-                Stamp later = new LaterEdits(parts, admission, stamp).latest(write, undone.stamp());
-                if (later != null) {
-                    throw refusal("%s has edited %s since; undo that first"
-                            .formatted(later.name(parts.catalogue()), describe(write.row())));
-                }
+                requireNoLaterEdit(write, undone.stamp(), stamp);
                 writes.add(new Transaction.Write(
                         write.row(),
                         write.entries().stream()
@@ -66,6 +62,8 @@ record Undo(String self, Exchange.Parts parts, Tables tables, Admission admissio
         writes.stream()
                 .filter(write -> write.row().isOfTable())
                 .forEach(write -> addEchoedChildren(admission.resolve(write.row()), undone.stamp(), echoes));
+        echoes.forEach(
+                (row, markers) -> requireNoLaterEdit(new Transaction.Write(row, markers), undone.stamp(), stamp));
         return rehearsal.apply(new Transaction(stamp, writes).with(echoes), (_, run) -> {
             for (Stamp held : run.newlyHeld()) {
                 Hold hold = requireNonNull(admission.holdOn(held));
@@ -76,6 +74,14 @@ record Undo(String self, Exchange.Parts parts, Tables tables, Admission admissio
             writes.forEach(write -> requireKeyFree(write, undone.stamp(), stamp));
             return null;
         });
+    }
+
+    private void requireNoLaterEdit(Transaction.Write write, Stamp undone, Stamp undo) {
+        Stamp later = new LaterEdits(parts, admission, undo).latest(write, undone);
+        if (later != null) {
+            throw refusal("%s has edited %s since; undo that first"
+                    .formatted(later.name(parts.catalogue()), describe(write.row())));
+        }
     }
 
     /**
