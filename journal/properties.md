@@ -31,3 +31,5 @@ mark does under a resit, makes that result a later edit, which then beats a corr
 
 150 seeds on each of 11 networks: 310 failed at d496f29, and 101 on the code of the day. The shortest failures gave eight new scenarios. The commonest were a correction of a parent that leaves its origin when the host
 tidies up, a deleted course that comes back under its placeholder, and an undo that is refused for the echo of its own insert. Holds are rare, so 99% of the moves are judged in full.
+
+Once those faults were worked on, the 30 seeds of each network that the tests play went from 5 networks with failures to 2.

@@ -17,20 +17,10 @@ class PropertiesTest {
 
     /** The properties that open bugs break in these seeds. Each has a scenario that is a known gap, and none can go stale. */
     private static final Map<String, Set<String>> EXPECTED_TO_FAIL = Map.of(
-            "addresses",
-            Set.of("a valid edit is taken"),
             "flat",
             Set.of("an entered value stays"),
-            "ring",
-            Set.of("an edit changes only what it implies"),
             "surrogates",
-            Set.of(
-                    "a new row has nothing of an old one",
-                    "an edit changes only what it implies",
-                    "an edit shows as typed",
-                    "an entered value stays"),
-            "totals",
-            Set.of("a later edit arrives"));
+            Set.of("a row has support", "an entered value stays"));
 
     static List<Path> networks() throws IOException {
         return Scenario.filesIn(Path.of("networks"));

@@ -48,13 +48,18 @@ class OpenRanksTest {
         cluster.commit(
                 "south",
                 null,
-                List.of(new Edit.Update(network.peer("south").tables().get("result"), List.of(ONE, ONE), Map.of(1, ART))));
+                List.of(new Edit.Update(
+                        network.peer("south").tables().get("result"), List.of(ONE, ONE), Map.of(1, ART))));
         cluster.runUntilQuiet();
 
         cluster.hosts().forEach(host -> host.redefine(network("rank = { north = 5 }")));
         cluster.startAll();
         cluster.runUntilQuiet();
-        return cluster.host("south").read().rows("result").get(List.of(ONE, ONE)).get(1);
+        return cluster.host("south")
+                .read()
+                .rows("result")
+                .get(List.of(ONE, ONE))
+                .get(1);
     }
 
     private static Network network(String trust) {
