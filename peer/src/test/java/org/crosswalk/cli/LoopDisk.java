@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
 
 /** A real ext4 file system in a file, which can be filled and can lose its power. Without root on Linux, the test is skipped. */
 record LoopDisk(Path image, Path folder) {
@@ -34,6 +35,21 @@ record LoopDisk(Path image, Path folder) {
         long bytes = Files.getFileStore(folder).getUsableSpace() - freeBytes;
         // It takes what there is, and fails if that is less.
         var _ = succeeds("fallocate", "-l", bytes, Files.createTempFile(folder, "filler", ""));
+    }
+
+    /** Fills it, and gives each file a second name, so that a peer gains no room by deleting those that it is done with. */
+    void keepFull() throws IOException, InterruptedException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            int count = 0;
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Files.createLink(folder.resolve("filler-link-" + ++count), file);
+            }
+        }
+        // Until it is written, data has more room set aside than it will take.
+        system("sync", "-f", folder);
+        fillUpTo(0);
+        system("sync", "-f", folder);
+        fillUpTo(0);
     }
 
     void makeRoom() throws IOException {

@@ -103,6 +103,7 @@ class OverlappingCommandsTest {
         disk.fillUpTo(0);
         assertThat(site.students("south")).isEqualTo(2000);
 
+        disk.keepFull();
         network.mapping("north_students_south", NARROWER);
         assertThat(run(1, "apply", site.net())).contains("it goes on trying");
         disk.makeRoom();

@@ -46,8 +46,10 @@ record OwnEdits(Network network, List<Change> changes, Tables before) {
     private boolean shows(Tables tables, int index) {
         Change change = changes.get(index);
         Map<List<Value>, List<Value>> rows = tables.rows(change.table());
-        boolean isFed = changes.stream().anyMatch(any -> leadsTo(table(any), table(change), this::fedBy));
-        if (change.op() == Change.Op.DELETE) {
+        boolean isDelete = change.op() == Change.Op.DELETE;
+        boolean isFed =
+                changes.stream().anyMatch(any -> leadsTo(table(any), table(change), read -> fedBy(read, isDelete)));
+        if (isDelete) {
             return !rows.containsKey(change.key()) || isFed;
         }
         List<Value> key = keyAfter(change);
@@ -72,11 +74,16 @@ record OwnEdits(Network network, List<Change> changes, Tables before) {
             Value actual = row.get(column);
             return cell.getValue() instanceof Value.Placeholder
                     || cell.getValue().equals(actual)
-                    || corrected(cell.getValue()).equals(actual)
+                    || (isId(table, column) && corrected(cell.getValue()).equals(actual))
                     // A new row may turn out to be one that had a placeholder for its key, and any value beats a NULL.
                     || (isNew && cell.getValue().equals(Value.NULL))
                     || (isFed && (seen == null || !seen.get(column).equals(actual)));
         });
+    }
+
+    private static boolean isId(Table table, int column) {
+        return table.key().contains(column)
+                || table.foreignKeys().stream().anyMatch(key -> key.columns().contains(column));
     }
 
     /** A transaction that also edits a parent may take away the binding by which a child had that parent's id in its key. */
@@ -138,8 +145,8 @@ record OwnEdits(Network network, List<Change> changes, Tables before) {
                                 && (key.onDelete() == Table.Action.CASCADE || key.onUpdate() == Table.Action.CASCADE)));
     }
 
-    /** The tables that the peer's own mappings write from this one, with the parents that their rows refer to. */
-    private Stream<Table> fedBy(Table read) {
+    /** The tables that the peer's own mappings write from this one, perhaps with the parents that their rows refer to. */
+    private Stream<Table> fedBy(Table read, boolean withParents) {
         String peer = before.peer().name();
         List<Table> heads = network.mappings().stream()
                 .filter(mapping ->
@@ -148,6 +155,9 @@ record OwnEdits(Network network, List<Change> changes, Tables before) {
                         .anyMatch(atom -> atom.table().equals(read) || leadsTo(read, atom.table(), this::actedOn)))
                 .flatMap(mapping -> mapping.head().stream().map(atom -> atom.table()))
                 .toList();
+        if (!withParents) {
+            return heads.stream();
+        }
         return Streams.stream(Traverser.<Table>forGraph(child -> child.foreignKeys().stream()
                         .map(key -> table(key.parent()))
                         .toList())
