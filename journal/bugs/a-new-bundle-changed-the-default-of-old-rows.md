@@ -13,3 +13,5 @@
 **Cost.** One small deposit for each connection of a peer that has ever gained a column.
 
 **Test.** `GivenDefaultsTest`.
+
+Two tests in `ChangeOfDefinitionTest` had expected own rows to take each new default, since simulated peers have no folder that remembers the first. They now expect what the manual says.

@@ -138,7 +138,11 @@ class ChangeOfDefinitionTest {
                 "north",
                 "east",
                 "south");
-        assertThat(rows("north")).hasSize(MANY).allMatch(row -> row.endsWith(" 5 8 " + Values.text(Value.NULL)));
+        // East's rows have today's defaults. The odd ones are north's own, and keep the first.
+        assertThat(Set.copyOf(rows("north")))
+                .isEqualTo(Set.copyOf(IntStream.range(0, MANY)
+                        .mapToObj(id -> id + (id % 2 == 0 ? " 5 8 " + Values.text(Value.NULL) : " 5 9 7"))
+                        .toList()));
     }
 
     @Test
@@ -148,7 +152,8 @@ class ChangeOfDefinitionTest {
         cluster.host("north").redefine(network(ALL, ", term INTEGER NOT NULL DEFAULT 9", FROM_EAST + TO_SOUTH));
         cluster.host("north").start();
         redefine(network(ALL, DEFAULTS, FROM_EAST + TO_SOUTH), "north", "east", "south");
-        assertThat(rows("north")).containsExactlyInAnyOrder("1 5 9 7", "2 6 9 7");
+        // North's own row keeps the default that the column came with.
+        assertThat(rows("north")).containsExactlyInAnyOrder("1 5 9 7", "2 6 8 7");
     }
 
     @Test
