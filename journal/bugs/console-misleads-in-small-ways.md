@@ -1,12 +1,13 @@
-# The console misleads in four small ways (open)
+# The console misled in four small ways
 
 **Found by.** The tester of the console.
 
-**Symptom.** A redraw can move another row's Edit under the pointer; the editor's title then names that row. The page that says why does not follow a placeholder key to its filled id.
-A row that is deleted after such a fill is listed under both keys. A value with two routes is drawn with one.
+**Symptom.** A redraw could move another row's Edit under the pointer. The page that says why did not follow a placeholder key to its filled id.
+A row that was deleted after such a fill was listed under both keys. A value with two routes is drawn with one.
 
-**Cause.** A page is replaced whole. `Engine.why` and `Conflicts` take a key as it is, without `Admission.resolve`. The last has not been traced.
+**Cause.** A page is replaced whole. `Engine.why` and `Conflicts` took a key as it was, without `Admission.resolve`. `Explainer` tells the copies of one value once.
 
-**Fix.** None yet. Merely leaving out the placeholder's row could hide a delete that came before the fill, since the filled key need not be stored then.
+**Fix.** A redraw scrolls so that the control under the pointer stays there. Putting off the redraw instead would have left a page stale under a resting mouse.
+Both endpoints resolve the key. Merely leaving out the placeholder's row could hide a delete that came before the fill, so it is left out only if the row of the filled key is looked at itself.
 
-**Test.** `OpenConsoleTest` for the first three, expected to fail.
+**Test.** `ConsoleFollowsRowsTest`.

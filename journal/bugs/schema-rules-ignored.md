@@ -8,6 +8,6 @@
 
 **Fix.** Under `RESTRICT`, children that a parent has left may be deleted later in the transaction, but cannot pass to another. SQL refuses to set such an id, unless it is a placeholder. The API still takes it in an `update` or `upsert`, as its manual says.
 
-**Still open.** The two types. Enforcing them would hide or change values that are stored. Refusing them would refuse the definition in force, and those in backups, since one reader reads all. Values are kept as they were entered.
+The two types have [their own entry](sizes-of-char-and-timestamp.md).
 
-**Test.** `3-children-stay-with-their-parent.scenario`, `ShellTransactionsTest`, and for what is open `SizesOfTypesTest`.
+**Test.** `3-children-stay-with-their-parent.scenario`, `ShellTransactionsTest`, and `SizesOfTypesTest`.

@@ -1,12 +1,16 @@
-# A CHAR without a length, and the size of a TIMESTAMP, limit nothing (open)
+# A CHAR without a length, and the size of a TIMESTAMP, limited nothing
 
 **Found by.** The tester of SQL and files.
 
-**Symptom.** `CHAR` takes `abc`, and `TIMESTAMP(0)` keeps fractions of a second.
+**Symptom.** `CHAR` took `abc`, and `TIMESTAMP(0)` kept fractions of a second.
 
-**Cause.** `TypeNames` gives both no size.
+**Cause.** `TypeNames` gave both no size.
 
-**Fix.** None yet, and none was tried in code. Enforcing the sizes would hold or round stored values. Refusing them would lock out a running network, because every
-command reads the folder with the reader that `check` uses. It would take a refusal of new columns alone, where a definition is compared with the one in force.
+**What would not do.** Enforcing the sizes would hold or round stored values. Refusing them in the one reader would lock out a running network and its backups.
 
-**Test.** `SizesOfTypesTest`, expected to fail.
+**Fix.** They are refused wherever a definition is proposed: by `check`, by a first start, and in a folder that differs from what is in force. `TEXT` and `TIMESTAMP`, which the error
+advises, give the same definition, so following it changes no peer.
+
+**Cost.** A network that has them must rewrite them before its next change. A changed folder is parsed once more.
+
+**Test.** `SizesOfTypesTest`.

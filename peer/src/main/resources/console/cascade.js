@@ -1,12 +1,14 @@
 // Finds out what else a delete or a change of key would do, by following the foreign keys as the commit will.
 import {select, why} from './api.js';
-import {count, list} from './dom.js';
+import {count, digits, list} from './dom.js';
 import {pick} from './schema.js';
 import {isOneOf, quoted} from './sql.js';
 import {isInView, isPlaceholder, text} from './values.js';
 
-/** Of one table at a time. Past it, the numbers are given as "at least". */
-const MOST_ROWS = 1000;
+/** A delete names each row that it may reach, and a transaction has room for 100,000. */
+const MOST_ROWS = 50_000;
+const PARENTS_OF_A_QUERY = 1000;
+const TOO_MANY = `This reaches over ${digits(MOST_ROWS)} other rows, which is more than the console checks. Do it with SQL.`;
 
 const LOSSES = {
   set_null: (columns, rows) => `It empties ${columns} in ${rows}.`,
@@ -18,8 +20,23 @@ const identity = (owner, cells) => JSON.stringify([owner.name, pick(cells, owner
 const referencesTo = (network, parent) => network.tables.flatMap(child =>
   child.foreign_keys.filter(key => key.parent === parent.name).map(reference => ({child, reference})));
 
-const children = (child, {columns, parent_columns}, parents) => select(child,
-  isOneOf(columns, parents.map(cells => parent_columns.map(name => cells[name]))), `ORDER BY ${child.key.map(quoted)} LIMIT ${MOST_ROWS}`);
+/** The rows that refer to these parents, each with its key and what others may refer to. */
+async function children(network, child, {columns, parent_columns}, parents) {
+  const needed = [...child.key, ...referencesTo(network, child).flatMap(({reference}) => reference.parent_columns)];
+  const narrow = {...child, columns: child.columns.filter(({name}) => needed.includes(name))};
+  let found = [];
+  for (let from = 0; from < parents.length; from += PARENTS_OF_A_QUERY) {
+    const keys = parents.slice(from, from + PARENTS_OF_A_QUERY).map(cells => parent_columns.map(name => cells[name]));
+    found = found.concat(await select(narrow, isOneOf(columns, keys), `ORDER BY ${child.key.map(quoted)} LIMIT ${MOST_ROWS + 1}`));
+    if (found.length > MOST_ROWS) throw new RangeError(TOO_MANY);
+  }
+  return found;
+}
+
+/** Whether a change of these columns can take a reference from any row, however far down. */
+const mayEmpty = (network, table, columns, seen = []) => referencesTo(network, table).some(({child, reference}) =>
+  !seen.includes(reference) && reference.parent_columns.some(name => columns.includes(name)) && (reference.on_update in LOSSES
+    || (reference.on_update === 'cascade' && mayEmpty(network, child, reference.columns, [...seen, reference]))));
 
 /** Gives the sentences that tell which rows would lose their reference. Those that follow, or follow a fill, lose nothing. */
 export async function foreseeUpdate(network, table, row, cells) {
@@ -31,11 +48,12 @@ export async function foreseeUpdate(network, table, row, cells) {
     for (const {child, reference} of referencesTo(network, parent)) {
       const moved = reference.columns.filter((_, i) => columns.includes(reference.parent_columns[i]));
       if (!moved.length || followed.has(reference) || ['no_action', 'restrict'].includes(reference.on_update)) continue;
+      if (reference.on_update === 'cascade' && !mayEmpty(network, child, reference.columns)) continue;
       followed.add(reference);
-      const found = await children(child, reference, rows);
+      const found = await children(network, child, reference, rows);
       if (!found.length) continue;
       pending.push({parent: child, rows: found, columns: moved});
-      const where = `${found.length === MOST_ROWS ? 'at least ' : ''}${count(found.length, 'row')} of ${child.name}`;
+      const where = `${count(found.length, 'row')} of ${child.name}`;
       if (reference.on_update !== 'cascade') effects.push(LOSSES[reference.on_update](list(reference.columns), where));
     }
   }
@@ -46,14 +64,13 @@ export async function foreseeUpdate(network, table, row, cells) {
 export async function foreseeDelete(network, table, row) {
   const deleted = new Set([identity(table, row)]);
   const reached = [];
-  let isPartial = false;
   const pending = [{parent: table, rows: [row]}];
   for (const {parent, rows} of pending) {
     for (const {child, reference} of referencesTo(network, parent)) {
-      const found = await children(child, reference, rows);
-      isPartial ||= found.length === MOST_ROWS;
+      const found = await children(network, child, reference, rows);
       const fresh = found.filter(cells => !deleted.has(identity(child, cells)));
-      reached.push(...fresh.map(cells => ({id: identity(child, cells), table: child.name, key: pick(cells, child.key), reference})));
+      fresh.forEach(cells => reached.push({id: identity(child, cells), table: child.name, key: pick(cells, child.key), reference}));
+      if (reached.length > MOST_ROWS) throw new RangeError(TOO_MANY);
       if (reference.on_delete === 'cascade' && fresh.length) {
         fresh.forEach(cells => deleted.add(identity(child, cells)));
         pending.push({parent: child, rows: fresh});
@@ -64,7 +81,7 @@ export async function foreseeDelete(network, table, row) {
   const happening = (...actions) => reached.filter(({id, reference}) =>
     actions.includes(reference.on_delete) && deleted.has(id) === (reference.on_delete === 'cascade'));
   const tally = rows => [...Map.groupBy(rows, ({table}) => table)].map(([name, own]) =>
-    `${isPartial ? 'at least ' : ''}${count(new Set(own.map(({id}) => id)).size, 'row')} of ${name}`).join(' and ');
+    `${count(new Set(own.map(({id}) => id)).size, 'row')} of ${name}`).join(' and ');
   const byColumns = rows => [...Map.groupBy(rows, ({reference}) => list(reference.columns))];
   const gone = happening('cascade');
   const staying = happening('no_action', 'restrict');
@@ -77,11 +94,8 @@ export async function foreseeDelete(network, table, row) {
   const origins = accepting.filter(peer => existence.some(source => source.origin === peer && isInView(source)));
   return {
     rows: reached.map(({table, key}) => ({table, key})),
-    isPartial,
     isFinal: origins.length > 0,
-    // A row that seems to stay may be deleted by way of one that was not read. The commit knows.
-    obstacle: staying.length > 0 && (!isPartial || !gone.length)
-      && `This row cannot be deleted, because it is still needed by ${tally(staying)}.`,
+    obstacle: staying.length > 0 && `This row cannot be deleted, because it is still needed by ${tally(staying)}.`,
     effects: [
       gone.length > 0 && `This also deletes ${tally(gone)}.`,
       Object.entries(LOSSES).flatMap(([action, words]) => byColumns(happening(action)).map(([columns, rows]) => words(columns, tally(rows)))),

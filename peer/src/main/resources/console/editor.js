@@ -102,8 +102,8 @@ export function editRow(network, table, row, done) {
   async function remove() {
     const foreseen = await agreed(`Delete ${subject.textContent} from ${table.name}?`, () => foreseeDelete(network, table, row), true);
     if (!foreseen) return;
-    const {rows, isPartial, isFinal} = deletion ??= foreseen;
-    await commit({op: 'delete', key, only_expected: !isPartial}, isFinal, isPartial ? [] : rows);
+    const {rows, isFinal} = deletion ??= foreseen;
+    await commit({op: 'delete', key, only_expected: true}, isFinal, rows);
   }
 
   /** Asks until what the user has agreed to is what would happen now, and gives that. */

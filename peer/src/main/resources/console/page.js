@@ -72,14 +72,31 @@ export function present(main, network, firstState) {
   };
 }
 
-/** What is wider than the screen stays scrolled as it was, and the focus stays on its control. A new drawing starts at its middle. */
+/**
+ * What is wider than the screen stays scrolled as it was, the focus stays on its control, and so does the pointer.
+ * A new drawing starts at its middle.
+ */
 function replace(content, loaded) {
   const panes = () => [...content.querySelectorAll('.grid, .drawing')];
   const before = new Map(panes().map(pane => [pane.className, pane.scrollLeft]));
   const focused = content.contains(document.activeElement) && document.activeElement.outerHTML;
+  const aimedAt = content.querySelector('td a:hover, td button:hover');
+  const aim = aimedAt?.getBoundingClientRect().top;
   content.replaceChildren(loaded);
-  [...content.querySelectorAll('a, button')].find(control => control.outerHTML === focused)?.focus({preventScroll: true});
+  content.style.cssText = '';
+  const alike = markup => [...content.querySelectorAll('a, button')].filter(control => control.outerHTML === markup);
+  alike(focused)[0]?.focus({preventScroll: true});
+  const [shift] = alike(aimedAt?.outerHTML).map(control => control.getBoundingClientRect().top - aim).sort((a, b) => Math.abs(a) - Math.abs(b));
+  if (shift) scrollExactly(content, shift);
   for (const pane of panes()) {
     pane.scrollLeft = before.get(pane.className) ?? (pane.matches('.drawing') ? (pane.scrollWidth - pane.clientWidth) / 2 : 0);
   }
+}
+
+/** Moves the content up by some pixels, or down, even where the page has no room to scroll. */
+function scrollExactly(content, pixels) {
+  const wanted = scrollY + pixels;
+  content.style.paddingTop = `${Math.max(0, -wanted)}px`;
+  content.style.minHeight = `${Math.max(0, wanted) + innerHeight}px`;
+  scrollTo(scrollX, wanted);
 }

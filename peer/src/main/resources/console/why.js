@@ -9,7 +9,7 @@ export function whyView(network, refresh, table, keyJson) {
   const key = parseJson(keyJson);
   const draw = provenance(network, refresh);
 
-  const line = (source, row) => [
+  const line = (source, {key, row}) => [
     source.column ?? html('em', {}, 'the row itself'),
     source.column && show(source.value),
     tag(source.state),
@@ -23,7 +23,7 @@ export function whyView(network, refresh, table, keyJson) {
     return [
       !explanation.row && note('This peer does not show the row.'),
       sources.length > 0 && [
-        grid(['Column', 'Value', 'State', 'Entered in', 'Why'], sources.map(source => line(source, explanation.row))),
+        grid(['Column', 'Value', 'State', 'Entered in', 'Why'], sources.map(source => line(source, explanation))),
         html('div', {class: 'drawing'}, draw(explanation)),
       ],
     ];

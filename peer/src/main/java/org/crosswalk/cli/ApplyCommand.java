@@ -3,7 +3,6 @@ package org.crosswalk.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
-import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
@@ -45,11 +44,10 @@ final class ApplyCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         Applied applied = new Applied(network.folder);
         String replaced = applied.digest();
-        Sources sources = Sources.checked(network.folder);
+        Sources sources = applied.proposed();
         Network next = sources.read();
         if (replaced.isEmpty()) {
-            if (next.peers().keySet().stream()
-                    .anyMatch(peer -> Credentials.of(network.folder, peer).hasRunBefore())) {
+            if (applied.hasAnyRun(next)) {
                 throw new IOException(
                         network.folder + " has lost its .applied, so no change can be checked, and nothing was changed."
                                 + " Put that file back, or run 'crosswalk up', which puts the folder into force as it is");

@@ -33,7 +33,7 @@ final class CheckCommand implements Callable<Integer> {
     public Integer call() {
         Network network;
         try {
-            network = NetworkReader.read(folder);
+            network = NetworkReader.readProposal(folder);
         } catch (DefinitionException e) {
             PrintWriter err = spec.commandLine().getErr();
             e.problems().forEach(err::println);

@@ -31,12 +31,14 @@ public final class NetworkReader {
     private final UnaryOperator<String> contents;
     private final Problems problems;
     private final Statements statements = new Statements();
-    private final StatementParser parser = new StatementParser();
+    private final StatementParser parser;
 
-    private NetworkReader(Collection<String> files, UnaryOperator<String> contents, Problems problems) {
+    private NetworkReader(
+            Collection<String> files, UnaryOperator<String> contents, Problems problems, boolean isProposal) {
         files.stream().filter(file -> !NetworkFolder.isHidden(file)).forEach(this.files::add);
         this.contents = contents;
         this.problems = problems;
+        parser = new StatementParser(isProposal);
     }
 
     /**
@@ -45,6 +47,15 @@ public final class NetworkReader {
      * @throws DefinitionException with every problem that it has
      */
     public static Network read(Path folder) {
+        return read(folder, false);
+    }
+
+    /** As {@link #read(Path)}, but refuses sizes of types that would not be kept. A definition in force may have those. */
+    public static Network readProposal(Path folder) {
+        return read(folder, true);
+    }
+
+    private static Network read(Path folder, boolean isProposal) {
         Problems problems = new Problems();
         if (!Files.isDirectory(folder)) {
             problems.in(folder.toString()).add(new Mistake(1, "there is no such folder"));
@@ -55,7 +66,7 @@ public final class NetworkReader {
         for (String subfolder : List.of("peers", "mappings")) {
             problems.in(subfolder).attempt(() -> files.addAll(disk.list(subfolder)));
         }
-        return new NetworkReader(files, disk::read, problems).network();
+        return new NetworkReader(files, disk::read, problems, isProposal).network();
     }
 
     /**
@@ -65,7 +76,7 @@ public final class NetworkReader {
      */
     public static Network read(Map<String, String> filesByRelativePath) {
         UnaryOperator<String> contents = file -> Objects.requireNonNull(filesByRelativePath.get(file));
-        return new NetworkReader(filesByRelativePath.keySet(), contents, new Problems()).network();
+        return new NetworkReader(filesByRelativePath.keySet(), contents, new Problems(), false).network();
     }
 
     private Network network() {

@@ -26,12 +26,6 @@ public record Sources(SortedMap<String, String> files) {
         return new Sources(files);
     }
 
-    /** Fails with every problem that the folder has. Parse the result, since the files may be saved again at any moment. */
-    public static Sources checked(Path folder) {
-        NetworkReader.read(folder);
-        return of(folder);
-    }
-
     public Network read() {
         return NetworkReader.read(files);
     }

@@ -14,6 +14,7 @@ import org.antlr.v4.runtime.atn.PredictionContextCache;
 import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.dfa.DFA;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
+import org.antlr.v4.runtime.tree.Trees;
 import org.crosswalk.definition.syntax.DefinitionParser;
 
 /** Parses one statement at a time, and stops at its first syntax error. */
@@ -25,9 +26,11 @@ final class StatementParser extends DefinitionParser {
     private static final int MAX_RULE_DEPTH = 6 * MAX_DEPTH + 20;
 
     private final SyntaxErrors errors = new SyntaxErrors();
+    private final boolean isProposal;
 
-    StatementParser() {
+    StatementParser(boolean isProposal) {
         super(new CommonTokenStream(new ListTokenSource(List.of())));
+        this.isProposal = isProposal;
         setInterpreter(new ParserATNSimulator(this, getATN(), ownCache(getATN()), new PredictionContextCache()));
         getInterpreter().setPredictionMode(PredictionMode.SLL);
         removeErrorListeners();
@@ -41,10 +44,15 @@ final class StatementParser extends DefinitionParser {
                 .toArray(DFA[]::new);
     }
 
-    <T> T parse(List<Token> statement, Function<DefinitionParser, T> rule) {
+    <T extends ParserRuleContext> T parse(List<Token> statement, Function<DefinitionParser, T> rule) {
         setTokenStream(new CommonTokenStream(new ListTokenSource(statement)));
         try {
-            return rule.apply(this);
+            T tree = rule.apply(this);
+            if (isProposal) {
+                Trees.findAllRuleNodes(tree, RULE_typeName)
+                        .forEach(name -> TypeNames.requireKeptSize((TypeNameContext) name));
+            }
+            return tree;
         } catch (ParseCancellationException e) {
             if (e.getCause() instanceof RecognitionException failure) {
                 throw errors.explain(failure, statement);

@@ -15,6 +15,7 @@ final class TypeNames {
     private static final Map<String, Kind> KINDS = new HashMap<>();
     private static final List<String> SERIALS =
             List.of("SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL2", "SERIAL4", "SERIAL8");
+    private static final List<String> FIXED_TEXTS = List.of("CHAR", "CHARACTER", "NCHAR");
 
     static {
         SERIALS.forEach(name -> aliases(Kind.INTEGER, name));
@@ -48,7 +49,21 @@ final class TypeNames {
         return SERIALS.contains(name.getStart().getText().toUpperCase(Locale.ROOT));
     }
 
-    /** A size on any other kind, as in INT(11) or TIMESTAMP(3), limits nothing. */
+    /** Fails for a name by which SQL would cut or round values that its {@link #type} keeps whole. */
+    static void requireKeptSize(TypeNameContext name) {
+        String word = name.getStart().getText().toUpperCase(Locale.ROOT);
+        if (name.size == null && name.VARYING() == null && FIXED_TEXTS.contains(word)) {
+            throw new Mistake(name, Words.source(name) + " needs a length, as in CHAR(1); write TEXT for no limit");
+        }
+        if (KINDS.get(word) == Kind.TIMESTAMP
+                && name.size != null
+                && !name.size.getText().equals("6")) {
+            throw new Mistake(
+                    name, "a TIMESTAMP always keeps microseconds; leave the size out of " + Words.source(name));
+        }
+    }
+
+    /** A size on any other kind, as in INT(11), limits nothing. */
     static Type type(TypeNameContext name) {
         Kind kind = kind(name.getStart());
         if (name.scale != null && kind != Kind.DECIMAL) {

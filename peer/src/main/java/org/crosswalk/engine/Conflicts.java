@@ -5,10 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.crosswalk.admission.Admission;
 import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.Row;
+import org.crosswalk.exchange.RowId;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +23,12 @@ public record Conflicts(
     static final int MOST_SEARCHED = 2000;
     private static final int MOST_FOUND = 25;
 
-    static Conflicts among(List<Row> stretch, boolean isLast, Admission admission) {
+    static Conflicts among(List<Row> stretch, boolean isLast, Core core) {
         List<Explanation> found = new ArrayList<>();
         int searched = 0;
         while (searched < stretch.size() && found.size() < MOST_FOUND) {
             Row row = stretch.get(searched++);
-            Explanation explanation = isPlain(row) ? null : admission.explain(row.id(), Set.of());
+            Explanation explanation = isPlain(row) ? null : explain(row.id(), core);
             if (explanation != null && explanation.isContested()) {
                 found.add(explanation);
             }
@@ -38,6 +38,12 @@ public record Conflicts(
                 found,
                 searched,
                 hasEnded ? null : stretch.get(searched - 1).id().key());
+    }
+
+    /** A row whose placeholder has been filled in is told once, under the key that it has now. */
+    private static @Nullable Explanation explain(RowId row, Core core) {
+        RowId now = core.admission.resolve(row);
+        return now.equals(row) || isPlain(core.rows.get(now)) ? core.admission.explain(now, Set.of()) : null;
     }
 
     /** Nothing can have lost in a row without a marker and with one value for each cell, and most rows are such. */

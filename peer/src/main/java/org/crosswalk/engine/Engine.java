@@ -273,12 +273,13 @@ public final class Engine {
     }
 
     public Explanation why(Table table, List<Value> key) {
-        return core.admission.explain(RowId.of(catalogue.relation(self, table.name()), key), Set.of());
+        RowId asked = RowId.of(catalogue.relation(self, table.name()), key);
+        return core.admission.explain(core.admission.resolve(asked), Set.of());
     }
 
     public Conflicts conflicts(Table table, @Nullable List<Value> afterKey) {
         Page page = page(table, afterKey, Conflicts.MOST_SEARCHED, _ -> true);
-        return Conflicts.among(page.rows, page.hasRoom(), core.admission);
+        return Conflicts.among(page.rows, page.hasRoom(), core);
     }
 
     /** It is good until the next turn. */

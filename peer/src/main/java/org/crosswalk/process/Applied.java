@@ -23,6 +23,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
 import org.crosswalk.recovery.Change;
@@ -139,6 +140,22 @@ public record Applied(Path folder) {
                 .map(SCHEMA::matcher)
                 .filter(Matcher::matches)
                 .anyMatch(schema -> Credentials.of(folder, schema.group(1)).hasRunBefore());
+    }
+
+    /** The same for the peers of a definition that is not on record here. */
+    public boolean hasAnyRun(Network network) {
+        return network.peers().keySet().stream()
+                .anyMatch(peer -> Credentials.of(folder, peer).hasRunBefore());
+    }
+
+    /** The folder's files. Fails with every problem that they have. Parse the result, since they may be saved again at any moment. */
+    public Sources proposed() throws IOException {
+        Network network = NetworkReader.read(folder);
+        Sources sources = Sources.of(folder);
+        if (digest().isEmpty() ? !hasAnyRun(network) : !digest().equals(sources.digest())) {
+            NetworkReader.readProposal(folder);
+        }
+        return sources;
     }
 
     /** Gives a new folder what is in force here, as its own files too. */

@@ -39,14 +39,14 @@ public record Launch(Sources sources, Network network, String warning, boolean i
     private static Launch choose(Applied applied, Function<Network, Collection<String>> wanted) throws IOException {
         Path folder = applied.folder();
         if (applied.digest().isEmpty() || (!applied.hasAnyRun() && Files.isWritable(folder))) {
-            return of(Sources.checked(folder));
+            return of(applied.proposed());
         }
         Sources inForce = applied.sources();
         Network before = inForce.read();
 
         boolean isAdding = false;
         try {
-            Sources edited = Sources.checked(folder);
+            Sources edited = applied.proposed();
             Change change = new Change(before, edited.equals(inForce) ? before : edited.read());
             if (change.after().equals(before)) {
                 return new Launch(inForce, before, "", false);

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.crosswalk.network.Table;
 import org.crosswalk.sheet.SheetOptions.DateOrder;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class RowReader {
     /** How a spreadsheet saves a long number whose last digits it no longer shows. */
     private static final Pattern SHORTENED = Pattern.compile(".*\\d[eE]\\+\\d{2,}");
+
+    /** Other programs write no plus. Then digits are lost if the exponent goes past those that are written. */
+    private static final Pattern SCIENTIFIC = Pattern.compile("[.,](?<fraction>\\d+)[eE]\\+?(?<exponent>\\d{1,3})$");
 
     private static final MathContext SHOWN_DIGITS = new MathContext(14);
 
@@ -172,9 +176,7 @@ final class RowReader {
             case BOOLEAN -> new Cast(new Expression.Literal(new Value.Text(text)), type).evaluate(new Value[0]);
             case DATE, TIMESTAMP -> date(text);
             case INTEGER, DECIMAL, REAL -> {
-                if (type.kind() != Type.Kind.REAL
-                        && text.indexOf('+') > 0
-                        && SHORTENED.matcher(text).matches()) {
+                if (type.kind() != Type.Kind.REAL && isShortened(text)) {
                     throw new ValueException(quoted(text) + " has lost digits; save the column with all of them shown");
                 }
                 // An apostrophe is how a spreadsheet keeps an id a text.
@@ -188,6 +190,14 @@ final class RowReader {
                 yield number;
             }
         };
+    }
+
+    private static boolean isShortened(String text) {
+        Matcher parts = SCIENTIFIC.matcher(text);
+        return (text.indexOf('+') > 0 && SHORTENED.matcher(text).matches())
+                || (parts.find()
+                        && Integer.parseInt(parts.group("exponent"))
+                                > parts.group("fraction").length());
     }
 
     private Value date(String text) {

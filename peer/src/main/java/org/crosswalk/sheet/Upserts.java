@@ -2,6 +2,7 @@ package org.crosswalk.sheet;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,7 +12,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.client.Answer;
 import org.crosswalk.client.ApiException;
 import org.crosswalk.client.RemoteTables;
 import org.crosswalk.network.Table;
@@ -45,8 +48,35 @@ final class Upserts {
         for (List<Map<Integer, Value>> part : Lists.partition(List.copyOf(rows), KEYS_OF_A_QUERY)) {
             shown.putAll(shown(part));
         }
-        rows.forEach(cells -> noteReplaced(cells, shown.getOrDefault(sheet.key(cells), Map.of())));
-        rows.forEach(cells -> add(cells, shown.getOrDefault(sheet.key(cells), Map.of())));
+        List<Map<Integer, Value>> current = new ArrayList<>();
+        for (Map<Integer, Value> cells : rows) {
+            List<Value> key = sheet.key(cells);
+            current.add(
+                    shown.containsKey(key) || key.stream().allMatch(Value::isReal) ? cells : followed(cells, shown));
+        }
+        current.forEach(cells -> noteReplaced(cells, shown.getOrDefault(sheet.key(cells), Map.of())));
+        current.forEach(cells -> add(cells, shown.getOrDefault(sheet.key(cells), Map.of())));
+    }
+
+    /** A row of the file under the key that its placeholders stand for by now. What shows there is added to {@code shown}. */
+    private Map<Integer, Value> followed(Map<Integer, Value> cells, Map<List<Value>, Map<Integer, Value>> shown)
+            throws IOException {
+        JsonNode row = remote.why(table, sheet.key(cells)).path("row");
+        if (!row.isObject()) {
+            return cells;
+        }
+        List<Integer> columns =
+                IntStream.range(0, table.columns().size()).boxed().toList();
+        Map<Integer, Value> there = Writes.cells(
+                table,
+                columns,
+                table.columns().stream()
+                        .map(column -> Answer.value(row.path(column.name())))
+                        .toList());
+        shown.put(sheet.key(there), there);
+        Map<Integer, Value> moved = new HashMap<>(cells);
+        table.key().forEach(column -> moved.put(column, there.get(column)));
+        return moved;
     }
 
     private void noteReplaced(Map<Integer, Value> cells, Map<Integer, Value> shown) {

@@ -41,6 +41,29 @@ class ConsoleAfterFaultsTest extends AtTheOffice {
     }
 
     @Test
+    void norIsALateGrandchildOfVeryManyChildren() {
+        registry.commit("office", """
+                INSERT INTO course WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2500)
+                SELECT i, 'C' || i FROM n;
+                INSERT INTO exam SELECT 1, id, 5 FROM course""");
+        browser.intercept("/v1/transactions", "await new Promise(go => window.go = go);");
+        browser.click("Edit");
+        delete();
+        browser.driver.executeAsyncScript("const wait = () => window.go ? arguments[0]() : setTimeout(wait); wait()");
+        registry.commit("office", "INSERT INTO appeal (student, course) VALUES (1, 2400)");
+        browser.driver.executeScript("go()");
+        browser.awaitText("dialog .problem", "those that refer to it have changed");
+
+        browser.intercept("/v1/transactions", "");
+        browser.clickOn("dialog [type=checkbox]");
+        browser.click("Delete");
+        assertThat(browser.awaitQuestion().getText()).contains("2,500 rows of exam and 1 row of appeal");
+        browser.awaitQuestion().accept();
+        browser.awaitText(".note", "Deleted as");
+        assertThat(registry.rows("office", "SELECT count(*) FROM exam")).containsExactly("0");
+    }
+
+    @Test
     void aDeleteInDoubtIsRepeatedAlthoughItsChildrenHaveGone() {
         addAppeal();
         browser.intercept("/v1/transactions", "await send(); throw new Error();");

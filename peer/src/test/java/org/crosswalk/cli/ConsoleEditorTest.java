@@ -99,7 +99,7 @@ class ConsoleEditorTest extends AtTheOffice {
         browser.click("Edit");
         browser.click("Delete");
         Alert question = browser.awaitQuestion();
-        assertThat(question.getText()).contains("This also deletes at least 1,000 rows of exam.");
+        assertThat(question.getText()).contains("This also deletes 1,200 rows of exam.");
         question.dismiss();
         browser.click("Cancel");
         assertThat(registry.rows("office", "SELECT count(*) FROM exam")).containsExactly("1200");

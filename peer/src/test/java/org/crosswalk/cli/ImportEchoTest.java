@@ -48,6 +48,20 @@ class ImportEchoTest extends WithRegistry {
     }
 
     @Test
+    void norIfItsRowHasGotARealIdSinceTheExport() throws IOException {
+        registry.commit("north", "INSERT INTO score VALUES ('LAW1', 76)");
+        Path file = scratch.resolve("modules.csv");
+        registry.ok("export", "west", "module", file);
+        registry.commit("west", "UPDATE module SET id = 7");
+
+        Files.writeString(file, Files.readString(file).replace("LAW1,7,", "LAW1,7,late"));
+        registry.ok("import", "west", "module", file, "--upsert");
+        registry.ok("wait");
+        assertThat(registry.rows("west", "SELECT * FROM module")).containsExactly("7,LAW1,7,late");
+        assertThat(registry.rows("north", "SELECT points FROM score")).containsExactly("76");
+    }
+
+    @Test
     void aReferenceStaysAsTheFileHasItWhenItsCodeChangesHands() throws IOException {
         registry.commit(
                 "west",

@@ -1,1 +1,2 @@
 CREATE TABLE exam (id INTEGER, day DATE, grade INTEGER, PRIMARY KEY (id, day));
+CREATE TABLE score (code TEXT PRIMARY KEY, points INTEGER);

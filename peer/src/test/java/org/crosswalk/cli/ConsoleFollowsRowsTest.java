@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.interactions.Actions;
 
-/** Where the console misleads, although it stores nothing wrong. */
+/** The console keeps track of a row that moves on the page, or gets its real id. */
 @Timeout(240)
-class OpenConsoleTest extends AtTheOffice {
+class ConsoleFollowsRowsTest extends AtTheOffice {
     @Test
-    @ExpectedToFail("a redraw moves another row's button under the pointer")
     void aClickEditsTheRowThatWasAimedAt() {
         browser.click("memo");
         registry.commit("office", "INSERT INTO memo (id, body) VALUES (2, 'late')");
@@ -27,7 +27,21 @@ class OpenConsoleTest extends AtTheOffice {
     }
 
     @Test
-    @ExpectedToFail("a row is not found by the placeholder that its id has replaced")
+    void alsoWhenARowAboveItGoes() {
+        new Actions(browser.driver)
+                .moveToElement(browser.driver
+                        .findElements(By.cssSelector("[data-row]"))
+                        .get(1))
+                .perform();
+        registry.commit(
+                "office",
+                "BEGIN; DELETE FROM student WHERE id = 1; UPDATE student SET fee = 777 WHERE id = 4321; COMMIT");
+        browser.awaitText("td", "777");
+        new Actions(browser.driver).click().perform();
+        assertThat(browser.texts("dialog h1")).containsExactly("student: id 43");
+    }
+
+    @Test
     void whyFollowsARowToItsFilledId() {
         registry.commit("home", "INSERT INTO result VALUES (1, 'LAW1', 4)");
         browser.click("course");
@@ -40,12 +54,11 @@ class OpenConsoleTest extends AtTheOffice {
         assertThat(browser.texts("main .note")).doesNotContain("This peer does not show the row.");
     }
 
-    @Test
-    @ExpectedToFail("a deleted row is listed under its placeholder and under its filled id")
-    void aDeletedRowIsListedOnce() {
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE course SET id = 7; DELETE FROM exam", "DELETE FROM exam; UPDATE course SET id = 7"})
+    void aDeletedRowIsListedOnce(String edits) {
         registry.commit("home", "INSERT INTO result VALUES (1, 'LAW1', 4)");
-        registry.commit("office", "UPDATE course SET id = 7");
-        registry.commit("office", "DELETE FROM exam");
+        registry.commit("office", edits);
         browser.click("Conflicts");
         browser.awaitText(".note", "which is all");
         assertThat(browser.texts("td:first-child"))
