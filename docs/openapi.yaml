@@ -256,6 +256,7 @@ paths:
                       collision: {type: boolean}
                       message: {type: string}
                   hold: {$ref: "#/components/schemas/Hold"}
+                  deletes_rows_of: {$ref: "#/components/schemas/Names"}
                   passes_to: {$ref: "#/components/schemas/Names"}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:

@@ -1,6 +1,6 @@
 # A receipt said `shown` at a peer that had lost the row before
 
-**Found by.** CI, once: `OpenReceiptsTest` had passed every time until then.
+**Found by.** CI, once: `ReceiptsOfDeletesTest` had passed every time until then.
 
 **Symptom.** South, a relay, deletes north's exam, so west loses it too. North then corrects the grade. Now and then `arrived` said that west shows the correction.
 
@@ -10,4 +10,4 @@ transaction had touched, and that was all that `shown` asked for. The sender alr
 
 **Fix.** Both ask `Tracer.changes`. The probe then gave 0 of 24. It costs nothing.
 
-**Test.** `OpenReceiptsTest.norDoesAnybodyThereShowItHoweverSoonItFollowsTheDelete`.
+**Test.** `ReceiptsOfDeletesTest.norDoesAnybodyThereShowItHoweverSoonItFollowsTheDelete`.

@@ -20,4 +20,4 @@ Some open bugs have a test for only one of their forms. No case was written for 
 - A new constraint holds an own edit that was acknowledged.
 - A peer cannot start on a disk with no room, and `up` never rotates its log.
 
-One no longer shows. Behind a relay that had deleted a row, `arrived` said for ever that a registry was still to get its correction. It now counts that registry as not concerned, and `OpenReceiptsTest` keeps the case.
+One no longer shows. Behind a relay that had deleted a row, `arrived` said for ever that a registry was still to get its correction. It now counts that registry as not concerned, and `ReceiptsOfDeletesTest` keeps the case.

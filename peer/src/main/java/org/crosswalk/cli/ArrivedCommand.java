@@ -41,7 +41,8 @@ final class ArrivedCommand implements Callable<Integer> {
         boolean namesBystanders = count(places, State.UNREACHABLE_UNCONCERNED) <= MAX_BYSTANDERS;
         List<List<String>> rows = new ArrayList<>(List.of(List.of("registry", "state", "")));
         places.entrySet().stream()
-                .filter(place -> place.getValue().state() != State.UNCONCERNED)
+                .filter(place -> place.getValue().state() != State.UNCONCERNED
+                        || !place.getValue().detail().isEmpty())
                 .filter(place -> namesBystanders || place.getValue().state() != State.UNREACHABLE_UNCONCERNED)
                 .sorted(Comparator.comparing(place -> place.getValue().state()))
                 .forEach(place -> rows.add(List.of(

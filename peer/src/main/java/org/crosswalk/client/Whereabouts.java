@@ -38,7 +38,7 @@ public final class Whereabouts {
         UNCONCERNED
     }
 
-    /** {@code detail} says what lost, why it is held, who passes it on, or why the peer could not be asked. */
+    /** {@code detail} says what lost or stays, why it is held, who passes it on, or why the peer could not be asked. */
     public record Place(State state, String detail) {}
 
     /** Either a receipt, or the failure to get one. */
@@ -84,6 +84,13 @@ public final class Whereabouts {
         addDownstream(network, replies, open);
         SortedMap<String, Place> places = new TreeMap<>();
         replies.forEach((peer, reply) -> places.put(peer, place(reply, senders.get(peer), open.contains(peer))));
+        for (JsonNode owner : requireNonNull(replies.get(origin)).receipt().path("deletes_rows_of")) {
+            places.computeIfPresent(
+                    owner.asText(),
+                    (_, place) -> place.state() == State.UNCONCERNED
+                            ? new Place(State.UNCONCERNED, "it keeps the rows from which the deleted ones were made")
+                            : place);
+        }
         return places;
     }
 

@@ -100,6 +100,17 @@ public final class Inquiry {
                 .toList();
     }
 
+    /** The peers that entered what those of these rows were made from which it has deleted here. */
+    public List<String> originsOfDeleted(List<RowId> rows) {
+        String name = transaction.name(core.setup.catalogue());
+        return contested(rows).stream()
+                .filter(row -> row.row() == null)
+                .flatMap(row -> row.existence().stream())
+                .filter(source -> name.equals(source.fate().by()))
+                .map(Explanation.Source::origin)
+                .toList();
+    }
+
     /** Its sources in a cell that are held, unless the cell shows the same value all the same. */
     private Stream<Explanation.Source> withheld(List<Explanation.Source> cell) {
         String stamp = transaction.toString();

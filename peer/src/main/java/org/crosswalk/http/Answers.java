@@ -51,7 +51,12 @@ final class Answers {
     }
 
     static void receipt(
-            JsonGenerator out, String transaction, Receipt receipt, @Nullable Loss loss, List<String> recipients)
+            JsonGenerator out,
+            String transaction,
+            Receipt receipt,
+            @Nullable Loss loss,
+            List<String> origins,
+            List<String> recipients)
             throws IOException {
         out.writeStartObject();
         out.writeStringField("transaction", transaction);
@@ -66,6 +71,9 @@ final class Answers {
         if (receipt.hold() != null) {
             out.writeFieldName("hold");
             hold(out, receipt.hold());
+        }
+        if (!origins.isEmpty()) {
+            Json.writeStrings(out, "deletes_rows_of", origins);
         }
         Json.writeStrings(out, "passes_to", recipients);
         out.writeEndObject();

@@ -45,7 +45,9 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
                     }
                     return byItsRows(transaction, receipt)
                             .thenCompose(whole -> loss(transaction, id, whole)
-                                    .thenCompose(loss -> withRecipients(transaction, id, whole, loss)));
+                                    .thenCompose(loss -> originsOfDeleted(transaction, id)
+                                            .thenCompose(
+                                                    origins -> withRecipients(transaction, id, whole, loss, origins))));
                 });
     }
 
@@ -105,8 +107,22 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
                 .thenApply(_ -> Optional.ofNullable(found.get()));
     }
 
+    /** Whoever deletes a derived row may think that it has gone at its origin too. */
+    private CompletableFuture<List<String>> originsOfDeleted(Stamp transaction, String id) {
+        if (!id.startsWith(peer + ":")) {
+            return completedFuture(List.of());
+        }
+        SortedSet<String> origins = new TreeSet<>();
+        return search(transaction, (inquiry, rows) -> {
+                    origins.addAll(inquiry.originsOfDeleted(rows));
+                    return false;
+                })
+                .thenApply(_ ->
+                        origins.stream().filter(origin -> !origin.equals(peer)).toList());
+    }
+
     private CompletableFuture<Reply> withRecipients(
-            Stamp transaction, String id, Receipt receipt, Optional<Loss> loss) {
+            Stamp transaction, String id, Receipt receipt, Optional<Loss> loss, List<String> origins) {
         // With this peer in the set from the start, the rules that stay within it are not run.
         SortedSet<String> peers = new TreeSet<>(Set.of(peer));
         List<String> targets = network.mappings().stream()
@@ -123,7 +139,8 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
                 .thenApply(_ -> {
                     peers.remove(peer);
                     return Reply.json(
-                            200, out -> Answers.receipt(out, id, receipt, loss.orElse(null), List.copyOf(peers)));
+                            200,
+                            out -> Answers.receipt(out, id, receipt, loss.orElse(null), origins, List.copyOf(peers)));
                 });
     }
 

@@ -5,29 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code arrived} says of rows that a peer has deleted for itself alone. */
 @Timeout(180)
-class OpenReceiptsTest extends WithRegistry {
+class ReceiptsOfDeletesTest extends WithRegistry {
     @Override
     Path network() {
         return Path.of("src/test/resources/networks/parts");
     }
 
     @Test
-    @ExpectedToFail("no receipt says that the origin keeps a row whose parts were deleted")
     void theDeleteOfAllPartsIsNotReportedAsDoneWhileTheOriginKeepsTheRow() {
         registry.commit("north", "INSERT INTO student VALUES (1, 'Ada', 'York')");
         registry.ok("wait");
         String delete = registry.commit("south", "DELETE FROM detail");
         registry.ok("wait");
 
-        boolean isKept = !registry.rows("north", "SELECT * FROM student").isEmpty();
-        Registry.Outcome arrived = registry.run("arrived", delete);
-        assertThat(!isKept || arrived.exitCode() != 0 || arrived.out().contains("student"))
-                .as("north's student is gone, or is mentioned in: %s", arrived.out())
-                .isTrue();
+        assertThat(registry.rows("north", "SELECT * FROM student")).containsExactly("1,Ada,York");
+        assertThat(registry.run("arrived", delete).out()).containsPattern("north .* it keeps the rows");
+        String atOrigin = registry.commit("north", "DELETE FROM student");
+        assertThat(registry.run("arrived", atOrigin).out()).doesNotContain("keeps");
     }
 
     @Test
