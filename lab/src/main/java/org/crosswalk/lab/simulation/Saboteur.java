@@ -1,5 +1,9 @@
 package org.crosswalk.lab.simulation;
 
+import org.crosswalk.lab.sim.Copies;
+import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +18,7 @@ import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Harm;
 import org.crosswalk.network.Network;
 import org.crosswalk.recovery.Reset;
-import org.jspecify.annotations.Nullable;
+
 
 /** Begins faults, and ends each when its time is up. One that cannot happen just then is skipped. */
 final class Saboteur {
@@ -28,7 +32,7 @@ final class Saboteur {
     private final Map<String, List<MemoryStore>> backups = new HashMap<>();
     private final Editions editions;
     private long lastEndMs;
-    private @Nullable String lostItsDisk;
+    private final Set<String> lostTheirDisks = new HashSet<>();
 
     Saboteur(Network network, Cluster cluster, List<Attempt> attempts) {
         this.network = network;
@@ -70,12 +74,13 @@ final class Saboteur {
                     replaceDisk(fault, copy);
                 }
             }
-            case CUT, CUT_ONE_WAY, FLAP, HANG_UP -> harmLink(fault);
+            case WIPE_BOTH, RESTORE_BOTH -> replaceBothDisks(fault);
+ case CUT, CUT_ONE_WAY, FLAP, HANG_UP -> harmLink(fault);
         }
     }
 
     boolean hasLostItsDisk(String peer) {
-        return peer.equals(lostItsDisk);
+        return lostTheirDisks.contains(peer);
     }
 
     void waitUntilAllHaveEnded() {
@@ -88,7 +93,7 @@ final class Saboteur {
     }
 
     void settled() {
-        lostItsDisk = null;
+        lostTheirDisks.clear();
         cluster.hosts()
                 .forEach(host -> backups.computeIfAbsent(host.name(), _ -> new ArrayList<>())
                         .add(host.disk().copy()));
@@ -122,10 +127,10 @@ final class Saboteur {
 
     /** One disk at most between two quiet phases, since two may be all that a transaction is on. */
     private void replaceDisk(Action.Fault fault, MemoryStore disk) {
-        if (lostItsDisk != null) {
+        if (!lostTheirDisks.isEmpty()) {
             return;
         }
-        lostItsDisk = fault.peer();
+        lostTheirDisks.add(fault.peer());
         Host host = cluster.host(fault.peer());
         List<Stamp> onOneDisk = host.engine().log(0, Integer.MAX_VALUE).reversed().stream()
                 .limit(host.engine().status().onOneDisk())
@@ -138,6 +143,35 @@ final class Saboteur {
                         .isPresent())
                 .forEach(Attempt::loseItsDisk);
         during(fault, () -> host.restore(disk), host::start);
+    }
+
+    private void replaceBothDisks(Action.Fault fault) {
+        Map<Host, MemoryStore> struck = new LinkedHashMap<>();
+        for (Host host : cluster.hosts()) {
+            List<MemoryStore> kept = backups.getOrDefault(host.name(), List.of());
+            if (host.isUp() && List.of(fault.peer(), fault.other()).contains(host.name())) {
+                MemoryStore disk = new MemoryStore();
+                if (fault.harm() == Harm.RESTORE_BOTH && !kept.isEmpty() && unanswered(host) == 0) {
+                    disk = kept.get((int) (cluster.nowMs() % kept.size())).copy();
+                    Reset.markRestored(disk);
+                }
+                struck.put(host, disk);
+            }
+        }
+        Set<Stamp> before = new HashSet<>();
+        Set<Stamp> after = new HashSet<>();
+        for (Host host : cluster.hosts()) {
+            // A later power cut must not take what is counted on here.
+            host.disk().sync();
+            before.addAll(Copies.on(host.disk(), host.name()));
+            after.addAll(Copies.on(struck.getOrDefault(host, host.disk()), host.name()));
+        }
+        if (after.containsAll(before)) {
+            struck.forEach((host, disk) -> {
+                lostTheirDisks.add(host.name());
+                during(fault, () -> host.restore(disk), host::start);
+            });
+        }
     }
 
     private void during(Action.Fault fault, Runnable begin, Runnable end) {

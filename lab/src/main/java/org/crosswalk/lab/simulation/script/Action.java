@@ -31,7 +31,7 @@ public sealed interface Action {
         }
     }
 
-    /** A fault that ends by itself. {@code other} matters only to a fault of a link. */
+    /** A fault that ends by itself. {@code other} matters only to a fault of a link, or of two disks. */
     record Fault(Harm harm, String peer, String other, long durationMs) implements Action {
         @Override
         public String toString() {
@@ -39,7 +39,8 @@ public sealed interface Action {
                     .formatted(
                             harm.name().toLowerCase(Locale.ROOT),
                             peer,
-                            harm.feature() == Feature.CUTS ? " to " + other : "",
+                            switch (harm.feature()) {
+ case CUTS -> " to " + other; case SEVERAL_DISKS -> " and " + other; default -> ""; },
                             durationMs);
         }
     }

@@ -76,7 +76,7 @@ public final class CaseReader {
                 .or(() -> match("wait (\\d+) ms", text).map(m -> new Action.Wait(Long.parseLong(m.group(1)))))
                 .or(() -> match("set the clock of (\\w+) (\\S+) ms wrong", text)
                         .map(m -> new Action.Skew(m.group(1), Long.parseLong(m.group(2)))))
-                .or(() -> match("(\\w+) (\\w+)(?: to (\\w+))? for (\\d+) ms", text)
+                .or(() -> match("(\\w+) (\\w+)(?: (?:to|and) (\\w+))? for (\\d+) ms", text)
                         .map(CaseReader::fault))
                 .or(() -> match("(\\w+): undo (all|one row) of its transaction (\\d+) from the last", text)
                         .map(m -> new Action.Undo(

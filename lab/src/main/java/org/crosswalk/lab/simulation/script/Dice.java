@@ -30,7 +30,7 @@ public final class Dice {
                     case HOT_ROWS -> seed % LONG_CASE_EVERY == 13;
                     case CAMPUSES -> seed % CAMPUSES_EVERY == 7;
                     case FULL_DISKS -> seed % FULL_DISK_EVERY == 1;
-                    case UNDOS, REDEFINITIONS, EXPRESSIONS, FAILING_CONDITIONS -> false;
+                    case UNDOS, REDEFINITIONS, EXPRESSIONS, FAILING_CONDITIONS, SEVERAL_DISKS -> false;
                     default -> dice.chance(percent);
                 })
                 .filter(menu.allowed()::contains)

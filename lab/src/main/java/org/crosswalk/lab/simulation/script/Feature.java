@@ -69,7 +69,9 @@ public enum Feature {
     /** Values are computed from several columns, or may come out as NULL. A case has it only on request. */
     EXPRESSIONS,
     /** Conditions that cannot be computed for some values. A case has it only on request. */
-    FAILING_CONDITIONS;
+    FAILING_CONDITIONS,
+    /** Disks are lost or restored two at once, and again before a recovery has ended. A case has it only on request. */
+    SEVERAL_DISKS;
 
     /** Those that stage what random edits and faults would seldom bring about. */
     public static final Set<Feature> STAGED = Sets.immutableEnumSet(EnumSet.range(NESTED_IDS, LEG_OUTAGES));

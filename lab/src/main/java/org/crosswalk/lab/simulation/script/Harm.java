@@ -21,7 +21,11 @@ public enum Harm {
     /** A few more writes fit, and then all fail. */
     FILL_DISK(Feature.FULL_DISKS),
     /** Restarts a peer with a definition that differs, and means the same. The others follow before the quiet phase. */
-    REDEFINE(Feature.REDEFINITIONS);
+    REDEFINE(Feature.REDEFINITIONS),
+    /** Both peers lose their disks, whatever others are lost, if every transaction is still on some disk then. */
+    WIPE_BOTH(Feature.SEVERAL_DISKS),
+    /** The same, and each is restored from a backup. */
+    RESTORE_BOTH(Feature.SEVERAL_DISKS);
 
     private final Feature feature;
 
