@@ -24,7 +24,7 @@ With this change alone, seed 3062285 went from passing to a read with one row to
 **Still open.**
 
 - Laptops are sent no relayed deposits. One that gets a row of each bulk import would otherwise have to fetch them whole over a slow line.
-- A peer that gets its rows from an inventory gets no deposits with them: under a new mapping, or when it and its relay recover together. The first version of the test found the second case. Nobody knows any longer what the one had sent the other.
+- Rows also travel in the messages of other transactions. That has [its own page](rows-travelled-without-their-deposit.md).
 - A transaction that is sent nowhere has one keeper. When it is lost with both disks, no status says so.
 
-**Tests.** `RelayedDepositsTest`. `ManyLostDisksTest` now also demands the relayed deposits back. `LostTransactionsTest` has to delete them in order to lose anything. The open case is `OldCopiesTest.aRelayedTransactionOutlivesTwoDisksAndThenTwoMore`.
+**Tests.** `RelayedDepositsTest`. `ManyLostDisksTest` now also demands the relayed deposits back. `LostTransactionsTest` has to delete them in order to lose anything.

@@ -100,6 +100,10 @@ public final class Completion {
         claims.closeFormer(parts.catalogue());
     }
 
+    public void watchMessages(Escort.Watcher watcher) {
+        dispatch.watcher = watcher;
+    }
+
     /** What was made for a peer so far may hold what the rules no longer select. */
     public void outdate(int neighbour) {
         Link.outdate(neighbour, parts.batch());

@@ -32,6 +32,8 @@ final class Dispatch {
     /** A laptop may not, since nobody waits for it. */
     private final boolean mayClaimItself;
 
+    Escort.Watcher watcher = (_, _, _) -> {};
+
     Dispatch(
             Exchange.Parts parts,
             Exchange exchange,
@@ -142,6 +144,7 @@ final class Dispatch {
         List<Launcher.Letter> letters = new ArrayList<>(outgoing.size());
         for (Map.Entry<Integer, List<Delivery>> each : outgoing.entrySet()) {
             Link link = links.get(each.getKey());
+            watcher.accept(each.getKey(), carrier, each.getValue());
             for (List<Delivery> some :
                     link == null ? List.<List<Delivery>>of() : slicing.cut(each.getValue(), carrier.isRepair())) {
                 letters.add(new Launcher.Letter(

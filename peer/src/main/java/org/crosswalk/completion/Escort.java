@@ -1,11 +1,18 @@
 package org.crosswalk.completion;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.End;
 import org.crosswalk.exchange.Stamp;
 
 /** What recovery adds to the traffic. */
 public interface Escort {
+    /** Is shown the rows of each message as that is made. */
+    interface Watcher {
+        void accept(int neighbour, Stamp carrier, List<Delivery> deliveries);
+    }
+
     /** Deposits this peer's log as far as is needed, and returns whether messages may follow. */
     boolean clear(String neighbour);
 

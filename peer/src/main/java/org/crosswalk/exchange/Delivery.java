@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosswalk.value.Weights;
@@ -81,6 +82,20 @@ public final class Delivery {
                 }
             }
             last = needs;
+        }
+    }
+
+    /** Adds the transactions whose effects it has: those that entered its values, let them through or cut them. */
+    public void addCauses(Set<Stamp> causes) {
+        for (Derivation next : derivations) {
+            causes.add(next.fact.source());
+            causes.add(next.bornIn());
+        }
+        for (End end : ends) {
+            Stamp cut = end.cutBy();
+            if (cut != null) {
+                causes.add(cut);
+            }
         }
     }
 

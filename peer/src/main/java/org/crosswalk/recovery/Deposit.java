@@ -1,6 +1,7 @@
 package org.crosswalk.recovery;
 
 import java.util.List;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Space;
@@ -23,6 +24,11 @@ record Deposit(long clock, byte[] sealed, List<Integer> route) {
 
     static Encoder key(int origin, long clock) {
         return Space.DEPOSIT.key().fixed32(origin).fixed64(clock);
+    }
+
+    /** Of one that is relayed. */
+    Stamp transaction() {
+        return new Stamp(clock, route.getFirst());
     }
 
     boolean isRelayed() {

@@ -33,11 +33,13 @@ final class Depositor {
     private final Batch batch;
     private final Log log;
     private final Vault vault;
+    private final DepositRoutes routes;
     private final Collection<Neighbour> neighbours;
     /** What this turn has sealed, since a transaction often goes to several neighbours. */
     private final Map<Long, Deposit> sealed = new HashMap<>();
 
-    Depositor(Batch batch, Log log, Vault vault, Collection<Neighbour> neighbours) {
+    Depositor(Batch batch, Log log, Vault vault, DepositRoutes routes, Collection<Neighbour> neighbours) {
+        this.routes = routes;
         this.batch = batch;
         this.log = log;
         this.vault = vault;
@@ -110,9 +112,10 @@ final class Depositor {
     }
 
     /** A transaction that is safe elsewhere still goes wherever its messages go, so that it outlives two disks. */
-    void accompany(Session session, long clock) {
+    void accompany(Neighbour neighbour, Session session, long clock) {
         if (clock != session.accompanied && (clock <= session.sentAfter || clock > session.sent)) {
             session.accompanied = clock;
+            routes.noteOwn(clock, neighbour);
             add(log.page(clock), session);
         }
     }
@@ -143,6 +146,7 @@ final class Depositor {
         while (!session.unconfirmed.isEmpty() && session.unconfirmed.element().number() <= upTo) {
             Session.InFlight deposit = session.unconfirmed.remove();
             session.unconfirmedBytes -= deposit.bytes();
+            routes.noteOwn(deposit.clock(), neighbour);
             if (deposit.clock() > batch.counter(SAFE)) {
                 batch.setCounter(SAFE, deposit.clock());
                 batch.count(SAFE_COUNT, 1);
@@ -158,7 +162,7 @@ final class Depositor {
         }
     }
 
-    /** Nobody notes which neighbour has which transaction, so one that has started over is sent them all. */
+    /** What was noted of a neighbour may have gone with this peer's disk, so one that has started over is sent them all. */
     void refill(Neighbour neighbour) {
         neighbour.set(Fact.IS_REFILLING, log.size() > 0 ? 1 : 0);
         neighbour.set(Fact.REFILL_NEEDED, batch.counter(SAFE_COUNT));
@@ -175,8 +179,12 @@ final class Depositor {
         neighbours.stream().filter(neighbour -> neighbour.is(Fact.KNOWN_LIFE)).forEach(this::refill);
     }
 
-    /** Notes that a neighbour has given back a transaction which the log lacked. */
-    void returned(long clock) {
+    /** Notes that a neighbour has given back a transaction. */
+    void returned(Neighbour keeper, long clock, boolean wasLacking) {
+        routes.noteOwn(clock, keeper);
+        if (!wasLacking) {
+            return;
+        }
         boolean wasAllSafe = log.size() - 1 == batch.counter(SAFE_COUNT);
         if (wasAllSafe || clock <= batch.counter(SAFE)) {
             batch.setCounter(SAFE, Math.max(clock, batch.counter(SAFE)));

@@ -106,7 +106,7 @@ final class Errands {
         checkArgument(carrier.isRepair() && carrier.origin() == sender.id);
         return switch (kind) {
             case RETURN -> {
-                List<Runnable> adoptions = in.list(() -> adoption(in.bytes()));
+                List<Runnable> adoptions = in.list(() -> adoption(sender, in.bytes()));
                 yield atOnce(() -> adoptions.forEach(Runnable::run));
             }
             case RELAYED -> {
@@ -139,17 +139,13 @@ final class Errands {
         };
     }
 
-    private Runnable adoption(byte[] sealed) {
+    private Runnable adoption(Neighbour keeper, byte[] sealed) {
         Pages.Opened page = pages.open(sealed);
         if (rebuild.stage() != Stage.GATHERING && pages.isMissing(page)) {
             // The rows have been made without it. The next recovery asks its keeper too.
             startOver.run();
         }
-        return () -> {
-            if (pages.adopt(page)) {
-                depositor.returned(page.clock());
-            }
-        };
+        return () -> depositor.returned(keeper, page.clock(), pages.adopt(page));
     }
 
     private BooleanSupplier sweeping(Neighbour sender, int inventory, Stamp carrier, int depth) {

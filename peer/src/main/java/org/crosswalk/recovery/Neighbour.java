@@ -19,6 +19,9 @@ final class Neighbour {
         SEEN_TURN(Reset.KEPT),
         /** Names the key that the authority last listed for it. */
         KEY(Reset.KEPT),
+        /** How many {@link OwedDeposits} have been queued for it, and how many of those are done. */
+        OWED(Reset.KEPT),
+        OWED_GIVEN(Reset.KEPT),
         /** It has not been there since this peer's definition changed. */
         IS_BEHIND(""),
         /** Its latest recovery that this peer has acted on. */

@@ -65,6 +65,7 @@ public final class Recovery {
     private final Lineage lineage;
     private final Depositor depositor;
     private final RelayedDeposits relayed;
+    private final OwedDeposits owed;
     private final Reclaim reclaim;
     private final LostCuts lostCuts;
     private final Map<String, Fragments> fragments = new HashMap<>();
@@ -97,8 +98,11 @@ public final class Recovery {
         }
         lineage = new Lineage(batch, start.nonce());
         Vault vault = new Vault(start.peerKey(), start.nonce());
-        depositor = new Depositor(batch, log, vault, neighbours.values());
-        relayed = new RelayedDeposits(parts, neighbours.values());
+        DepositRoutes routes = new DepositRoutes(batch, self);
+        depositor = new Depositor(batch, log, vault, routes, neighbours.values());
+        owed = new OwedDeposits(parts, routes, vault, neighbours.values());
+        completion.watchMessages(owed::note);
+        relayed = new RelayedDeposits(parts, routes, owed, neighbours.values());
         Pages pages = new Pages(parts, vault);
         reclaim = new Reclaim(parts, start.formers(), depositor, pages);
         memory = new Memory(parts, neighbours.values());
@@ -240,7 +244,7 @@ public final class Recovery {
         return rebuild.isDue()
                 || inheritance.isDue()
                 || isRevisionDue()
-                || neighbours.values().stream().anyMatch(supply::isDue);
+                || neighbours.values().stream().anyMatch(neighbour -> supply.isDue(neighbour) || owed.isDue(neighbour));
     }
 
     public boolean isIdle() {
@@ -281,6 +285,10 @@ public final class Recovery {
                 supply.next(neighbour);
                 changed();
             }
+            if (owed.isDue(neighbour)) {
+                relayed.give(neighbour, owed.next(neighbour));
+                changed();
+            }
         }
     }
 
@@ -303,6 +311,7 @@ public final class Recovery {
         if (rebuild.stage() != Stage.GATHERING) {
             depositor.offerTheRest();
         }
+        owed.dropSettled();
         memory.tell();
         memory.forgetStable();
         boolean syncs = isSynced || mustSync;
@@ -395,6 +404,7 @@ public final class Recovery {
                     relayed.keep(deposit);
                 } else {
                     depositor.keep(neighbour, session, deposit);
+                    owed.arrived(new Stamp(deposit.clock(), neighbour.id));
                 }
                 changed();
             }
@@ -512,7 +522,8 @@ public final class Recovery {
         @Override
         public void accompany(String name, Stamp transaction) {
             if (transaction.origin() == self) {
-                depositor.accompany(requireNonNull(neighbour(name).open()), transaction.clock());
+                depositor.accompany(
+                        neighbour(name), requireNonNull(neighbour(name).open()), transaction.clock());
             } else {
                 relayed.accompany(neighbour(name), transaction);
             }

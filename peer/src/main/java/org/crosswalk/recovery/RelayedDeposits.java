@@ -40,7 +40,12 @@ final class RelayedDeposits {
     private final int self;
     private final Collection<Neighbour> neighbours;
 
-    RelayedDeposits(Recovery.Parts parts, Collection<Neighbour> neighbours) {
+    private final DepositRoutes routes;
+    private final OwedDeposits owed;
+
+    RelayedDeposits(Recovery.Parts parts, DepositRoutes routes, OwedDeposits owed, Collection<Neighbour> neighbours) {
+        this.routes = routes;
+        this.owed = owed;
         this.neighbours = neighbours;
         batch = parts.shared().batch();
         completion = parts.completion();
@@ -62,25 +67,24 @@ final class RelayedDeposits {
         if (sealed == null) {
             return;
         }
-        byte[] noted = batch.get(key(transaction, self));
-        List<Integer> route = new ArrayList<>(noted == null ? List.of(transaction.origin()) : route(noted));
+        List<Integer> route = routes.onwards(transaction);
         if (!route.contains(neighbour.id)) {
-            route.add(self);
-            note(transaction, neighbour.id, route);
+            routes.note(transaction, neighbour.id, route);
             session.deposits.add(new Deposit(transaction.clock(), sealed, route));
         }
     }
 
     /** Returns whether this peer lacked it. */
     boolean keep(Deposit deposit) {
-        Stamp transaction = new Stamp(deposit.clock(), deposit.route().getFirst());
+        Stamp transaction = deposit.transaction();
         if (transaction.origin() == self || sealed(transaction) != null) {
             return false;
         }
         batch.put(Deposit.key(transaction.origin(), transaction.clock()), deposit.sealed());
         if (deposit.route().size() > 1) {
-            note(transaction, self, deposit.route());
+            routes.note(transaction, self, deposit.route());
         }
+        owed.arrived(transaction);
         return true;
     }
 
@@ -99,8 +103,10 @@ final class RelayedDeposits {
             Decoder in = Decoder.ofKey(key);
             Stamp transaction = Stamp.readByOrigin(in);
             int keeper = in.fixed32();
-            List<Integer> route = route(value);
-            if (keeper == neighbour.id || (keeper == self && route.getLast() == neighbour.id)) {
+            List<Integer> route = DepositRoutes.read(value);
+            if (transaction.origin() != self
+                    && !route.equals(DepositRoutes.OWED)
+                    && (keeper == neighbour.id || (keeper == self && route.getLast() == neighbour.id))) {
                 Deposit deposit = new Deposit(transaction.clock(), requireNonNull(sealed(transaction)), route);
                 found.add(keeper == self ? backwards(deposit) : deposit);
                 bytes[0] += deposit.sealed().length;
@@ -117,9 +123,10 @@ final class RelayedDeposits {
             List<Integer> route = new ArrayList<>(deposit.route());
             if (!route.contains(sender.id) && !route.contains(self)) {
                 route.add(self);
-                note(new Stamp(deposit.clock(), route.getFirst()), sender.id, route);
+                routes.note(deposit.transaction(), sender.id, route);
             }
         }
+
         for (Neighbour before : neighbours) {
             if (before != sender && before.is(Neighbour.Fact.KNOWN_LIFE)) {
                 handBack(before, lacked);
@@ -155,19 +162,5 @@ final class RelayedDeposits {
 
     private byte @Nullable [] sealed(Stamp transaction) {
         return batch.get(Deposit.key(transaction.origin(), transaction.clock()));
-    }
-
-    private void note(Stamp transaction, int keeper, List<Integer> route) {
-        Encoder out = new Encoder();
-        batch.put(key(transaction, keeper), out.list(route, out::fixed32));
-    }
-
-    private static List<Integer> route(byte[] noted) {
-        Decoder in = new Decoder(noted);
-        return in.list(in::fixed32);
-    }
-
-    private static Encoder key(Stamp transaction, int keeper) {
-        return transaction.writeByOrigin(Space.ROUTE.key()).fixed32(keeper);
     }
 }

@@ -40,6 +40,7 @@ public final class Reset {
             Space.ID_BLOCK,
             Space.DEPOSIT,
             Space.ROUTE,
+            Space.OWED_DEPOSIT,
             Space.DEFINITION,
             Space.SIGHTING);
 

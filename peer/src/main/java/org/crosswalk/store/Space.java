@@ -44,8 +44,10 @@ public enum Space {
     STEP_PART('P'),
     /** origin, position: a piece of its encrypted log. */
     DEPOSIT('n'),
-    /** transaction, keeper: through which peers a relayed deposit came to this peer, or to a neighbour. */
+    /** transaction, keeper: through which peers a deposit came to this peer, or to a neighbour; none while it is owed. */
     ROUTE('U'),
+    /** neighbour, number: a transaction whose deposit is owed to it. */
+    OWED_DEPOSIT('V'),
     /** origin: how its log ended at its latest recovery. */
     LOG_END('N'),
     /** transaction: a neighbour has sent a cut of it. */

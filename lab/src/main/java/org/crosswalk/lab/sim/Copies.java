@@ -16,7 +16,9 @@ public final class Copies {
     public static Set<Stamp> on(MemoryStore disk, String owner) {
         Set<Stamp> found = new HashSet<>();
         Batch batch = new Batch(disk);
-        batch.forEach(Space.LOG.key(), (key, _) -> found.add(new Stamp(Decoder.ofKey(key).fixed64(), Ids.of(owner))));
+        batch.forEach(
+                Space.LOG.key(),
+                (key, _) -> found.add(new Stamp(Decoder.ofKey(key).fixed64(), Ids.of(owner))));
         batch.forEach(Space.DEPOSIT.key(), (key, _) -> found.add(Stamp.readByOrigin(Decoder.ofKey(key))));
         return found;
     }

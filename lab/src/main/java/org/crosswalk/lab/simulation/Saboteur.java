@@ -1,16 +1,16 @@
 package org.crosswalk.lab.simulation;
 
-import org.crosswalk.lab.sim.Copies;
-import java.util.LinkedHashMap;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Copies;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.lab.simulation.check.Attempt;
@@ -18,7 +18,6 @@ import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Harm;
 import org.crosswalk.network.Network;
 import org.crosswalk.recovery.Reset;
-
 
 /** Begins faults, and ends each when its time is up. One that cannot happen just then is skipped. */
 final class Saboteur {
@@ -75,7 +74,7 @@ final class Saboteur {
                 }
             }
             case WIPE_BOTH, RESTORE_BOTH -> replaceBothDisks(fault);
- case CUT, CUT_ONE_WAY, FLAP, HANG_UP -> harmLink(fault);
+            case CUT, CUT_ONE_WAY, FLAP, HANG_UP -> harmLink(fault);
         }
     }
 

@@ -13,18 +13,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What lost disks and old copies still cost. */
 class OldCopiesTest {
-    @Test
-    @ExpectedToFail("two peers that recover together no longer know which deposits one had relayed to the other")
-    void aRelayedTransactionOutlivesTwoDisksAndThenTwoMore() {
-        Exams net = new Exams("north>relay relay>south");
-        net.enter("north", "exam", 1);
-        net.cluster.runUntilQuiet();
-        net.wipe("relay", "south");
-
-        net.wipe("north", "relay");
-
-        assertThat(net.count("north", "exam")).isEqualTo(1);
-    }
 
     @Test
     @ExpectedToFail("a restored peer takes edits before it has the ids of the lost requests back")

@@ -34,7 +34,10 @@ class RelayedDepositsTest {
                 "south,north relay hub",
                 "relay hub,north relay",
                 "relay hub,south,north relay hub",
-                "north relay hub,north relay hub"
+                "north relay hub,north relay hub",
+                "relay hub south,north relay hub",
+                "hub south,north relay hub",
+                "relay hub south,relay hub south,north relay hub"
             })
     void theOriginIsNeverReadyWithLess(String losses) {
         Exams net = new Exams(CHAIN);
@@ -100,6 +103,52 @@ class RelayedDepositsTest {
         net.wipe("north", "relay");
 
         assertThat(net.count("north", "exam")).isEqualTo(3_000);
+    }
+
+    @Test
+    void aRelayedTransactionOutlivesTwoDisksAndThenTwoMore() {
+        Exams net = new Exams("north>relay relay>south");
+        net.enter("north", "exam", 1);
+        net.cluster.runUntilQuiet();
+        net.wipe("relay", "south");
+
+        net.wipe("north", "relay");
+
+        assertThat(net.count("north", "exam")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north>relay relay>hub", "north>relay hub>south", "relay>hub hub>south"})
+    void whatANewMappingHasBroughtOutlivesAllTheDisksOnItsWay(String earlier) {
+        Exams net = new Exams(CHAIN);
+        net.redefine(earlier);
+        net.enter("north", "exam", 3);
+        net.cluster.runUntilQuiet();
+        net.redefine(CHAIN);
+
+        net.wipe("north", "relay", "hub");
+
+        assertThat(net.cluster.hosts()).allMatch(host -> net.count(host.name(), "exam") == 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "relay", "hub"})
+    void soDoesWhatALaterTransactionHasLetThrough(String gate) {
+        Exams net = new Exams(CHAIN);
+        for (String file : List.of("north_relay", "relay_hub", "hub_south")) {
+            net.rewrite(
+                    "mappings/" + file + ".map",
+                    text -> file.startsWith(gate) ? text.replace(" ->", ", " + gate + ".room(id: i) ->") : text);
+        }
+        net.redefine(CHAIN);
+        net.enter("north", "exam", 1);
+        net.cluster.runUntilQuiet();
+        net.cluster.commit(gate, null, List.of(new Edit.Insert(net.table(gate, "room"), Map.of(0, new Value.Int(1)))));
+        net.cluster.runUntilQuiet();
+
+        net.wipe("north", "relay", "hub");
+
+        assertThat(net.cluster.hosts()).allMatch(host -> net.count(host.name(), "exam") == 1);
     }
 
     private static boolean isReadyWithFewer(Exams net, int exams) {

@@ -40,7 +40,10 @@ public sealed interface Action {
                             harm.name().toLowerCase(Locale.ROOT),
                             peer,
                             switch (harm.feature()) {
- case CUTS -> " to " + other; case SEVERAL_DISKS -> " and " + other; default -> ""; },
+                                case CUTS -> " to " + other;
+                                case SEVERAL_DISKS -> " and " + other;
+                                default -> "";
+                            },
                             durationMs);
         }
     }
