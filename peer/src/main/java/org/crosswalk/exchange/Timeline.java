@@ -202,7 +202,7 @@ final class Timeline {
                     row.add(life);
                 }
             }
-            hasEqualCopy |= row.removeIf(life -> isEqualCopy(life, placement));
+            hasEqualCopy |= leaveOutEqualCopies(row, placement);
             if (!placement.standsAmong(row) || placement.isStaleAmong(row)) {
                 return Obstacle.BETTER_COPY;
             }
@@ -226,6 +226,16 @@ final class Timeline {
                 && row.stream()
                         .noneMatch(life -> life.fact().column() == fact.column()
                                 && Policy.isLinked(life.fact().value()));
+    }
+
+    /** Their other worse copies go with them: those do not stand, and may never have been derived. Returns whether there were any. */
+    private boolean leaveOutEqualCopies(List<Life> row, Life placement) {
+        List<Life> copies =
+                row.stream().filter(life -> isEqualCopy(life, placement)).toList();
+        return !copies.isEmpty()
+                && row.removeIf(life -> copies.contains(life)
+                        || (!isOwn(life)
+                                && copies.stream().anyMatch(copy -> copy.fact().outranks(life.fact(), false))));
     }
 
     private static boolean isEqualCopy(Life life, Life placement) {

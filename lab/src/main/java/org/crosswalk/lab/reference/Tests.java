@@ -117,8 +117,12 @@ final class Tests {
         boolean hasEqualCopy = false;
         for (Placement placement : placements) {
             List<Placement> row = new ArrayList<>(before.in(placement.row()));
-            hasEqualCopy |=
-                    row.removeIf(other -> other.statement().isBetterCopyOf(statement) && agree(other, placement));
+            List<Placement> copies = row.stream()
+                    .filter(other -> other.statement().isBetterCopyOf(statement) && agree(other, placement))
+                    .toList();
+            hasEqualCopy |= row.removeAll(copies);
+            row.removeIf(other -> !other.statement().equals(statement)
+                    && copies.stream().anyMatch(copy -> copy.statement().isBetterCopyOf(other.statement())));
             Obstacle obstacle = obstacle(statement, placements, row);
             if (obstacle != Plain.NONE) {
                 return obstacle;

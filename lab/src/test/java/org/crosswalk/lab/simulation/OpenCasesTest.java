@@ -19,12 +19,6 @@ class OpenCasesTest {
     private static final int SEEDS = 20;
 
     @Test
-    @ExpectedToFail("the derivation of a worse copy is left out, although it passes for a phase")
-    void aWorseCopyThatPassesIsDerived() throws IOException {
-        play("a-worse-copy-passes-and-was-left-out");
-    }
-
-    @Test
     @ExpectedToFail("values that come back into the column that names their id give other rows than the meaning")
     void valuesOnACycleRenameTheirOwnPlaceholder() throws IOException {
         play("values-on-a-cycle-rename-their-own-placeholder");
