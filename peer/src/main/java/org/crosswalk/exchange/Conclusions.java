@@ -294,7 +294,8 @@ final class Conclusions {
                 restates || isVouchedFor
                         ? OriginRow.NONE
                         : cell.isCarriedByGuard && !carrier.is(Fact.PATCH) ? OriginRow.MENTIONED : patched.row(),
-                others);
+                others,
+                column == Relation.EXISTS ? carrier.ages().after(rule, cell.rule) : Ages.NONE);
     }
 
     /** Whether a rule for a placeholder parent has a placeholder to make one for. */
@@ -379,6 +380,7 @@ final class Conclusions {
 
     private static boolean keepsFamily(Fact carrier, Fact fact, boolean ignoresKind) {
         return carrier.source().equals(fact.source())
+                && fact.ages().isEmpty()
                 && carrier.reference().equals(fact.reference())
                 && (ignoresKind
                         || (((carrier.flags() ^ fact.flags()) & Fact.KIND) == 0 && carrier.row() == fact.row()));

@@ -16,6 +16,7 @@ import org.crosswalk.value.Value;
  * @param row for a marker, the {@link OriginRow} of what it is aimed at; for an update, that of the existence that its author
  *     saw
  * @param isUnderDerivedParent see {@link Fact#UNDER_DERIVED_PARENT}
+ * @param ages only an existence has any. It replaces nothing, so they are announced by the bit of {@code replacing}
  */
 public record Entry(
         int column,
@@ -25,7 +26,8 @@ public record Entry(
         boolean patch,
         boolean replacing,
         long row,
-        boolean isUnderDerivedParent) {
+        boolean isUnderDerivedParent,
+        Ages ages) {
     public static final Value TRUE = new Value.Bool(true);
 
     private static final Kind[] KINDS = Kind.values();
@@ -49,7 +51,7 @@ public record Entry(
     }
 
     public Entry(int column, Kind kind, Value value, Stamp reference, boolean patch, boolean replacing, long row) {
-        this(column, kind, value, reference, patch, replacing, row, false);
+        this(column, kind, value, reference, patch, replacing, row, false, Ages.NONE);
     }
 
     /** One that names no row. */
@@ -64,7 +66,7 @@ public record Entry(
 
     /** What is recalled {@linkplain Fact#isRecalledWhileCurrent while it is current}. Only an existence names a row. */
     public static Entry recalling(int column, Value value, Stamp source, long row) {
-        return new Entry(column, Kind.RECALLED, value, source, false, false, row, true);
+        return new Entry(column, Kind.RECALLED, value, source, false, false, row, true, Ages.NONE);
     }
 
     /** The marker that overrides a fact. */
@@ -123,20 +125,34 @@ public record Entry(
                 | (isUnderDerivedParent ? Fact.UNDER_DERIVED_PARENT : 0)
                 | (replacing ? Fact.REPLACING : 0);
         long origin = (flags & Fact.TIED) != 0 ? row : OriginRow.of(transaction, write);
-        return new Fact(column, value, transaction.stamp(), reference, flags, isDefault() ? 1 : 0, 0, origin);
+        return new Fact(
+                column,
+                value,
+                transaction.stamp(),
+                reference,
+                flags,
+                isDefault() ? 1 : 0,
+                0,
+                origin,
+                Contributors.NONE,
+                ages);
     }
 
     public static Entry read(Decoder in, Stamp transaction) {
         int head = in.octet();
+        int column = in.integer() - 1;
+        Kind kind = KINDS[head & 7];
+        boolean hasAges = (head & 16) != 0 && column == Relation.EXISTS && kind == Kind.VALUE;
         return new Entry(
-                in.integer() - 1,
-                KINDS[head & 7],
+                column,
+                kind,
                 in.value(),
                 (head & 32) != 0 ? Stamp.read(in) : transaction,
                 (head & 8) != 0,
-                (head & 16) != 0,
+                (head & 16) != 0 && !hasAges,
                 (head & 64) != 0 ? in.fixed64() : OriginRow.NONE,
-                (head & 128) != 0);
+                (head & 128) != 0,
+                hasAges ? Ages.read(in) : Ages.NONE);
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -145,7 +161,7 @@ public record Entry(
         boolean namesRow = row != OriginRow.NONE;
         out.octet(kind.ordinal()
                         | (patch ? 8 : 0)
-                        | (replacing ? 16 : 0)
+                        | (replacing || !ages.isEmpty() ? 16 : 0)
                         | (refers ? 32 : 0)
                         | (namesRow ? 64 : 0)
                         | (isUnderDerivedParent ? 128 : 0))
@@ -156,6 +172,9 @@ public record Entry(
         }
         if (namesRow) {
             out.fixed64(row);
+        }
+        if (!ages.isEmpty()) {
+            ages.write(out);
         }
     }
 }

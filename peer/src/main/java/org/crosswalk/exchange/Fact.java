@@ -25,7 +25,8 @@ public record Fact(
         int conversions,
         int depth,
         long row,
-        Contributors others) {
+        Contributors others,
+        Ages ages) {
     public static final int DEFAULT = 1;
     public static final int INVENTED = 2;
     public static final int STOPGAP = 4;
@@ -69,6 +70,20 @@ public record Fact(
     /** The cell of an alias that says what its placeholder stands for. */
     public static final int BINDING = 0;
 
+    /** One that is as old as its source. */
+    public Fact(
+            int column,
+            Value value,
+            Stamp source,
+            Stamp reference,
+            int flags,
+            int conversions,
+            int depth,
+            long row,
+            Contributors others) {
+        this(column, value, source, reference, flags, conversions, depth, row, others, Ages.NONE);
+    }
+
     /** One that only its source has had a part in. */
     public Fact(
             int column, Value value, Stamp source, Stamp reference, int flags, int conversions, int depth, long row) {
@@ -81,7 +96,13 @@ public record Fact(
     }
 
     Fact with(Contributors contributors) {
-        return new Fact(column, value, source, reference, flags, conversions, depth, row, contributors);
+        return new Fact(column, value, source, reference, flags, conversions, depth, row, contributors, ages);
+    }
+
+    Fact with(Ages older) {
+        return older.equals(ages)
+                ? this
+                : new Fact(column, value, source, reference, flags, conversions, depth, row, others, older);
     }
 
     public static Fact binding(Value value, Stamp source) {
@@ -130,7 +151,7 @@ public record Fact(
         if (is(OWN_UPDATE)) {
             return row == existence.row;
         }
-        return !reference.isBefore(existence.source)
+        return !reference.isBefore(existence.source.min(existence.ages.ofRow()))
                 && !OriginRow.areRivals(row, existence.row)
                 && !(OriginRow.isKnown(row) && (existence.row == OriginRow.MENTIONED || existence.is(RESTATED)));
     }
@@ -169,7 +190,8 @@ public record Fact(
                 && flags == other.flags
                 && isOfFamily(other)
                 && value.equals(other.value)
-                && others.equals(other.others);
+                && others.equals(other.others)
+                && ages.equals(other.ages);
     }
 
     /** The same fact as it counts in a table. Its suspects have only decided where it may go. */
@@ -185,6 +207,7 @@ public record Fact(
         // Evidence binds a linked placeholder even in a worse copy, and a failed copy meets fewer reads.
         return speaksFor(other)
                 && is(COMBINED) == other.is(COMBINED)
+                && ages.cover(other.ages)
                 && (others.isEmpty() || other.others.suspects().containsAll(others.suspects()))
                 && (!Policy.isLinked(other.value) || value.equals(other.value))
                 && (other.is(FAILED) || !is(FAILED));

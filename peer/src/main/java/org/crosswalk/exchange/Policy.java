@@ -127,6 +127,11 @@ public final class Policy {
                         || (isJoinedIn && !outranksSelfAnywhere(fact.source().origin())));
     }
 
+    /** Whether mappings can bring the values of a cell back into it. */
+    public boolean isOnCycle(Relation table, int column) {
+        return catalogue.isOnCycle(table, column);
+    }
+
     private boolean outranksSelfAnywhere(int origin) {
         String own = catalogue.peer(self);
         String other = catalogue.peer(origin);

@@ -95,6 +95,7 @@ public final class Reader {
                 ? new Fact(column, value, source, reference, in.integer(), in.integer(), in.integer(), row)
                 : new Fact(column, value, source, reference, before.flags(), before.conversions(), before.depth(), row);
         fact = (differs & Writer.CONTRIBUTORS) != 0 ? fact.with(contributors()) : fact;
+        fact = (differs & Writer.AGES) != 0 ? fact.with(Ages.read(in)) : fact;
         long[] shared = (differs & Writer.SHARED) != 0 ? tokens.read(in, last.shared) : last.shared;
         Stamp[] needs = (differs & Writer.NEEDS) != 0 ? needs() : last.needs;
         long token = tokens.read(in, last.token);

@@ -26,6 +26,7 @@ public final class Writer {
     static final int ORIGIN_ROW = 1024;
     static final int LIVES = 2048;
     static final int CONTRIBUTORS = 4096;
+    static final int AGES = 8192;
 
     /** Beside the flags of a pass's fact: its contributors follow. */
     static final int HAS_CONTRIBUTORS = 1 << 30;
@@ -123,6 +124,9 @@ public final class Writer {
         if ((differs & CONTRIBUTORS) != 0) {
             contributors(fact.others());
         }
+        if ((differs & AGES) != 0) {
+            fact.ages().write(out);
+        }
         if ((differs & SHARED) != 0) {
             tokens.write(out, next.shared, last.shared);
         }
@@ -179,6 +183,7 @@ public final class Writer {
                 | (a.state == b.state && a.sender == b.sender && a.inventory == b.inventory ? 0 : STATE)
                 | (a.lives.equals(b.lives) ? 0 : LIVES)
                 | (other.others().isEmpty() ? 0 : CONTRIBUTORS)
+                | (other.ages().isEmpty() ? 0 : AGES)
                 | (b.spelt == null ? 0 : PLACED)
                 | (b.introduces == 0 ? 0 : INTRODUCES);
     }

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.admission.Inspection;
 import org.crosswalk.admission.Spell;
+import org.crosswalk.exchange.Ages;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.OriginRow;
@@ -108,6 +109,12 @@ final class Draft {
         boolean isPatch = !isInserted && !isOwnRow;
         long patched = isInserted || existence == null ? OriginRow.NONE : originRow(existence, seen, visible);
         boolean unbinds = row == null ? !takesPlaceholder : changesUnique();
+        // A gathered row that comes back may be as old as before, and this peer's patches would belong to it.
+        boolean endsGatheredRow = row == null
+                && seen.stream()
+                        .filter(spell -> spell.column() == Relation.EXISTS)
+                        .map(Spell::fact)
+                        .allMatch(fact -> fact.is(Fact.RESTATED) && !policy.mayErase(fact.source()));
         BitSet overridden = new BitSet();
         List<Fact> kept = seen.stream()
                 .filter(spell -> isPatchOfAnotherRow(spell, visible, stamp))
@@ -122,7 +129,11 @@ final class Draft {
                     && existence.spelt().equals(id)
                     && !spell.spelt().equals(id)
                     && !spell.fact().source().equals(existence.fact().source());
-            if (!leaves && !isAmongOrEchoOf(kept, spell.fact()) && overrides(spell, row)) {
+            boolean goesWithRow = endsGatheredRow
+                    && spell.isEnteredHere()
+                    && spell.fact().is(Fact.PATCH)
+                    && !policy.isOnCycle(relation, spell.column());
+            if (!leaves && !isAmongOrEchoOf(kept, spell.fact()) && (goesWithRow || overrides(spell, row))) {
                 boolean isRemote = !policy.isOwn(spell.fact().source());
                 boolean erases =
                         spell.column() == Relation.EXISTS ? row == null : !isInserted && clears(spell.column());
@@ -153,20 +164,24 @@ final class Draft {
                 .toList();
         // An update that changes nothing can only be meant to have the last word.
         boolean isRepeated = !isInserted && row.equals(before);
-        Map<Integer, Stamp> since = isPatch
-                ? Map.of()
-                : runs.since(relation, id, row, valued, column -> isRepeated || overridden.get(column + 1), stamp);
+        Runs.Dates dates = isPatch
+                ? Runs.Dates.NONE
+                : runs.date(relation, id, row, valued, column -> isRepeated || overridden.get(column + 1), stamp);
+        if (!isPatch && !isInserted && before != null) {
+            runs.move(relation, id, before, row, stamp);
+        }
         for (int column : valued) {
             boolean isExistence = column == Relation.EXISTS;
             Entry entry = new Entry(
                     column,
                     isExistence ? Entry.Kind.VALUE : kindOf(column),
                     isExistence ? Entry.TRUE : spelt(row.get(column)),
-                    isPatch ? latest : since.getOrDefault(column, stamp),
+                    isPatch ? latest : dates.since().getOrDefault(column, stamp),
                     isPatch,
                     !isInserted && replaces(column, seen),
                     patched,
-                    isUnderDerivedParent && !isPatch);
+                    isUnderDerivedParent && !isPatch,
+                    isExistence ? dates.ages() : Ages.NONE);
             add(entries, home, entry);
         }
         for (int column :

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Inspection;
 import org.crosswalk.admission.Spell;
+import org.crosswalk.exchange.Ages;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
@@ -37,10 +38,18 @@ import org.jspecify.annotations.Nullable;
  * each new student is no new source for his courses, a group that is stated for the first time takes the date of a common run.
  */
 public final class Runs {
-    /** {@code first} and {@code last} are two of the rows that have stated it, and are asked before the others. */
-    private record Run(Value value, Stamp since, RowId first, RowId last) {
-        Run by(RowId row) {
-            return new Run(value, since, first, row);
+    /** The dates of a row's gathered cells, and the ages of its groups. */
+    record Dates(Map<Integer, Stamp> since, Ages ages) {
+        static final Dates NONE = new Dates(Map.of(), Ages.NONE);
+    }
+
+    /**
+     * @param age since when the group has been stated without a break. The run of an existence may have begun anew since
+     * @param first with {@code last}, two of the rows that have stated it, which are asked before the others
+     */
+    private record Run(Value value, Stamp since, Stamp age, RowId first, RowId last) {
+        Run by(RowId other, RowId row) {
+            return new Run(value, since, age, other, row);
         }
     }
 
@@ -81,8 +90,8 @@ public final class Runs {
                     Relation.project(values, columns));
         }
 
-        Run begin(Stamp since) {
-            return new Run(value(), since, row, row);
+        Run begin(Stamp since, Stamp age) {
+            return new Run(value(), since, age, row, row);
         }
     }
 
@@ -130,18 +139,40 @@ public final class Runs {
      * @param columns with the existence, if that is among them, first
      * @param isNew the columns whose value is a new edit even if it repeats the last
      */
-    Map<Integer, Stamp> since(
-            Relation table, RowId row, List<Value> values, List<Integer> columns, IntPredicate isNew, Stamp stamp) {
+    Dates date(Relation table, RowId row, List<Value> values, List<Integer> columns, IntPredicate isNew, Stamp stamp) {
         Map<Integer, Stamp> dates = new HashMap<>();
         // A row that says something new of a group, as a resit does, also says anew that the group is there.
         Set<List<Integer>> renewed = new HashSet<>();
+        Map<List<Integer>, Stamp> ages = new HashMap<>();
         for (int column : columns.reversed()) {
             Gatherings ways = gatherings.get().get(new CellFlows.Cell(table, column));
             if (ways != null) {
-                dates.put(column, since(new Statement(row, column, values, ways, stamp), isNew.test(column), renewed));
+                dates.put(
+                        column,
+                        since(new Statement(row, column, values, ways, stamp), isNew.test(column), renewed, ages));
             }
         }
-        return dates;
+        Stamp date = dates.getOrDefault(Relation.EXISTS, stamp);
+        return new Dates(dates, ages.values().stream().allMatch(date::equals) ? Ages.NONE : Ages.of(Stamp.LAST, ages));
+    }
+
+    /** An update logs no existence, and yet its row keeps alive the groups that it has moved to. */
+    void move(Relation table, RowId row, List<Value> before, List<Value> after, Stamp stamp) {
+        Gatherings ways = gatherings().get(new CellFlows.Cell(table, Relation.EXISTS));
+        if (ways == null) {
+            return;
+        }
+        Statement statement = new Statement(row, Relation.EXISTS, after, ways, stamp);
+        for (List<Integer> columns : ways.each()) {
+            Group group = statement.group(columns);
+            if (!Relation.project(before, columns).equals(group.values())) {
+                Run known = known(group);
+                if (known != null && continued(group, known, statement) == null) {
+                    state(group, statement.begin(stamp, stamp));
+                }
+                joined.add(new Member(group, row));
+            }
+        }
     }
 
     /**
@@ -163,20 +194,24 @@ public final class Runs {
                     row, spell.column(), values, ways, spell.fact().reference());
             if (spell.column() == Relation.EXISTS || statement.value().equals(spell.value())) {
                 ways.each().forEach(columns -> joined.add(new Member(statement.group(columns), row)));
-                ways.each().forEach(columns -> recall(statement, statement.group(columns)));
-                recall(statement, statement.group(ways.common()));
+                ways.each()
+                        .forEach(columns -> recall(
+                                statement,
+                                statement.group(columns),
+                                spell.fact().ages()));
+                recall(statement, statement.group(ways.common()), spell.fact().ages());
             }
         }
     }
 
-    private void recall(Statement statement, Group group) {
+    private void recall(Statement statement, Group group, Ages ages) {
         Run known = known(group);
         Stamp since = statement.transaction();
-        if (known == null
-                || (statement.column() == Relation.EXISTS
-                        ? since.isBefore(known.since())
-                        : known.since().isBefore(since))) {
-            stated.put(group, statement.begin(since));
+        Stamp age = ages.ofGroups().getOrDefault(group.columns(), since);
+        if (known != null && statement.column() == Relation.EXISTS) {
+            stated.put(group, statement.begin(since.min(known.since()), age.min(known.age())));
+        } else if (known == null || known.since().isBefore(since)) {
+            stated.put(group, statement.begin(since, age));
         }
     }
 
@@ -184,14 +219,16 @@ public final class Runs {
     void keep() {
         stated.forEach((group, run) -> {
             Encoder out = new Encoder().value(contradicted.contains(group) ? Value.NULL : run.value());
+            run.last().write(run.first().write(run.since().write(out)));
             batch.put(
-                    group.key(), run.last().write(run.first().write(run.since().write(out))));
+                    group.key(), run.age().equals(run.since()) ? out : run.age().write(out));
         });
         left.forEach(member -> batch.delete(member.key()));
         joined.forEach(member -> batch.put(member.key(), new Encoder().octet(0)));
     }
 
-    private Stamp since(Statement statement, boolean isNew, Set<List<Integer>> renewed) {
+    private Stamp since(
+            Statement statement, boolean isNew, Set<List<Integer>> renewed, Map<List<Integer>, Stamp> ages) {
         boolean isExistence = statement.column() == Relation.EXISTS;
         Gatherings ways = statement.gatherings();
         Stamp latest = Stamp.FIRST;
@@ -199,14 +236,18 @@ public final class Runs {
         for (List<Integer> columns : ways.each()) {
             Group group = statement.group(columns);
             Run known = known(group);
-            Run run = isNew || (isExistence && renewed.contains(columns)) ? null : continued(group, known, statement);
-            if (run == null) {
+            Run run = isNew && !isExistence ? null : continued(group, known, statement);
+            if (run == null || isNew || (isExistence && renewed.contains(columns))) {
                 boolean isFirst = known == null && !isNew && !columns.equals(ways.common());
                 common = isFirst && common == null ? common(statement) : common;
-                run = statement.begin(isFirst && common != null ? common : statement.transaction());
+                Stamp since = isFirst && common != null ? common : statement.transaction();
+                run = statement.begin(since, run == null ? since : run.age());
                 if (!isExistence) {
                     renewed.add(columns);
                 }
+            }
+            if (isExistence) {
+                ages.put(columns, run.age());
             }
             state(group, run);
             joined.add(new Member(group, statement.row()));
@@ -222,7 +263,7 @@ public final class Runs {
         boolean isGathering = statement.gatherings().each().contains(group.columns());
         // Unless it is a gathering itself, no row has that age, and a new date would only age the other groups' rows.
         Run run = statement.column() == Relation.EXISTS && !isGathering ? known : continued(group, known, statement);
-        run = run == null ? statement.begin(statement.transaction()) : run;
+        run = run == null ? statement.begin(statement.transaction(), statement.transaction()) : run;
         if (!isGathering) {
             state(group, run);
         }
@@ -242,7 +283,11 @@ public final class Runs {
             return stated.get(group);
         }
         Decoder in = new Decoder(bytes);
-        return new Run(in.value(), Stamp.read(in), RowId.read(in), RowId.read(in));
+        Value value = in.value();
+        Stamp since = Stamp.read(in);
+        RowId first = RowId.read(in);
+        RowId last = RowId.read(in);
+        return new Run(value, since, in.hasMore() ? Stamp.read(in) : since, first, last);
     }
 
     /** Null if the run was of another value, or no row states it any more. */
@@ -251,10 +296,10 @@ public final class Runs {
             return null;
         }
         if (stated.containsKey(group) || states(run.first(), group, run)) {
-            return run.by(statement.row());
+            return run.by(run.first(), statement.row());
         }
         RowId other = states(run.last(), group, run) ? run.last() : anyMember(group, run);
-        return other == null ? null : new Run(run.value(), run.since(), other, statement.row());
+        return other == null ? null : run.by(other, statement.row());
     }
 
     private @Nullable RowId anyMember(Group group, Run run) {

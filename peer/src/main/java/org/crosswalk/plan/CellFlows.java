@@ -6,7 +6,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,7 +15,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** How the rules of the whole network make each cell from others. */
 public final class CellFlows {
@@ -127,29 +125,9 @@ public final class CellFlows {
 
     /** The carrier's cell, and the columns in which its rows agree if they give rows that agree in these. */
     private static Map.Entry<Cell, List<Integer>> gathering(Making making, List<Integer> headColumns) {
-        Body body = making.rule().body();
-        BitSet known = body.closure(headColumns.stream()
-                .flatMap(column -> recoverable(making.head().terms().get(column)))
-                .toList());
-        Body.Atom atom = body.atoms().get(making.cell().carrier().atom());
-        Cell carrier = making.read(making.cell().carrier());
-        List<Integer> group = atom.slots()
-                .filter(known::get)
-                .map(atom::columnOf)
-                .filter(column -> column != carrier.column())
-                .distinct()
-                .sorted()
-                .toList();
-        return Map.entry(carrier, group);
-    }
-
-    /** The slots that are equal wherever the term's values are. */
-    private static Stream<Integer> recoverable(@Nullable Term term) {
-        return switch (term) {
-            case null -> Stream.of();
-            case Term.Invented invented -> invented.arguments().stream().flatMap(CellFlows::recoverable);
-            default -> term.converts() ? Stream.of() : term.slots().stream();
-        };
+        Rule.Read carrier = making.cell().carrier();
+        List<Term> terms = headColumns.stream().map(making.head().terms()::get).toList();
+        return Map.entry(making.read(carrier), new Groups(making.rule().body(), carrier).behind(terms));
     }
 
     private List<Making> makingsOf(Cell cell) {

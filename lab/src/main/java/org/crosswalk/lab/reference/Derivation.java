@@ -115,6 +115,7 @@ final class Derivation {
             if (other.isBetterCopyOf(statement)
                     && other.row().equals(statement.row())
                     && depthOf(other) <= depth
+                    && other.fact().ages().cover(fact.ages())
                     && fact.is(Fact.COMBINED) == other.fact().is(Fact.COMBINED)
                     && fact.others()
                             .suspects()

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.crosswalk.exchange.Ages;
 import org.crosswalk.exchange.Contributors;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Fact;
@@ -157,7 +158,8 @@ final class Firing {
                         : rule.isCarriedByGuard(cell) && !carrier.is(Fact.PATCH)
                                 ? OriginRow.MENTIONED
                                 : match.patched().row(),
-                match.contributors(restates));
+                match.contributors(restates),
+                cell.column() == Relation.EXISTS ? carrier.ages().after(rule, cell) : Ages.NONE);
     }
 
     private boolean isWanted() {

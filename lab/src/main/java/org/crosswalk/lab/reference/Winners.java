@@ -156,7 +156,7 @@ record Winners(Site site, boolean namesCount) {
         if (patch.is(Fact.OWN_UPDATE)) {
             return patch.row() == existence.row();
         }
-        return existence.source().compareTo(patch.reference()) <= 0
+        return existence.source().min(existence.ages().ofRow()).compareTo(patch.reference()) <= 0
                 && !OriginRow.areRivals(patch.row(), existence.row())
                 && (!OriginRow.isKnown(patch.row())
                         || (existence.row() != OriginRow.MENTIONED && !existence.is(Fact.RESTATED)));
