@@ -64,6 +64,9 @@ record Undo(String self, Exchange.Parts parts, Tables tables, Admission admissio
                 .forEach(write -> addEchoedChildren(admission.resolve(write.row()), undone.stamp(), echoes));
         echoes.forEach(
                 (row, markers) -> requireNoLaterEdit(new Transaction.Write(row, markers), undone.stamp(), stamp));
+        writes.stream()
+                .filter(write -> write.row().isOfTable())
+                .forEach(write -> addEchoes(write, undone.stamp(), echoes));
         return rehearsal.apply(new Transaction(stamp, writes).with(echoes), (_, run) -> {
             for (Stamp held : run.newlyHeld()) {
                 Hold hold = requireNonNull(admission.holdOn(held));
@@ -81,6 +84,18 @@ record Undo(String self, Exchange.Parts parts, Tables tables, Admission admissio
         if (later != null) {
             throw refusal("%s has edited %s since; undo that first"
                     .formatted(later.name(parts.catalogue()), describe(write.row())));
+        }
+    }
+
+    /** What has come back of a value may be spelt in another row, under a placeholder. It must not stand in for that value. */
+    private void addEchoes(Transaction.Write write, Stamp undone, Map<RowId, List<Entry>> markers) {
+        Set<Integer> columns = write.entries().stream().map(Entry::column).collect(Collectors.toSet());
+        for (Spell spell : admission.inspect(admission.resolve(write.row())).seen()) {
+            if (spell.fact().source().equals(undone)
+                    && !spell.isEnteredHere()
+                    && (columns.contains(Relation.EXISTS) || columns.contains(spell.column()))) {
+                Draft.add(markers, spell.spelt(), Entry.of(spell.column(), Entry.Kind.UNDO, Value.NULL, undone));
+            }
         }
     }
 
