@@ -131,8 +131,8 @@ public final class Completion {
     }
 
     /** Lets the reader of a recovering peer begin, with these transactions that its lost disk had shown. */
-    public FirstRead beginFirstRead(Set<Stamp> shown) {
-        return new FirstRead(board, visibility, self, shown);
+    public FirstRead beginFirstRead(Set<Stamp> shown, Stamp sentAgain) {
+        return new FirstRead(board, visibility, self, shown, () -> withEarlierRepairs(sentAgain));
     }
 
     public Link link(String neighbour) {

@@ -1,6 +1,9 @@
 package org.crosswalk.completion;
 
+import com.google.common.collect.Streams;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Stamp;
 
@@ -13,10 +16,14 @@ public final class FirstRead {
     private final Visibility visibility;
     private final int self;
     private final Set<Stamp> showings;
+    /** Of this recovery, and of those that run together with it. */
+    private final Supplier<Set<Stamp>> repairs;
+
     private final long[] sealed;
 
     /** Lets the reader begin. */
-    FirstRead(Board board, Visibility visibility, int self, Set<Stamp> showings) {
+    FirstRead(Board board, Visibility visibility, int self, Set<Stamp> showings, Supplier<Set<Stamp>> repairs) {
+        this.repairs = repairs;
         this.board = board;
         this.visibility = visibility;
         this.self = self;
@@ -28,7 +35,8 @@ public final class FirstRead {
 
     /** The peers whose work or word it waits for, some more than once. The peer may serve when there is none. */
     public Stream<Integer> awaited() {
-        return Stream.concat(
+        return Streams.concat(
+                awaitedForRepairs(),
                 showings.stream().filter(shown -> !visibility.isComplete(shown)).flatMap(this::awaitedFor),
                 board.pages().stream()
                         .filter(page -> page.origin != self && page.decided < sealed[page.index])
@@ -38,6 +46,18 @@ public final class FirstRead {
     /** From now on, what comes late for those transactions is judged as usual. */
     public void end() {
         visibility.setRecalled(Set.of());
+    }
+
+    /** Peers that recover together claim what they send each other at first, and no old copy stands in for those rows. */
+    private Stream<Integer> awaitedForRepairs() {
+        Set<Stamp> joint = repairs.get();
+        Set<Integer> recovering = joint.stream().map(Stamp::origin).collect(Collectors.toSet());
+        return joint.stream()
+                .flatMap(repair -> board.of(repair).stream())
+                .flatMap(notice ->
+                        notice instanceof Claim claim && claim.isOpen() && recovering.contains(claim.addressee)
+                                ? Stream.of(claim.sender, claim.addressee)
+                                : Stream.empty());
     }
 
     private Stream<Integer> awaitedFor(Stamp shown) {

@@ -141,11 +141,13 @@ final class Errands {
 
     private Runnable adoption(Neighbour keeper, byte[] sealed) {
         Pages.Opened page = pages.open(sealed);
-        if (rebuild.stage() != Stage.GATHERING && pages.isMissing(page)) {
-            // The rows have been made without it. The next recovery asks its keeper too.
-            startOver.run();
-        }
-        return () -> depositor.returned(keeper, page.clock(), pages.adopt(page));
+        return () -> {
+            boolean wasLacking = pages.adopt(page);
+            depositor.returned(keeper, page.clock(), wasLacking);
+            if (wasLacking && rebuild.hasReplayedPast(page.clock())) {
+                startOver.run();
+            }
+        };
     }
 
     private BooleanSupplier sweeping(Neighbour sender, int inventory, Stamp carrier, int depth) {

@@ -121,6 +121,16 @@ final class Rebuild {
                                 new Stamp(clock, self).isRepair() || parts.log().find(clock) != null);
     }
 
+    /** Whether the rows have been made without a transaction that joins the log now. */
+    boolean hasReplayedPast(long clock) {
+        return stage() != Stage.GATHERING || clock <= replayedUpTo;
+    }
+
+    /** Whether a seal that a neighbour has brought covers the repairs of this recovery, which are yet to be done. */
+    boolean isSealedAlready(long sealed) {
+        return stage() != Stage.READY && stage() != Stage.GATHERING && sealed > batch.counter(SWEPT);
+    }
+
     void remind(List<Stamp> showings) {
         memory.keep(self, showings);
     }
@@ -251,7 +261,7 @@ final class Rebuild {
             hasPosted = true;
             hasReleased = true;
         } else if (firstRead == null) {
-            firstRead = completion.beginFirstRead(Set.copyOf(memory.keptFor(self)));
+            firstRead = completion.beginFirstRead(Set.copyOf(memory.keptFor(self)), repair(RESENT));
         }
     }
 

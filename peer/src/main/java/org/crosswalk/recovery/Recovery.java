@@ -110,7 +110,7 @@ public final class Recovery {
         rebuild = new Rebuild(parts, memory, depositor, reclaim, lostCuts, neighbours.values());
         revision = new Revision(parts, start.name(), neighbours.values(), definition, start.nonce());
         inheritance = new Inheritance(parts);
-        errands = new Errands(parts, pages, depositor, relayed, rebuild, revision, () -> hasForgotten = true);
+        errands = new Errands(parts, pages, depositor, relayed, rebuild, revision, this::oweANewStart);
         supply = new Supply(parts, depositor, relayed, memory, () -> rebuild.stage() == Stage.GATHERING);
     }
 
@@ -194,7 +194,7 @@ public final class Recovery {
     }
 
     public boolean isRecovering() {
-        return rebuild.stage() != Stage.READY;
+        return rebuild.stage() != Stage.READY || hasForgotten;
     }
 
     public List<String> waitingFor() {
@@ -241,7 +241,8 @@ public final class Recovery {
 
     /** Whether there is work that waits for no input. */
     public boolean isDue() {
-        return rebuild.isDue()
+        return hasForgotten
+                || rebuild.isDue()
                 || inheritance.isDue()
                 || isRevisionDue()
                 || neighbours.values().stream().anyMatch(neighbour -> supply.isDue(neighbour) || owed.isDue(neighbour));
@@ -299,7 +300,7 @@ public final class Recovery {
 
     /** The next of the rows that a recovery has brought back. */
     public List<Row> rowsToShow() {
-        return rebuild.rowsToShow();
+        return hasForgotten ? List.of() : rebuild.rowsToShow();
     }
 
     /** Sends what is due, and returns whether the turn's writes must be durable before that leaves. */
@@ -412,7 +413,8 @@ public final class Recovery {
             memory.keep(neighbour.id, envelope.showings());
             long sealed = completion.sealed(self);
             rest.accept(log::observe);
-            hasForgotten |= completion.sealed(self) > sealed && rebuild.hasForgotten(completion.sealed(self));
+            long heard = completion.sealed(self);
+            hasForgotten |= heard > sealed && (rebuild.hasForgotten(heard) || rebuild.isSealedAlready(heard));
         }
     }
 
@@ -495,6 +497,12 @@ public final class Recovery {
                 .filter(test)
                 .map(neighbour -> neighbour.name)
                 .toList();
+    }
+
+    /** The log no longer shows that it lacked something, so this has to outlast a crash. */
+    private void oweANewStart() {
+        hasForgotten = true;
+        Reset.owe(batch);
     }
 
     private boolean isRevisionDue() {

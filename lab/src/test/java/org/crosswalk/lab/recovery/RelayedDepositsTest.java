@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
@@ -149,6 +150,44 @@ class RelayedDepositsTest {
         net.wipe("north", "relay", "hub");
 
         assertThat(net.cluster.hosts()).allMatch(host -> net.count(host.name(), "exam") == 1);
+    }
+
+    @Test
+    void oneThatComesBackWhileTheLogIsReadAgainGetsItsRows() {
+        Exams net = new Exams("north>relay relay>south east>north");
+        net.host("east").kill();
+        net.enter("north", "exam", 1);
+        net.cluster.runUntilQuiet();
+        net.host("relay").kill();
+        net.start("east");
+        for (int sheet = 0; sheet < 30; sheet++) {
+            net.cluster.commit(
+                    "north",
+                    null,
+                    IntStream.range(1_000 * sheet, 1_000 * (sheet + 1))
+                            .<Edit>mapToObj(
+                                    id -> new Edit.Insert(net.table("north", "room"), Map.of(0, new Value.Int(id))))
+                            .toList());
+        }
+        net.cluster.runUntilQuiet();
+        net.host("east").kill();
+        net.host("relay").wipe();
+        net.host("north").wipe();
+        net.host("south").kill();
+        net.start("north", "relay");
+        net.cluster.setCut("relay", "north", true);
+        net.host("south").start();
+        net.cluster.runFor(1_000);
+        net.host("east").start();
+        assertThat(net.cluster.runUntil(
+                        () -> !net.host("north").engine().status().waitingFor().contains("east"), 60_000))
+                .isTrue();
+
+        net.cluster.setCut("relay", "north", false);
+        net.cluster.runUntilQuiet();
+
+        assertThat(net.cluster.hosts().stream().filter(host -> !host.name().equals("east")))
+                .allMatch(host -> net.count(host.name(), "exam") == 1);
     }
 
     private static boolean isReadyWithFewer(Exams net, int exams) {

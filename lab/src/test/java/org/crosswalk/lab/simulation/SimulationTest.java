@@ -56,6 +56,13 @@ class SimulationTest {
         requirePasses(50, new Menu(allowed, Set.of(Feature.WIPES, Feature.RESTORES, Feature.FULL_DISKS)));
     }
 
+    @Test
+    void soAreSeveralAtOnceAndDuringAChangeOfDefinition() {
+        Set<Feature> allowed = Set.of(Feature.CYCLES, Feature.MARKS, Feature.CONCURRENCY, Feature.JOINS);
+        requirePasses(30, new Menu(allowed, Set.of(Feature.SEVERAL_DISKS)));
+        requirePasses(30, new Menu(allowed, Set.of(Feature.SEVERAL_DISKS, Feature.REDEFINITIONS)));
+    }
+
     @ParameterizedTest
     @ValueSource(
             longs = {

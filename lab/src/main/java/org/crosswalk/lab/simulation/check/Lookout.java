@@ -4,7 +4,6 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -67,7 +66,8 @@ final class Lookout implements Checker {
     /** What each peer had shown on the disks that it has lost. It must show that again once it has recovered. */
     private final SetMultimap<String, Stamp> lost = HashMultimap.create();
 
-    private final Set<String> recovering = new HashSet<>();
+    /** The disk on which each was last seen to recover. A backup may take its place before that has ended. */
+    private final Map<String, MemoryStore> recovering = new HashMap<>();
 
     private final Stragglers stragglers;
 
@@ -91,11 +91,11 @@ final class Lookout implements Checker {
             watches.remove(peer);
         }
         if (isRecovering) {
-            recovering.add(peer);
+            recovering.put(peer, host.disk());
             return;
         }
         Watch watch = watches.computeIfAbsent(peer, _ -> new Watch(host.disk(), engine.stepSeries()));
-        boolean hasRecovered = recovering.remove(peer);
+        boolean hasRecovered = host.disk().equals(recovering.remove(peer));
         if (hasRecovered) {
             watch.published = Set.copyOf(lost.removeAll(peer));
         }
