@@ -10,6 +10,6 @@
 transaction unasked would take back acknowledged rows that later edits may refer to.
 
 **Fix.** The id keeps its earliest answer, and the status names both transactions. The second commit itself remains: a peer that must take edits
-offline cannot tell a repeat from a new request.
+offline cannot tell a repeat from a new request. It happens only if no neighbour is there [for the first four seconds](a-snapshot-passed-for-its-disk.md).
 
 **Test.** `NewLifeTest.aRequestThatAnOldCopyCommitsAgainIsReportedAndKeepsItsFirstAnswer`

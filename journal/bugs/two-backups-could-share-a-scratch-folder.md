@@ -6,4 +6,4 @@
 
 **Fix.** The lock belongs to the data folder.
 
-**Test.** None. The old backup ends as soon as its connection is closed, so the overlap cannot be brought about from outside.
+**Test.** `BackupEndpointTest`, with two endpoints on one folder. From outside the overlap cannot be brought about, since the old backup ends as soon as its connection is closed.

@@ -1,8 +1,11 @@
 package org.crosswalk.driver;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -14,6 +17,7 @@ import org.crosswalk.network.Peer;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Status;
+import org.crosswalk.recovery.Version;
 import org.crosswalk.rocks.RocksStore;
 import org.crosswalk.sql.Tables;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,9 @@ public final class Instance {
     private long lastForgotten;
     private List<Long> keysNoted = List.of();
     private boolean stopped;
+    private volatile @Nullable Version version;
+    private CompletableFuture<Void> asked = CompletableFuture.completedFuture(null);
+    private long writesWhenAsked = -1;
 
     Instance(Peer peer, Engine engine, RocksStore store, Path tablesFolder, Links links, Meters meters)
             throws IOException {
@@ -99,6 +106,19 @@ public final class Instance {
     /** To be called once a second. */
     void watch() {
         driver.watch(store.writeCount());
+    }
+
+    /** The latest version that is known to be on disk, after waiting so long for a newer one. Asking costs a sync. */
+    Optional<Version> version(long patienceMs) {
+        long writes = store.writeCount();
+        if (asked.isDone() && writes != writesWhenAsked) {
+            writesWhenAsked = writes;
+            asked = read(_ -> Version.of(store)).thenAccept(synced -> version = synced);
+        }
+        asked.exceptionally(_ -> null)
+                .completeOnTimeout(null, patienceMs, MILLISECONDS)
+                .join();
+        return Optional.ofNullable(version);
     }
 
     boolean isStuck() {

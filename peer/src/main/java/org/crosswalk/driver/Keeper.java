@@ -1,10 +1,12 @@
 package org.crosswalk.driver;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,14 +26,23 @@ import org.crosswalk.link.Links;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Status;
+import org.crosswalk.recovery.Reset;
 import org.crosswalk.rocks.DataFolder;
 import org.crosswalk.rocks.RocksStore;
 import org.crosswalk.rocks.StoreException;
+import org.crosswalk.store.Batch;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a peer's {@link Instance} running: when one fails, it opens another as soon as the disk lets it. */
 public final class Keeper {
     private static final Logger LOG = Logger.getLogger("store");
+
+    /** A laptop dials within three seconds. */
+    private static final long FIRST_GREETING_MS = 4_000;
+
+    private static final Duration LOOK_EVERY = Duration.ofMillis(20);
+    private static final long VERSION_PATIENCE_MS = 1_000;
 
     private final Network network;
     private final String name;
@@ -40,6 +51,7 @@ public final class Keeper {
     private final Past past;
     private final DataFolder data;
     private final Links links;
+    private final LastVersion lastVersion;
     private final Meters meters = new Meters();
     private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     private volatile Instance instance;
@@ -64,6 +76,7 @@ public final class Keeper {
         this.past = past;
         this.data = data;
         this.links = links;
+        lastVersion = new LastVersion(credentials);
         this.instance = open(data.openStore());
     }
 
@@ -130,6 +143,7 @@ public final class Keeper {
             instance.watch();
             instance.forgetOldSteps();
             instance.noteKeys(keyring);
+            instance.version(0).ifPresent(lastVersion::note);
         } else if (!diskFull && !isDamaged) {
             reopen();
         }
@@ -149,6 +163,7 @@ public final class Keeper {
     }
 
     public void stop() throws IOException, InterruptedException {
+        instance.version(VERSION_PATIENCE_MS).ifPresent(lastVersion::note);
         instance.stop(new UnavailableException("stopping", "the peer is stopping"));
         instance.tables().close();
     }
@@ -191,7 +206,10 @@ public final class Keeper {
     /** Takes over the store, and closes it if it cannot be used. */
     private Instance open(RocksStore store) throws IOException, InterruptedException {
         Instance opened;
+        boolean isRestored;
         try {
+            lastVersion.check(store);
+            isRestored = Reset.isRestored(new Batch(store));
             Identity identity = new Identity(
                     name,
                     credentials.networkKey(),
@@ -220,8 +238,22 @@ public final class Keeper {
             failures.clear();
             throw e;
         }
+        opened.version(VERSION_PATIENCE_MS).ifPresent(lastVersion::note);
         opened.alignLinks();
+        if (isRestored) {
+            awaitFirstGreeting(opened);
+        }
         return opened;
+    }
+
+    /** An old copy has old rows, and takes a repeated request for a new one. So it answers as that only if no neighbour is there. */
+    private static void awaitFirstGreeting(Instance restored) {
+        for (long endMs = Clock.nowMs() + FIRST_GREETING_MS; Clock.nowMs() < endMs; sleepUninterruptibly(LOOK_EVERY)) {
+            Status status = restored.lastStatus();
+            if (status.offline() || status.links().isEmpty() || status.state().equals("recovering")) {
+                return;
+            }
+        }
     }
 
     private void takeFirstTurn(Instance opened) throws IOException {

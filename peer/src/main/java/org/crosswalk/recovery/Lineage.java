@@ -51,13 +51,19 @@ final class Lineage {
         return new Version(batch.counter(LIFE), run, batch.counter(turnCounter));
     }
 
+    /** The version that the latest start has reached. */
+    static Version stored(Batch batch) {
+        long run = batch.counter(RUN);
+        return new Version(batch.counter(LIFE), run, batch.counter(reached(run)));
+    }
+
     /** Only for a turn that is synced, so that no power cut can take back a version that a neighbour has seen. */
     void advance() {
         batch.count(turnCounter, 1);
     }
 
     /** A recovery makes up for all versions of earlier lives. */
-    boolean hasHad(Version seen) {
+    static boolean hasHad(Batch batch, Version seen) {
         long life = batch.counter(LIFE);
         return seen.life() < life || (seen.life() == life && seen.turn() <= batch.counter(reached(seen.run())));
     }

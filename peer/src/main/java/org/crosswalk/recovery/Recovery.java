@@ -345,7 +345,7 @@ public final class Recovery {
             session.told = null;
         }
         log.observe(hello.clock());
-        if (!lineage.hasHad(hello.seen()) || rebuild.hasForgotten(hello.sealed()) || Reset.isRestored(batch)) {
+        if (!Lineage.hasHad(batch, hello.seen()) || rebuild.hasForgotten(hello.sealed()) || Reset.isRestored(batch)) {
             lineage.outlive(hello.seen(), wallMs);
             return false;
         }

@@ -1,7 +1,9 @@
 package org.crosswalk.recovery;
 
+import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Store;
 
 /**
  * A durable state of a peer's disk.
@@ -10,7 +12,17 @@ import org.crosswalk.store.Encoder;
  * @param run the random name of the start that wrote it
  * @param turn a count of synced turns
  */
-record Version(long life, long run, long turn) {
+public record Version(long life, long run, long turn) {
+    public static Version of(Store store) {
+        return Lineage.stored(new Batch(store));
+    }
+
+    /** Whether a store has data, and is from before this version or from another history. */
+    public boolean isMissingFrom(Store store) {
+        Batch batch = new Batch(store);
+        return !Lineage.isBlank(batch) && !Lineage.hasHad(batch, this);
+    }
+
     static Version read(Decoder in) {
         return new Version(in.number(), in.fixed64(), in.number());
     }

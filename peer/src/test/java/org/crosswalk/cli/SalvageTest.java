@@ -57,6 +57,27 @@ class SalvageTest {
     }
 
     @Test
+    void whatAHeldTransactionHasOnlySeenIsNot() throws Exception {
+        network.mapping(
+                "exams",
+                "south.exam(id: i, course: c, grade: g), south.course(id: c, code: k)"
+                        + " -> north.exam(id: i, course: d, grade: g), north.course(id: d, code: k)");
+        run(0, "apply", site.net());
+        run(0, "sql", site.net(), "north", "INSERT INTO course VALUES (1, 'L101')");
+        site.settle();
+        run(0, "sql", site.net(), "south", "INSERT INTO exam SELECT 4711, id, 11 FROM course");
+        define("south", " CHECK (grade <= 10)");
+        run(0, "apply", site.net());
+
+        salvage();
+
+        assertThat(folder.resolve("out/held/edits.csv"))
+                .content()
+                .containsPattern("4711.*grade,11")
+                .doesNotContain("L101");
+    }
+
+    @Test
     @ExpectedToFail("a placeholder's name depends on its peer's, and nothing translates it at the import")
     void anOwnRowThatRefersToAPlaceholderIsImportedIntoANewPeer() throws Exception {
         for (int i = 0; i < 40; i++) {
