@@ -59,7 +59,7 @@ final class Docket {
     void add(Stamp carrier, Collection<RowId> rows, Collection<Stamp> earlier) {
         if (!rows.isEmpty()) {
             Pending found = get(carrier);
-            if (found.add(rows, earlier, batch)) {
+            if (found.add(rows, earlier)) {
                 unsaved.add(found);
             }
             if (found.state != Pending.State.IN_FLIGHT) {

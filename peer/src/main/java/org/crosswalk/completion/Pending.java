@@ -74,8 +74,14 @@ final class Pending {
 
     long sealedAtMs = Long.MAX_VALUE;
 
+    /** See {@link Polling}. */
+    long restsUntilMs;
+
     /** Its rows, or null if they are on disk alone. */
     private @Nullable Set<RowId> rows = new LinkedHashSet<>();
+
+    /** One that came again while they were on disk counts twice. */
+    private int rowCount;
 
     private final List<RowId> unsaved = new ArrayList<>();
 
@@ -99,18 +105,18 @@ final class Pending {
     void load(byte[] record) {
         Decoder in = new Decoder(record);
         earlier.addAll(in.list(() -> Stamp.read(in)));
+        rowCount += in.count();
         records++;
         isUnannounced = false;
         rows = null;
     }
 
     /** Returns whether it had nothing to save before. */
-    boolean add(Collection<RowId> more, Collection<Stamp> needed, Batch batch) {
-        Set<RowId> all = rows(batch);
-        rows = all;
+    boolean add(Collection<RowId> more, Collection<Stamp> needed) {
         for (RowId row : more) {
-            if (all.add(row)) {
+            if (rows == null || rows.add(row)) {
                 unsaved.add(row);
+                rowCount++;
             }
         }
         if (earlier.addAll(needed) && unsaved.isEmpty()) {
@@ -146,7 +152,12 @@ final class Pending {
         for (int record = 0; record < records; record++) {
             all.addAll(rowsIn(requireNonNull(batch.get(key(record)))));
         }
+        all.addAll(unsaved);
         return all;
+    }
+
+    int rowCount() {
+        return rowCount;
     }
 
     List<Losses.Loss> losses(Exchange.Parts parts) {

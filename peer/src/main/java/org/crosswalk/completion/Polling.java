@@ -9,6 +9,9 @@ import java.util.Set;
  * The transactions that have been put off, and have to be decided again after any news. Under load thousands can be after each
  * other, and there is news in every turn. So a decision that puts many off is followed by a rest for those, in proportion to
  * what they cost. Transactions in flight, and stable ones, are decided meanwhile as ever.
+ *
+ * <p>Judging a transaction reads all its rows, and each message that brings more of them is news. So one that lacks parts also has a
+ * rest of its own, in proportion to its rows.
  */
 final class Polling {
     private final Set<Pending> polled = new LinkedHashSet<>();
@@ -50,7 +53,14 @@ final class Polling {
         restsUntilMs = nowMs + Math.min(cost / costPerMs, Decision.PATIENCE_MS);
     }
 
+    /** One that is only after others must be decided whenever they are, since they may be after it too. */
+    void restAlone(Pending putOff, long nowMs) {
+        boolean lacksParts = putOff.obstacle != null || putOff.isArriving;
+        putOff.restsUntilMs = lacksParts ? nowMs + putOff.rowCount() / costPerMs : 0;
+    }
+
     void endRest() {
         restsUntilMs = 0;
+        polled.forEach(each -> each.restsUntilMs = 0);
     }
 }

@@ -140,9 +140,7 @@ public final class Visibility implements Opening.Shown {
     /** How many rows a transaction has here before its turn. */
     int rowsAhead(Stamp transaction) {
         Pending found = docket.find(transaction);
-        return found == null || transaction.isRepair() || hasShown(transaction)
-                ? 0
-                : found.rows(batch).size();
+        return found == null || transaction.isRepair() || hasShown(transaction) ? 0 : found.rowCount();
     }
 
     /** Whether a transaction has parts here, and has yet to have its turn. */
@@ -184,6 +182,7 @@ public final class Visibility implements Opening.Shown {
         wakeAtMs = Long.MAX_VALUE;
         boolean rests = polled.rests(nowMs) && large.nextLarge == null;
         NavigableMap<Stamp, Pending> members = members(nowMs, rests);
+        boolean hasLeftOut = !polled.isEmpty();
         Decision decision = large.setAside(members, () -> decide(members, nowMs));
         Map<Stamp, Set<RowId>> shown = new LinkedHashMap<>();
         Map<Integer, Long> keptBack = new HashMap<>();
@@ -213,9 +212,13 @@ public final class Visibility implements Opening.Shown {
         }
         if (!rests) {
             polled.restAfter(putOffAgain, nowMs);
-        } else if (members.keySet().stream().anyMatch(stamp -> board.marks.isStable(stamp) && !decision.shows(stamp))) {
+        }
+        if (members.keySet().stream().allMatch(stamp -> !board.marks.isStable(stamp) || decision.shows(stamp))) {
+            putOffAgain.forEach(next -> polled.restAlone(next, nowMs));
+        } else if (hasLeftOut) {
             // Work takes what is stable for granted, so that must not wait for one that only rests.
             polled.endRest();
+            wakeAtMs = 0;
         }
         wakeAtMs = rests ? Math.min(wakeAtMs, polled.dueAtMs()) : wakeAtMs;
         hasNews |= !polled.isEmpty() && !shown.isEmpty();
@@ -254,6 +257,9 @@ public final class Visibility implements Opening.Shown {
         for (Pending next = open.poll(); next != null; next = open.poll()) {
             if (rests && mayRest(next)) {
                 polled.add(next);
+            } else if (restsAlone(next, nowMs)) {
+                polled.add(next);
+                wakeAtMs = Math.min(wakeAtMs, next.restsUntilMs);
             } else if (next.equals(docket.find(next.stamp)) && members.put(next.stamp, next) == null) {
                 next.sealedAtMs = Math.min(next.sealedAtMs, nowMs);
                 judge.judge(next);
@@ -276,6 +282,18 @@ public final class Visibility implements Opening.Shown {
     /** One that is still in its origin's line is decided with the rest of that. */
     private boolean mayRest(Pending next) {
         return !board.marks.isStable(next.stamp) && !isInLine(next);
+    }
+
+    /** The rest ends when the link has brought all, since what has waited for one peer shows in one step. */
+    private boolean restsAlone(Pending next, long nowMs) {
+        Relevance.Obstacle obstacle = next.obstacle;
+        return nowMs < next.restsUntilMs
+                && mayRest(next)
+                && large.nextLarge == null
+                && board.of(next.stamp).reversed().stream()
+                        .anyMatch(notice -> notice instanceof Claim claim
+                                && claim.isOpen()
+                                && (obstacle == null || claim.isBeside(obstacle.claim())));
     }
 
     private boolean isInLine(Pending next) {

@@ -9,10 +9,9 @@ import org.crosswalk.completion.Limits;
 import org.crosswalk.lab.simulation.LimitedWork;
 import org.crosswalk.network.Network;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South comes back to one large transaction, which waits there until the last of its many messages has come. */
-class OpenCostsOfLargeWaitsTest {
+class FlatCostsOfLargeWaitsTest {
     private static final int FEW = 500;
     private static final Timing NARROW = new Timing(2, 10, 40, 500, 8_000, new Limits(10, 4_000, 1, 64));
 
@@ -23,7 +22,6 @@ class OpenCostsOfLargeWaitsTest {
             "south");
 
     @Test
-    @ExpectedToFail("each turn that brings more of a waiting transaction looks for excuses in all its rows so far")
     void aRowCostsTheSameHoweverLargeItsTransaction() {
         assertThat(LimitedWork.iterations(() -> returnTo(4 * FEW)))
                 .isLessThan(6 * LimitedWork.iterations(() -> returnTo(FEW)));
