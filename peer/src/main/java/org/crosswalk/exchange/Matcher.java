@@ -44,6 +44,7 @@ final class Matcher {
     private Stamp since = Stamp.FIRST;
     private Quota quota = new Quota(0);
     private int trigger;
+    private long matches;
 
     Matcher(Program program, Rows store, Index index, Sink sink) {
         this.program = program;
@@ -87,6 +88,7 @@ final class Matcher {
                 return;
             }
         }
+        quota.spendOnReading(row);
         thaw(row);
         if (!row.derivations.isEmpty()) {
             rows[at] = row;
@@ -138,6 +140,7 @@ final class Matcher {
             for (Row row : rows) {
                 quota.spendOn(row);
             }
+            matches++;
             sink.match(rows, slots);
             return;
         }
@@ -169,7 +172,11 @@ final class Matcher {
 
     private boolean visitOrLeave(int step, RowId id, Value[] slots) {
         if (quota.take()) {
+            long before = matches;
             visit(step + 1, lookups.get(step).atom(), store.get(id), slots);
+            if (matches > before) {
+                quota.spendOnMatch();
+            }
             return true;
         }
         leave(step, id, slots);
