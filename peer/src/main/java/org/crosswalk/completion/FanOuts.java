@@ -20,6 +20,9 @@ final class FanOuts {
     /** {@code horizon} is the peer's clock when it was cut off. */
     private record Open(long number, Wave wave, long horizon, FanOut fanOut) {}
 
+    /** Most have little left, and each keeps its origin's later transactions unsealed, however long the turns are. */
+    private static final int SLICES_PER_TURN = 4;
+
     private final Batch batch;
     private final Exchange exchange;
     private final Debts debts;
@@ -59,12 +62,12 @@ final class FanOuts {
         return !open.isEmpty() && open.stream().anyMatch(next -> maySend.test(next.wave()));
     }
 
-    /** Makes and hands over one slice of the next fan-out whose wave may be sent. */
+    /** Makes and hands over one slice each of the next few fan-outs whose waves may be sent. */
     void advance(Predicate<Wave> maySend, BiConsumer<Wave, Exchange.Result> send) {
-        for (int tries = open.size(); tries > 0; tries--) {
+        for (int tries = open.size(), slices = 0; tries > 0 && slices < SLICES_PER_TURN; tries--) {
             Open next = open.remove();
-            boolean isDue = maySend.test(next.wave());
-            if (isDue) {
+            if (maySend.test(next.wave())) {
+                slices++;
                 send.accept(
                         next.wave(), exchange.goOn(next.fanOut(), next.wave().carrier(), next.horizon()));
             }
@@ -73,9 +76,6 @@ final class FanOuts {
                 debts.pay(next.wave());
             } else {
                 open.add(next);
-            }
-            if (isDue) {
-                return;
             }
         }
     }
