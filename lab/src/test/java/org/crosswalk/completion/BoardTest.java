@@ -11,6 +11,7 @@ import java.util.Set;
 import org.crosswalk.exchange.Marks;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.lab.sim.MemoryStore;
+import org.crosswalk.lab.simulation.LimitedWork;
 import org.crosswalk.store.Batch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,21 @@ class BoardTest {
             assertThat(board.openClaims(_ -> true)).isEmpty();
             assertThat(board.openClaims()).isZero();
         }
+    }
+
+    @Test
+    void aRelianceCostsTheSameHoweverManyItsCarrierHas() {
+        assertThat(LimitedWork.iterations(() -> hearTwiceOfReliances(4_000)))
+                .isLessThan(6 * LimitedWork.iterations(() -> hearTwiceOfReliances(1_000)));
+    }
+
+    private void hearTwiceOfReliances(int count) {
+        board = blank();
+        Stamp carrier = new Stamp(1, NORTH);
+        for (int i = 0; i < 2 * count; i++) {
+            board.add(new Notice.After(carrier, new Stamp(1 + i % count, SOUTH), WEST, PARTS), null);
+        }
+        assertThat(board.of(carrier)).hasSize(count);
     }
 
     @Test

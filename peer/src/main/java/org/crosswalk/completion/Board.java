@@ -197,7 +197,7 @@ final class Board {
         Claim known = news instanceof Claim claim ? claim(carrier, claim.sender, claim.addressee, claim.number) : null;
         if (known != null) {
             update(page, known, (Claim) news, from);
-        } else if (!news.isAmong(of(carrier))) {
+        } else if (!page.notices.has(news)) {
             page.notices.add(news);
             page.closedUpTo = Math.min(page.closedUpTo, carrier.clock() - 1);
             count(news);

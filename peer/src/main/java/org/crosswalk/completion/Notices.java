@@ -1,6 +1,8 @@
 package org.crosswalk.completion;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Streams;
 import java.nio.ByteBuffer;
@@ -77,9 +79,25 @@ final class Notices {
         long bytes;
         long usedInTurn = -1;
 
+        /** The reliances among the first so many notices, by what they are on. It is made once there are many. */
+        private @Nullable ListMultimap<Stamp, Notice> reliances;
+
+        private int indexed;
+
         OfCarrier(Notices owner, long clock) {
             this.owner = owner;
             this.clock = clock;
+        }
+
+        List<Notice> reliancesOn(Stamp other) {
+            ListMultimap<Stamp, Notice> index = reliances == null ? ArrayListMultimap.create(0, 1) : reliances;
+            reliances = index;
+            for (; indexed < notices.size(); indexed++) {
+                if (notices.get(indexed) instanceof Notice.After after) {
+                    index.put(after.on(), after);
+                }
+            }
+            return index.get(other);
         }
     }
 
@@ -87,6 +105,9 @@ final class Notices {
     private static final int NOTICE_BYTES = 160;
 
     private static final int CARRIERS_PER_SCAN = 32;
+
+    /** With no more notices of one carrier, it is quicker to try each than to look one up. */
+    private static final int FEW = 64;
 
     private final Batch batch;
     private final Room room;
@@ -130,6 +151,15 @@ final class Notices {
         batch.forEach(prefix().fixed64(clock), (key, value) -> read.add(read(key, value)));
         read.forEach(this::keep);
         return read.isEmpty() ? List.of() : of(clock);
+    }
+
+    /** Each neighbour tells of each notice, and a fan-out in a backlog can have thousands. */
+    boolean has(Notice notice) {
+        List<Notice> all = of(notice.carrier().clock());
+        return notice.isAmong(
+                all.size() > FEW && notice instanceof Notice.After after
+                        ? ofCarrier(notice).reliancesOn(after.on())
+                        : all);
     }
 
     /** For each carrier after the one clock and up to the other, its notices. */

@@ -3,6 +3,7 @@ package org.crosswalk.completion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,9 +22,11 @@ record Reliances(Board board, Exchange.Parts parts, Sightings tags) {
 
     void publish(Stamp carrier, Set<Exchange.Reliance> reliances) {
         NavigableMap<Stamp, List<Part>> open = new TreeMap<>();
+        Map<Stamp, List<List<Integer>>> stuck = new HashMap<>();
         for (Exchange.Reliance each : reliances) {
+            List<List<Integer>> links = stuck.computeIfAbsent(each.on(), this::linksWithClaims);
             open.computeIfAbsent(each.on(), _ -> new ArrayList<>())
-                    .add(Part.of(each.row(), each.isRestated(), owed(carrier, each), tags));
+                    .add(Part.of(each.row(), each.isRestated(), owed(carrier, each, links), tags));
         }
         open.replaceAll((_, rows) -> rows.size() > MOST_PARTS ? Parts.NONE : Parts.of(rows));
         dropImplied(carrier, open);
@@ -38,15 +41,21 @@ record Reliances(Board board, Exchange.Parts parts, Sightings tags) {
         return parts.policy().self();
     }
 
-    /** The other transaction may show by an excuse, but that does not make up for what its stuck parts owe the carrier. */
-    private List<Part.Effect> owed(Stamp carrier, Exchange.Reliance reliance) {
-        Catalogue catalogue = parts.catalogue();
-        return board.of(reliance.on()).stream()
+    /** Each as its sender and addressee. */
+    private List<List<Integer>> linksWithClaims(Stamp transaction) {
+        return board.of(transaction).stream()
                 .flatMap(notice -> notice instanceof Claim claim && claim.isOpen()
                         ? Stream.of(List.of(claim.sender, claim.addressee))
                         : Stream.of())
                 .distinct()
-                .filter(link -> link.stream().allMatch(catalogue::hasPeer))
+                .filter(link -> link.stream().allMatch(parts.catalogue()::hasPeer))
+                .toList();
+    }
+
+    /** The other transaction may show by an excuse, but that does not make up for what its stuck parts owe the carrier. */
+    private List<Part.Effect> owed(Stamp carrier, Exchange.Reliance reliance, List<List<Integer>> links) {
+        Catalogue catalogue = parts.catalogue();
+        return links.stream()
                 .flatMap(link -> Losses.owedOver(
                         catalogue.peer(link.getFirst()),
                         catalogue.peer(link.getLast()),
