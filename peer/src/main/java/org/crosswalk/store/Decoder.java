@@ -2,6 +2,8 @@ package org.crosswalk.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class Decoder {
     private static final Value FALSE = new Value.Bool(false);
     private static final Value TRUE = new Value.Bool(true);
+
+    /** A mapping can repeat one long text in very many rows, and the heap has it once. */
+    private static final Interner<String> LONG_TEXTS = Interners.newWeakInterner();
+
+    private static final int SHORTEST_SHARED_TEXT = 1_024;
 
     private final byte[] bytes;
     private int position;
@@ -111,6 +118,10 @@ public final class Decoder {
         return new String(bytes, position - length, length, StandardCharsets.UTF_8);
     }
 
+    private static String shared(String text) {
+        return text.length() < SHORTEST_SHARED_TEXT ? text : LONG_TEXTS.intern(text);
+    }
+
     public Value value() {
         return value(octet());
     }
@@ -125,7 +136,7 @@ public final class Decoder {
                 int scale = Math.toIntExact(signed());
                 yield new Value.Decimal(new BigDecimal(new BigInteger(bytes()), scale));
             }
-            case Encoder.TEXT -> new Value.Text(text());
+            case Encoder.TEXT -> new Value.Text(shared(text()));
             case Encoder.FALSE -> FALSE;
             case Encoder.TRUE -> TRUE;
             case Encoder.DATE -> new Value.Date(LocalDate.ofEpochDay(signed()));
