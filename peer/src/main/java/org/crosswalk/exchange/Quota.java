@@ -39,6 +39,10 @@ final class Quota {
         left = Math.max(left, (long) LOOKS_PER_MATCH * (slice / SHARE_OF_A_ROW));
     }
 
+    void endRow() {
+        isBinding = false;
+    }
+
     boolean isSpent() {
         return (isBinding && left == 0) || isOutOfText();
     }
