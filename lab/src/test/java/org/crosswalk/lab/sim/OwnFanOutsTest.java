@@ -86,7 +86,9 @@ class OwnFanOutsTest {
                     "south",
                     null,
                     List.of(delete(at("south", "exam"), crash), insert(at("south", "exam"), EXAMS + crash, 1)));
-            assertThatHandoutsHave("x");
+            assertThat(south.read().rows("handout").values())
+                    .filteredOn(row -> row.get(1).equals(value("x")))
+                    .hasSizeGreaterThanOrEqualTo(EXAMS - 1 - crash);
             south.setOffline(false);
         }
         cluster.runUntilQuiet();
