@@ -1,17 +1,20 @@
-# An exam flickers with another exam of its course (open)
+# An exam flickered with another exam of its course
 
 **Found by** the audit of storms, in about one of 200.
 
-**Seen.** While many links are cut, a grade vanishes for some steps (storm 11000332), or a delete that showed is held again for its course's foreign key (13000994, in small pieces).
+**Seen.** While many links were cut, a grade vanished for some steps (storm 11000332), or a deleted exam came back because its delete was held again for the course's foreign key (13000994, in small pieces).
 
-**Cause.** A peer does not wait for a stuck exam of another student unless it has reason to think that this changes their course (`Spillage.spills`). Its evidence does not prove that. The two storms were not traced to a line.
+**Cause.** An exam can borrow its course from another exam at a relay, and then rests on that. When the other is corrected or deleted, the end can reach a reader by a short route while the replacement is stuck.
+`Losses` knew this, but only for the transaction that makes the end, and only among the rows that it had brought itself. Dumps of all peers at the wrong step showed two more ways:
 
-| tried | result |
-|---|---|
-| Always wait | Storm 11000332 passes, and `OutageTest` holds 35.6% of the deliveries that lack nothing, against 8.3%. It allows 10%. |
-| Wait for deletes only | It passes too, with 23.5%, and two of 800 seeds turn wrong. |
-| Wait where one mapping brings a child with its parent and another without | Not kept: the scenario that was written for it passes without. |
+- The end came with a later transaction, an enrolment that brought the other exam's history. That one had no stuck part.
+- The delete had shown, rightly. Then the borrower came, with a course that had already ended there.
 
-Neither of the first two was kept. They make connected campuses wait for each other through most of an outage, and a storm that passes after a change of timing proves little.
+**Wrong guess.** The storms were put down to the guess that a stuck exam does not concern other students, since both passed when every peer waited for every stuck exam.
+That only made the transactions wait for something else: the delete would still have been excused.
 
-**Test.** `OpenStormsTest`, which is expected to fail.
+**Fix.** A transaction waits for another's stuck part if it brings that one's end, or brings what that has ended, and nothing replaces the loss. A parent that goes while a child which has brought it stays is such a loss, whatever its route.
+
+**Cost.** While any claim is open, each transaction's rows are searched for ends once before it shows. `OutageTest` stays under its 10%.
+
+**Tests.** The scenario `2-a-late-exam-brings-no-deleted-one-back`, and the two storms in `StormTest`.

@@ -53,6 +53,9 @@ final class Judge {
             next.isArriving = false;
             List<Notice> notices = board.of(next.stamp);
             next.after = notices.isEmpty() && next.earlier.isEmpty() ? List.of() : judge(next, notices);
+            if (next.obstacle == null && board.openClaims() > 0) {
+                awaitRestorersOfOthers(next);
+            }
         }
         if (parts.policy().isStrict(next.stamp) && next.state != Pending.State.LATE && !next.stamp.isRepair()) {
             Pending before =
@@ -133,6 +136,34 @@ final class Judge {
         if (next.obstacle == null) {
             next.obstacle = relevance.restorer(claim, () -> next.losses(parts));
         }
+    }
+
+    /** Another transaction may show without its stuck part only as long as that owes nothing here. This one can change that. */
+    private void awaitRestorersOfOthers(Pending next) {
+        Set<Stamp> others = new LinkedHashSet<>();
+        next.losses(parts).forEach(loss -> others.addAll(loss.needs()));
+        others.remove(next.stamp);
+        for (Stamp other : others) {
+            if (board.isSealed(other) && !isStuck(other)) {
+                for (Notice notice : board.of(other)) {
+                    if (notice instanceof Claim claim && claim.isOpen()) {
+                        awaitRestorer(next, claim);
+                    }
+                }
+            }
+        }
+        // Claims are all known only with the seal.
+        next.isJudged = others.stream().allMatch(board::isSealed);
+    }
+
+    /** The ends of one that is stay hidden, and it is judged again with the rows that they have met. */
+    private boolean isStuck(Stamp transaction) {
+        Pending found = docket.find(transaction);
+        if (found == null || found.state == Pending.State.LATE || parts.policy().isOwn(transaction)) {
+            return false;
+        }
+        judge(found);
+        return found.obstacle != null;
     }
 
     /** Whether a peer that is back is at work on a part that may come here. */

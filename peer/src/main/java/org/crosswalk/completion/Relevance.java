@@ -108,16 +108,18 @@ final class Relevance {
 
     /**
      * What a stuck message may bring back of all that its transaction ends here; null if nothing. That is so if the same edit is
-     * on its way to the only peer that has supplied it, or if it is about another subject, whose row has only lent it a parent.
+     * on its way to the only peer that has supplied it, or if it is about another row, which has only lent a parent.
      */
     @Nullable
     Obstacle restorer(Claim claim, Supplier<List<Losses.Loss>> losses) {
         for (Part part : claim.parts) {
             List<Way> ways = catalogue.hasRelation(part.table()) ? waysOf(claim.sender, part.table()) : List.of();
             for (Losses.Loss loss : ways.isEmpty() ? List.<Losses.Loss>of() : losses.get()) {
-                if (ways.stream().anyMatch(way -> way.target().equals(loss.table()))
+                if (loss.needs().contains(claim.carrier())
+                        && ways.stream().anyMatch(way -> way.target().equals(loss.table()))
                         && part.effects().stream().anyMatch(effect -> loss.mayBeBy(effect.edit()))
-                        && ((!loss.isByDelete()
+                        && (loss.leavesChild()
+                                || (!loss.isByDelete()
                                         && loss.cameOnlyThrough(
                                                 catalogue.peer(claim.sender), catalogue.peer(claim.addressee)))
                                 || !targets(claim.carrier(), claim.sender, part, Bounds.ALL, false)

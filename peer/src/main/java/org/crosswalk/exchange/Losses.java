@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
@@ -14,16 +15,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a transaction would take from this peer's rows although the entry lasts: it only ends something that the entry was joined
  * with. An end stops a derivation whoever sent that, so it can be here while the peer that would derive the fact anew is away.
+ * The end may be another transaction's, if this one brings it along, or brings what it ends.
  */
 public final class Losses {
     /**
      * One value or row that nothing here replaces.
      *
+     * @param needs those of its end
      * @param edit the write that has ended it, or null if a verdict has
      * @param isByDelete whether a row that it rests on has gone, other than one of its own table, which has only lent it a parent
+     * @param leavesChild whether it is a parent, and a child that has brought it stays
      * @param routes for each of its derivations, the mappings that it came through
      */
-    public record Loss(Relation table, @Nullable Long edit, boolean isByDelete, List<List<Mapping>> routes) {
+    public record Loss(
+            Relation table,
+            List<Stamp> needs,
+            @Nullable Long edit,
+            boolean isByDelete,
+            boolean leavesChild,
+            List<List<Mapping>> routes) {
         public boolean mayBeBy(long other) {
             return edit == null || edit == Tokens.writeOf(other);
         }
@@ -39,11 +49,13 @@ public final class Losses {
     /** An entry in a column, in whichever row. */
     private record Place(int table, int column, long root) {}
 
+    private final Exchange.Parts parts;
     private final Catalogue catalogue;
     private final Policy policy;
     private final Stamp transaction;
 
     private Losses(Exchange.Parts parts, Stamp transaction) {
+        this.parts = parts;
         catalogue = parts.catalogue();
         policy = parts.policy();
         this.transaction = transaction;
@@ -68,8 +80,9 @@ public final class Losses {
         Row row = parts.rows().get(id);
         return row.derivations.stream()
                 .filter(next -> {
-                    End killer = Marks.contains(next.needs, carrier) ? losses.killer(row, next) : null;
+                    End killer = Marks.contains(next.needs, carrier) ? killer(row, next) : null;
                     return killer != null
+                            && takes(transaction, killer, next)
                             && !isByDelete(row, next, Set.of())
                             && passes(losses.route(next), sender, addressee)
                             && !losses.isReplaced(row, next, killer);
@@ -86,7 +99,9 @@ public final class Losses {
             for (Derivation next : row.ends.isEmpty() ? List.<Derivation>of() : row.derivations) {
                 End killer = killer(row, next);
                 if (killer != null
-                        && row.visibleEnd(next).equals(Stamp.LAST)
+                        && (takes(transaction, killer, next)
+                                ? row.visibleEnd(next).equals(Stamp.LAST)
+                                : comesTooLate(killer, next))
                         && !deleted.contains(next.token)
                         && !isReplaced(row, next, killer)) {
                     if (living == null) {
@@ -99,8 +114,52 @@ public final class Losses {
                     }
                 }
             }
+            addLostParents(row, losses);
         }
         return losses;
+    }
+
+    /** A child may have borrowed its parent from another on its way, whose end has come by a shorter one. The child's own has yet to follow. */
+    private void addLostParents(Row row, List<Loss> losses) {
+        addLostParents(row, brought -> Marks.contains(brought.needs, transaction), losses);
+        if (row.isGathered && !row.ends.isEmpty() && !stays(row)) {
+            int known = losses.size();
+            parts.index().findHolders(row.id, 0, child -> {
+                addLostParents(parts.rows().get(child), brought -> row.id.equals(brought.parent), losses);
+                return losses.size() == known;
+            });
+        }
+    }
+
+    private void addLostParents(Row child, Predicate<Derivation> isMeant, List<Loss> losses) {
+        for (Derivation brought : child.id.isOfTable() ? child.derivations : List.<Derivation>of()) {
+            RowId id = brought.parent;
+            if (id == null
+                    || brought.fact.column() != Relation.EXISTS
+                    || !isMeant.test(brought)
+                    || !child.isLiving(brought)) {
+                continue;
+            }
+            Row parent = parts.rows().get(id);
+            for (End end : parent.ends.isEmpty() || stays(parent) ? List.<End>of() : parent.ends) {
+                if (brought.restsOn(end.token)) {
+                    losses.add(
+                            new Loss(catalogue.relation(id.owner()), end.needs(), editOf(end), false, true, List.of()));
+                }
+            }
+        }
+    }
+
+    private boolean stays(Row row) {
+        return row.derivations.stream()
+                .anyMatch(next -> next.parent == null
+                        && next.fact.column() == Relation.EXISTS
+                        && (next.isVisible() || Marks.contains(next.needs, transaction))
+                        && row.isLiving(next));
+    }
+
+    private static @Nullable Long editOf(End end) {
+        return end.version == 0 ? Tokens.writeOf(end.edit) : null;
     }
 
     /** The tokens of what goes with the rows whose own entries are deleted: their cells, and the parents that they have brought. */
@@ -122,16 +181,25 @@ public final class Losses {
         return tokens;
     }
 
-    /** The transaction's end that takes a derivation from the reader, unless its entry or this peer's own edit ends it too. */
-    private @Nullable End killer(Row row, Derivation next) {
+    private static boolean takes(Stamp ending, End killer, Derivation next) {
+        return Marks.contains(killer.needs, ending) && (next.isVisible() || !Marks.contains(next.needs, ending));
+    }
+
+    /** Whether the transaction brings it to a row in which another has ended it. */
+    private boolean comesTooLate(End killer, Derivation next) {
+        return !next.isVisible()
+                && Marks.contains(next.needs, transaction)
+                && !Marks.contains(killer.needs, transaction);
+    }
+
+    /** The end that takes a derivation from the reader, unless its entry or this peer's own edit ends it too. */
+    private static @Nullable End killer(Row row, Derivation next) {
         Ends ends = row.endsOf(next);
         End killer = ends.killer();
         boolean isTaken = killer != null
                 && !killer.time.equals(Time.NEVER)
-                && Marks.contains(killer.needs, transaction)
                 && next.parent == null
                 && (next.fact.column() == Relation.EXISTS ? !next.fact.is(Fact.ERASURE) : next.fact.statesValue())
-                && (next.isVisible() || !Marks.contains(next.needs, transaction))
                 && ends.stream().noneMatch(end -> end.token == next.root() || end.token == next.token);
         return isTaken ? killer : null;
     }
@@ -162,12 +230,15 @@ public final class Losses {
     private Loss loss(Row row, Derivation lost, End killer, Set<Place> siblings) {
         return new Loss(
                 catalogue.relation(row.id.owner()),
-                killer.version == 0 ? Tokens.writeOf(killer.edit) : null,
+                killer.needs(),
+                editOf(killer),
                 isByDelete(row, lost, siblings),
+                false,
                 row.derivations.stream()
                         .filter(other -> other.parent == null && other.fact.isOfFamily(lost.fact))
-                        .filter(other ->
-                                other.isVisible() && row.visibleEnd(other).equals(Stamp.LAST))
+                        .filter(other -> other.isVisible()
+                                ? row.visibleEnd(other).equals(Stamp.LAST)
+                                : other.equals(lost) && comesTooLate(killer, lost))
                         .map(this::route)
                         .toList());
     }

@@ -68,6 +68,17 @@ class StormTest {
         norDoesItInSmallPieces(501_596, folder);
     }
 
+    /** An enrolment brings the end of another exam's old grade, and what replaces the course that it has lent is stuck. */
+    @Test
+    void anEndThatComesWithAnotherTransactionAwaitsItsReplacement(@TempDir Path folder) throws IOException {
+        nothingFlickersOrShowsInParts(11_000_332, folder);
+    }
+
+    @Test
+    void anExamWhoseCourseHasEndedHoldsNoDeleteAgain(@TempDir Path folder) throws IOException {
+        norDoesItInSmallPieces(13_000_994, folder);
+    }
+
     static void play(VirtualWeek week, long seed, boolean healsSlowly) {
         SplittableRandom random = new SplittableRandom(seed * 77 + 1);
         Queue<Runnable> heals = new ArrayDeque<>();
