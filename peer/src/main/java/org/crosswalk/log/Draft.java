@@ -63,19 +63,20 @@ final class Draft {
 
     /**
      * The columns, existence among them, in which the row as it has come to show departs from what was written. A placeholder
-     * may be replaced, and take its row to another key; and a NULL in a new row leaves room for any value.
+     * may be replaced, and take a new row to any key; and a NULL in a new row leaves room for any value.
      */
     List<Integer> spoilt(@Nullable List<Value> shown, Fills fills) {
         List<Value> row = after;
         if (row == null || shown == null) {
             boolean isSpoilt = row == null
                     ? shown != null
-                    : isNamed && relation.keyOf(row).stream().noneMatch(fills::mayReplace);
+                    : isNamed && (updatedIn != null || relation.keyOf(row).stream().noneMatch(fills::mayReplace));
             return isSpoilt ? List.of(Relation.EXISTS) : List.of();
         }
         return row.equals(shown)
                 ? List.of()
                 : written.stream()
+                        .filter(column -> relation.keyPosition(column) < 0)
                         .filter(column -> !row.get(column).equals(shown.get(column)))
                         .filter(column -> row.get(column).isReal() || (clears(column) && before != null))
                         .boxed()

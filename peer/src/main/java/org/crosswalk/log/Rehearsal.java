@@ -7,6 +7,7 @@ import com.google.common.collect.Table;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -120,7 +121,7 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
         Table<RowId, Integer, Value> entered = HashBasedTable.create();
         editor.drafts.forEach((named, draft) -> {
             List<Value> values = draft.after;
-            RowId row = admission.resolve(named);
+            RowId row = admission.resolve(Objects.requireNonNullElse(draft.updatedIn, named));
             for (int column :
                     values == null ? new int[0] : draft.written.stream().toArray()) {
                 Value value = requireNonNull(values).get(column);
@@ -143,10 +144,19 @@ record Rehearsal(Exchange.Parts parts, Tables tables, Admission admission, Autho
         });
     }
 
-    /** A child that had its parent's id by a binding goes back to the placeholder if the transaction takes that away, and its update goes along. */
+    /**
+     * A row moves if the transaction replaces a placeholder in its key. And a child that had its parent's id by a binding goes back to
+     * the placeholder if the transaction takes that away. Its update goes along.
+     */
     private RowId whereItShows(RowId named, Draft draft, Fills fills) {
         RowId spelt = draft.updatedIn;
-        if (spelt == null || tables.get(named) != null || named.key().stream().anyMatch(fills::mayReplace)) {
+        if (draft.after == null || tables.get(named) != null) {
+            return named;
+        }
+        if (named.key().stream().anyMatch(fills::mayReplace)) {
+            return admission.resolve(spelt == null ? named : spelt);
+        }
+        if (spelt == null) {
             return named;
         }
         RowId now = admission.resolve(spelt);

@@ -60,6 +60,12 @@ class OpenCasesTest {
         play("an-excused-delete-takes-what-an-absent-peer-would-repeat");
     }
 
+    @Test
+    @ExpectedToFail("the two keys are found to be one row only when the transaction runs")
+    void aRowThatIsDeletedUnderItsOtherKeyGoes() throws IOException {
+        play("a-row-is-entered-under-a-placeholder-and-deleted-under-its-id");
+    }
+
     private static void play(String name) throws IOException {
         Case open = CaseReader.read(Files.readString(Path.of("open-cases", name + ".case")));
         Network network = open.blueprint().read();
