@@ -264,7 +264,7 @@ public final class Policy {
     /** Values that do not fit their column can be equal in size and still differ. */
     private static int compare(Value a, Value b) {
         int order = Values.compare(a, b);
-        return order != 0 || a.equals(b) ? order : a.toString().compareTo(b.toString());
+        return order != 0 || a.equals(b) ? order : Values.text(a).compareTo(Values.text(b));
     }
 
     boolean isDistrustedSomewhere(int origin) {

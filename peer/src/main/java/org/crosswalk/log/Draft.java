@@ -70,7 +70,9 @@ final class Draft {
         if (row == null || shown == null) {
             boolean isSpoilt = row == null
                     ? shown != null
-                    : isNamed && (updatedIn != null || relation.keyOf(row).stream().noneMatch(fills::mayReplace));
+                    : isNamed
+                            && (updatedIn != null
+                                    || relation.keyOf(row).stream().noneMatch(fills::mayReplace));
             return isSpoilt ? List.of(Relation.EXISTS) : List.of();
         }
         return row.equals(shown)

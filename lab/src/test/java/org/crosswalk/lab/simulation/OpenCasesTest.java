@@ -19,12 +19,6 @@ class OpenCasesTest {
     private static final int SEEDS = 20;
 
     @Test
-    @ExpectedToFail("values that come back into the column that names their id give other rows than the meaning")
-    void valuesOnACycleRenameTheirOwnPlaceholder() throws IOException {
-        play("values-on-a-cycle-rename-their-own-placeholder");
-    }
-
-    @Test
     @ExpectedToFail("nobody waits for what a laptop's mappings give back")
     void aLaptopsEditShowsWithItsOwnEcho() throws IOException {
         play("a-laptops-edit-shows-without-its-own-echo");
