@@ -118,7 +118,7 @@ final class Relevance {
                 if (loss.needs().contains(claim.carrier())
                         && ways.stream().anyMatch(way -> way.target().equals(loss.table()))
                         && part.effects().stream().anyMatch(effect -> loss.mayBeBy(effect.edit()))
-                        && (loss.leavesChild()
+                        && (loss.leavesRow()
                                 || (!loss.isByDelete()
                                         && loss.cameOnlyThrough(
                                                 catalogue.peer(claim.sender), catalogue.peer(claim.addressee)))

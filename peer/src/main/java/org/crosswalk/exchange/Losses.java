@@ -24,7 +24,7 @@ public final class Losses {
      * @param needs those of its end
      * @param edit the write that has ended it, or null if a verdict has
      * @param isByDelete whether a row that it rests on has gone, other than one of its own table, which has only lent it a parent
-     * @param leavesChild whether it is a parent, and a child that has brought it stays
+     * @param leavesRow whether a row stays that needs it, and has yet to get the same end: a parent's child, or a row that a binding places
      * @param routes for each of its derivations, the mappings that it came through
      */
     public record Loss(
@@ -32,7 +32,7 @@ public final class Losses {
             List<Stamp> needs,
             @Nullable Long edit,
             boolean isByDelete,
-            boolean leavesChild,
+            boolean leavesRow,
             List<List<Mapping>> routes) {
         public boolean mayBeBy(long other) {
             return edit == null || edit == Tokens.writeOf(other);
@@ -63,11 +63,15 @@ public final class Losses {
 
     /** Takes the rows in which the transaction has hidden items. */
     public static List<Loss> of(Stamp transaction, Set<RowId> hidden, Exchange.Parts parts) {
-        return new Losses(parts, transaction)
-                .among(hidden.stream()
-                        .filter(id -> id.isOfTable() && parts.catalogue().hasRelation(id.owner()))
-                        .map(parts.rows()::get)
-                        .toList());
+        Losses losses = new Losses(parts, transaction);
+        List<Loss> found = losses.among(hidden.stream()
+                .filter(losses::isOfKnownTable)
+                .map(parts.rows()::get)
+                .toList());
+        hidden.stream()
+                .filter(id -> id.kind() == RowId.Kind.ALIAS)
+                .forEach(id -> losses.addLostBindings(parts.rows().get(id), found));
+        return found;
     }
 
     /** The values that a carrier has brought to a row in vain: the transaction has ended them, and their way here is by this link. */
@@ -143,11 +147,42 @@ public final class Losses {
             Row parent = parts.rows().get(id);
             for (End end : parent.ends.isEmpty() || stays(parent) ? List.<End>of() : parent.ends) {
                 if (brought.restsOn(end.token)) {
-                    losses.add(
-                            new Loss(catalogue.relation(id.owner()), end.needs(), editOf(end), false, true, List.of()));
+                    losses.add(leavingRow(id, end));
                 }
             }
         }
+    }
+
+    /** A row that has come by a stuck route would show under its own placeholder, beside the one that it was bound to. */
+    private void addLostBindings(Row alias, List<Loss> losses) {
+        List<End> ends = alias.ends.stream()
+                .filter(end -> end.state != End.VISIBLE && end.version == 0 && Marks.contains(end.needs, transaction))
+                .filter(end -> alias.derivations.stream()
+                        .anyMatch(binding -> binding.fact.column() == Fact.BINDING
+                                && binding.isVisible()
+                                && binding.restsOn(end.token)
+                                && alias.derivations.stream()
+                                        .noneMatch(other -> other.dominates(binding) && alias.isLiving(other))))
+                .toList();
+        for (RowId id : ends.isEmpty()
+                ? Set.<RowId>of()
+                : parts.index().naming(alias.id.key().getFirst())) {
+            Row row = parts.rows().get(id);
+            for (End end : isOfKnownTable(id) ? ends : List.<End>of()) {
+                if (row.derivations.stream()
+                        .anyMatch(next -> next.isAtHome() && next.restsOn(end.token) && row.isLiving(next))) {
+                    losses.add(leavingRow(id, end));
+                }
+            }
+        }
+    }
+
+    private Loss leavingRow(RowId row, End end) {
+        return new Loss(catalogue.relation(row.owner()), end.needs(), editOf(end), false, true, List.of());
+    }
+
+    private boolean isOfKnownTable(RowId row) {
+        return row.isOfTable() && catalogue.hasRelation(row.owner());
     }
 
     private boolean stays(Row row) {
