@@ -64,22 +64,26 @@ export async function foreseeUpdate(network, table, row, cells) {
 export async function foreseeDelete(network, table, row) {
   const deleted = new Set([identity(table, row)]);
   const reached = [];
-  const pending = [{parent: table, rows: [row]}];
-  for (const {parent, rows} of pending) {
+  // Rows that stay, but get other `columns`, pass that on by ON UPDATE.
+  const pending = [{parent: table, rows: [row], way: []}];
+  for (const {parent, rows, columns, way} of pending) {
     for (const {child, reference} of referencesTo(network, parent)) {
+      if (columns && (way.includes(reference) || !reference.parent_columns.some(name => columns.includes(name)))) continue;
+      const action = columns ? reference.on_update.replace('cascade', 'follow') : reference.on_delete;
       const found = await children(network, child, reference, rows);
       const fresh = found.filter(cells => !deleted.has(identity(child, cells)));
-      fresh.forEach(cells => reached.push({id: identity(child, cells), table: child.name, key: pick(cells, child.key), reference}));
+      fresh.forEach(cells => reached.push({id: identity(child, cells), table: child.name, key: pick(cells, child.key), reference, action}));
       if (reached.length > MOST_ROWS) throw new RangeError(TOO_MANY);
-      if (reference.on_delete === 'cascade' && fresh.length) {
+      if (action === 'cascade' && fresh.length) {
         fresh.forEach(cells => deleted.add(identity(child, cells)));
-        pending.push({parent: child, rows: fresh});
+        pending.push({parent: child, rows: fresh, way});
+      } else if ((action === 'follow' || action in LOSSES) && fresh.length) {
+        pending.push({parent: child, rows: fresh, columns: reference.columns, way: columns ? [...way, reference] : way});
       }
     }
   }
 
-  const happening = (...actions) => reached.filter(({id, reference}) =>
-    actions.includes(reference.on_delete) && deleted.has(id) === (reference.on_delete === 'cascade'));
+  const happening = (...actions) => reached.filter(({id, action}) => actions.includes(action) && deleted.has(id) === (action === 'cascade'));
   const tally = rows => [...Map.groupBy(rows, ({table}) => table)].map(([name, own]) =>
     `${count(new Set(own.map(({id}) => id)).size, 'row')} of ${name}`).join(' and ');
   const byColumns = rows => [...Map.groupBy(rows, ({reference}) => list(reference.columns))];

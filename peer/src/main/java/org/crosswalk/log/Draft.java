@@ -3,6 +3,7 @@ package org.crosswalk.log;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -244,10 +245,21 @@ final class Draft {
         return Arrays.stream(named).anyMatch(other -> OriginRow.areRivals(named[0], other)) ? OriginRow.NONE : named[0];
     }
 
-    /** What is logged under a placeholder leaves the row if the edit takes away what binds that. */
+    /**
+     * What is logged under a placeholder leaves the row if the edit takes away what binds that. Of several placeholders, the one that
+     * came by the longer way may be an echo of an edit that is yet to be undone.
+     */
     private static boolean isBetterHome(Spell spell, @Nullable Spell home, RowId id) {
-        return spell.isEnteredHere()
-                || (home != null && !home.isEnteredHere() && spell.spelt().equals(id));
+        if (spell.isEnteredHere() || home == null || home.isEnteredHere()) {
+            return spell.isEnteredHere();
+        }
+        return Comparator.comparing((Spell next) -> !next.spelt().key().stream().allMatch(Value::isReal))
+                                .thenComparingInt(
+                                        next -> next.derivation().route().size())
+                                .thenComparing(next -> !next.spelt().equals(id))
+                                .compare(spell, home)
+                        < 0
+                || (spell.spelt().equals(id) && home.spelt().equals(id));
     }
 
     private boolean changesUnique() {

@@ -25,6 +25,7 @@ import org.crosswalk.admission.Tables;
 import org.crosswalk.admission.Violation;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.network.Table;
+import org.crosswalk.plan.Homes;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
@@ -155,7 +156,8 @@ final class Editor {
         return row;
     }
 
-    private void upsert(Relation relation, Map<Integer, Value> cells) {
+    private void upsert(Relation relation, Map<Integer, Value> given) {
+        Map<Integer, Value> cells = withParentsOfToday(relation, given);
         RowId row = named(relation, relation.keyOf(withDefaults(relation, cells)));
         RowId owner = owner(row);
         List<Value> old = get(owner);
@@ -173,6 +175,26 @@ final class Editor {
                                     ? !isUnknownBeside(relation, cell.getKey(), cell.getValue(), old)
                                     : owner.equals(row)));
         }
+    }
+
+    /** A row that is sent back as it was once read may refer to a parent by a placeholder that has been replaced since. */
+    private Map<Integer, Value> withParentsOfToday(Relation relation, Map<Integer, Value> given) {
+        Map<Integer, Value> cells = new LinkedHashMap<>(given);
+        for (Reference reference : tables.toParents(relation)) {
+            Slot parent = reference.parentOf(withDefaults(relation, given));
+            if (parent != null && parent.isKey() && !parent.values().stream().allMatch(Value::isReal)) {
+                List<Value> today =
+                        owner(RowId.of(parent.relation(), parent.values())).key();
+                cells.replaceAll((column, value) -> {
+                    int position =
+                            value instanceof Value.Placeholder ? parent.values().indexOf(value) : -1;
+                    return position < 0 || relation.keyPosition(column) >= 0 || !Homes.refers(relation, column)
+                            ? value
+                            : relation.type(column).fitOrKeep(today.get(position));
+                });
+            }
+        }
+        return cells;
     }
 
     /** A row that is sent back as it was once read may not know a value that has come since. In a foreign key a placeholder names a row. */

@@ -26,6 +26,7 @@ import org.crosswalk.network.Table;
 import org.crosswalk.network.Trust;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.CellFlows;
+import org.crosswalk.plan.Homes;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Hold;
@@ -157,9 +158,17 @@ record Undo(String self, Exchange.Parts parts, Tables tables, Admission admissio
         }
         RowId chosen = RowId.of(parts.catalogue().relation(self, table.name()), edit.key());
         return logged.equals(chosen)
-                || parts.rows().get(logged).places().stream()
-                        .anyMatch(place -> place.equals(chosen)
-                                || (!logged.isOfTable() && chosen.key().equals(place.key())));
+                || parts.rows().get(logged).places().stream().anyMatch(chosen::equals)
+                || (!logged.isOfTable() && isSpeltWith(chosen, logged.key().getFirst()));
+    }
+
+    /** A fill belongs to the row whose own id it gives, and not to those that refer to that one or have the same number. */
+    private boolean isSpeltWith(RowId row, Value placeholder) {
+        Relation relation = tables.relation(row);
+        return admission.inspect(row).records().stream()
+                .map(record -> record.id().key().indexOf(placeholder))
+                .anyMatch(position -> position >= 0
+                        && !Homes.refers(relation, relation.table().key().get(position)));
     }
 
     private boolean isUndone(RowId row, Stamp transaction) {

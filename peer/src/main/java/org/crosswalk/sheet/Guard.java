@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a text a text. An apostrophe goes before one that a spreadsheet would run as a formula, and before one that an
- * import would read as something else: as NULL, as a placeholder, or without the spaces round it.
+ * import would read as something else: as NULL, as a placeholder, as a shortened number, or without the spaces round it.
  *
  * <p>A spreadsheet that splits at semicolons or tabs does not heed our quotes, and starts a cell after each of those and
  * after a line break. So an apostrophe also goes there, if a formula follows.
@@ -29,7 +29,15 @@ final class Guard {
     /** Spreadsheets keep leading zeros if a cell is written like this. */
     private static final Pattern TEXT_FORMULA = Pattern.compile("=\"[^\"]*\"");
 
+    /** How a spreadsheet saves a long number whose last digits it no longer shows, also in a column of texts. */
+    private static final Pattern SHORTENED = Pattern.compile("\\d(?:[.,]\\d{1,15})?E\\+\\d{2,3}");
+
     private Guard() {}
+
+    /** Whether a cell that is not guarded has lost its digits. */
+    static boolean isShortened(String cell) {
+        return SHORTENED.matcher(trim(cell)).matches();
+    }
 
     static String write(Value value) {
         return switch (value) {
@@ -80,6 +88,7 @@ final class Guard {
         return start == text.length()
                 || FIRST_FORMULA.matcher(text).lookingAt()
                 || text.startsWith(PLACEHOLDER, start)
+                || isShortened(text.substring(start))
                 || isSpace(text.charAt(start))
                 || isSpace(text.charAt(text.length() - 1));
     }

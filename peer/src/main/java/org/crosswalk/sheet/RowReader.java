@@ -150,6 +150,10 @@ final class RowReader {
                 return;
             }
             Type type = column.type();
+            if (type.kind() == Type.Kind.TEXT && Guard.isShortened(row.cells().get(index))) {
+                throw new ValueException(quoted(row.cells().get(index))
+                        + " has lost digits; open the column as text, or put an apostrophe before it if it is meant");
+            }
             Value written = value instanceof Value.Text(String text) ? parse(text, type) : value;
             Value fitted = type.fit(written);
             if (firstRounding == null && isRounded(written, fitted)) {

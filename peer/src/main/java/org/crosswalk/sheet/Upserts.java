@@ -5,6 +5,9 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.client.Answer;
@@ -29,6 +33,7 @@ import org.crosswalk.value.Value;
  */
 final class Upserts {
     private static final int KEYS_OF_A_QUERY = 1000;
+    private static final Pattern DIGITS = Pattern.compile("[0-9]{1,100}");
 
     final List<Edit> edits = new ArrayList<>();
     int unchangedRows;
@@ -89,6 +94,7 @@ final class Upserts {
     }
 
     private void add(Map<Integer, Value> cells, Map<Integer, Value> shown) {
+        cells.forEach((column, value) -> requireNoLostDigits(column, value, shown));
         List<Integer> acted = table.foreignKeys().stream()
                 .filter(key -> key.onUpdate() != Table.Action.NO_ACTION)
                 .map(Table.ForeignKey::columns)
@@ -112,6 +118,25 @@ final class Upserts {
         // Were the row gone by then, these cells alone would make a new one.
         edits.add(new Edit.Expect(table, sheet.key(cells), Map.of()));
         edits.add(new Edit.Upsert(table, sent));
+    }
+
+    /** A spreadsheet takes a text of digits for a number, and keeps neither its leading zeros nor more than 15 digits. */
+    private void requireNoLostDigits(int column, Value given, Map<Integer, Value> shown) {
+        if (given instanceof Value.Text(String text)
+                && shown.get(column) instanceof Value.Text(String old)
+                && !text.equals(old)
+                && DIGITS.matcher(old).matches()
+                && Stream.of(RoundingMode.DOWN, RoundingMode.HALF_UP)
+                        .map(mode -> new BigDecimal(old, new MathContext(15, mode)).toPlainString())
+                        .anyMatch(text::equals)) {
+            throw new SheetException(
+                    "%s: '%s' is what a spreadsheet makes of the '%s' in %s; open the column as text, or leave it out with --ignore. If it is meant, change it with SQL"
+                            .formatted(
+                                    table.columns().get(column).name(),
+                                    text,
+                                    old,
+                                    table.describe(table.key(), sheet.key(shown))));
+        }
     }
 
     /** By their keys. Long texts may make a query or its answer too large, and then it is asked in halves. */

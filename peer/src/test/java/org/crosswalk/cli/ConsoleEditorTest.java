@@ -91,6 +91,20 @@ class ConsoleEditorTest extends AtTheOffice {
     }
 
     @Test
+    void aDeleteGoesThroughIfItMovesChildrenThatHaveChildren() {
+        registry.commit(
+                "office",
+                "INSERT INTO room VALUES (-1), (0); INSERT INTO slot VALUES (-1, 9); INSERT INTO seat VALUES (1, -1, 9)");
+        browser.click("room");
+        browser.awaitText("td", "-1");
+        browser.click("Edit");
+        browser.click("Delete");
+        browser.awaitQuestion().accept();
+        browser.awaitText(".note", "Deleted as");
+        assertThat(registry.rows("office", "SELECT * FROM seat")).containsExactly("1,0,9");
+    }
+
+    @Test
     void aDeleteOfVeryManyRowsSaysSo() {
         registry.commit("office", """
                 INSERT INTO course WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1200)

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.client.RemoteTables;
 import org.crosswalk.network.Peer;
@@ -62,6 +63,38 @@ class ImportEchoTest extends WithRegistry {
     }
 
     @Test
+    void aTextOfDigitsIsNotReplacedByWhatASpreadsheetMakesOfIt() throws IOException {
+        registry.commit(
+                "west", "INSERT INTO unit (id, code) VALUES (1, '007'), (2, '1234567890123456789'), (3, '1.5E+11')");
+        Path file = scratch.resolve("units.csv");
+        registry.ok("export", "west", "unit", file);
+        String exported = Files.readString(file);
+        assertThat(registry.ok("import", "west", "unit", file, "--upsert")).contains("had 3 of the file's rows");
+
+        for (String spoilt : List.of(exported.replace("007", "7"), exported.replace("3456789,", "3450000,"))) {
+            Files.writeString(file, spoilt);
+            assertThat(registry.run("import", "west", "unit", file, "--upsert").err())
+                    .contains("what a spreadsheet makes of");
+        }
+        assertThat(registry.rows("west", "SELECT code FROM unit WHERE id < 3 ORDER BY id"))
+                .containsExactly("007", "1234567890123456789");
+    }
+
+    @Test
+    void aReferenceToAPlaceholderFollowsItsFill() throws IOException {
+        registry.commit("north", "INSERT INTO score VALUES ('LAW1', 76), ('LAW2', 50)");
+        registry.commit("west", "INSERT INTO sitting SELECT 1, id, 'A' FROM module WHERE code = 'LAW1'");
+        Path file = scratch.resolve("sittings.csv");
+        registry.ok("export", "west", "sitting", file);
+        registry.commit("west", "UPDATE module SET id = 7 WHERE code = 'LAW1'");
+
+        String line = Files.readAllLines(file).getLast();
+        Files.writeString(file, "id,module,room\n" + line.replace(",A", ",B") + "\n2" + line.substring(1));
+        registry.ok("import", "west", "sitting", file, "--upsert");
+        assertThat(registry.rows("west", "SELECT * FROM sitting ORDER BY id")).containsExactly("1,7,B", "2,7,A");
+    }
+
+    @Test
     void aReferenceStaysAsTheFileHasItWhenItsCodeChangesHands() throws IOException {
         registry.commit(
                 "west",
@@ -102,7 +135,7 @@ class ImportEchoTest extends WithRegistry {
                                     ":" + line.getAddress().getPort() + '"'));
             Path file = Files.writeString(scratch.resolve("units.csv"), "id,code\n1,Z\n2,B\n");
             registry.ok("import", "west", "unit", file, "--upsert");
-            assertThat(registry.rows("west", "SELECT code FROM unit ORDER BY id"))
+            assertThat(registry.rows("west", "SELECT code FROM unit WHERE id < 3 ORDER BY id"))
                     .containsExactly("Z", "X");
         } finally {
             line.stop(0);

@@ -113,6 +113,7 @@ class SheetTest {
             student_id,mark~1,n/a                  | line 2: mark: 'n/a' is not a number; if it stands for an empty cell
             student_id~1.23457E+11                 | line 2: student_id: '1.23457E+11' has lost digits
             student_id~1.23457E11                  | line 2: student_id: '1.23457E11' has lost digits
+            student_id,name~1,1.99801E+11          | line 2: name: '1.99801E+11' has lost digits
             student_id~1.23E+08                    | line 2: student_id: '1.23E+08' has lost digits
             student_id;mark~1;1,2E+03              | line 2: mark: '1,2E+03' has lost digits
             student_id,name~1,a~Name,Student ID    | line 3: it reads like the header in another order

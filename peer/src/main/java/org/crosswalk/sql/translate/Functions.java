@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -168,7 +169,12 @@ record Functions(Program program) {
         });
     }
 
-    private Term round(List<Term> arguments) {
+    /** As in PostgreSQL the result is never an integer, so dividing it drops nothing. */
+    private Term round(List<Term> given) {
+        List<Term> arguments = new ArrayList<>(given);
+        if (given.getFirst().type().kind() == Kind.INTEGER) {
+            arguments.set(0, program.widen(given.getFirst(), SqlType.decimal(0)));
+        }
         SqlType type = arguments.getFirst().type();
         long digits = arguments.size() > 1 && arguments.getLast().constant() instanceof Value.Int(long n) ? n : 0;
         boolean decimal = type.kind() == Kind.DECIMAL;

@@ -3,3 +3,4 @@ CREATE TABLE sample (name TEXT, weight REAL, fee DECIMAL(6,2), paid BOOLEAN, at 
 CREATE TABLE unit (id INTEGER PRIMARY KEY, code TEXT UNIQUE, parent TEXT REFERENCES unit (code) ON UPDATE CASCADE,
                    partner TEXT REFERENCES unit (code) ON UPDATE SET NULL);
 CREATE TABLE module (id INTEGER PRIMARY KEY, code TEXT UNIQUE, band INTEGER, note TEXT);
+CREATE TABLE sitting (id INTEGER PRIMARY KEY, module INTEGER REFERENCES module, room TEXT);
