@@ -245,7 +245,8 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
                         ? List.of()
                         : Arrays.stream(derivation.witness()).boxed().toList(),
                 fate,
-                isUsed);
+                isUsed,
+                derivation.fact().is(Fact.TIED | Fact.REPLACING));
     }
 
     private String origin(Stamp stamp) {

@@ -32,10 +32,19 @@ public final class Tracer {
         exchange.triggers(target -> !peers.contains(parts.catalogue().peer(target)))
                 .fire(parts.rows().get(id), Change.ALL, transaction, new Firing.Run(work, -1, false));
         exchange.abandon(work).forEach((target, deliveries) -> {
-            if (deliveries.stream().anyMatch(delivery -> changes(transaction, delivery.derivations, delivery.ends))) {
+            if (deliveries.stream()
+                    .anyMatch(delivery -> changes(transaction, delivery.derivations, delivery.ends)
+                            || isLetThroughLater(transaction, delivery))) {
                 peers.add(parts.catalogue().peer(target));
             }
         });
+    }
+
+    /** An exam travels with the enrolment that comes after it. */
+    private static boolean isLetThroughLater(Stamp transaction, Delivery delivery) {
+        return delivery.derivations.stream()
+                .anyMatch(next -> next.fact.source().equals(transaction)
+                        && delivery.ends.stream().noneMatch(end -> next.restsOn(end.token)));
     }
 
     /** A binding follows its placeholder to the neighbours that have had that, but does not go back. */

@@ -34,6 +34,7 @@ public record Explanation(
      * @param route the mappings that it came through, from the origin on; empty if it was entered here
      * @param witness the tokens by which the peers on its route know the rows that it was made from
      * @param isUsed whether the witness that was asked about rests on it
+     * @param isUpdate whether it was entered in a row that was there already
      */
     public record Source(
             Value value,
@@ -44,9 +45,10 @@ public record Explanation(
             List<String> route,
             List<Long> witness,
             Fate fate,
-            boolean isUsed) {
+            boolean isUsed,
+            boolean isUpdate) {
         Source with(Fate other) {
-            return new Source(value, origin, transaction, stamp, time, route, witness, other, isUsed);
+            return new Source(value, origin, transaction, stamp, time, route, witness, other, isUsed, isUpdate);
         }
     }
 

@@ -53,10 +53,12 @@ public record Loss(
                             .filter(source -> source.fate().state() == State.SHOWN)
                             .findFirst()
                             .orElse(shown.getFirst());
-                    boolean isCollision = inserts.stream()
-                            .filter(isOf(winner.transaction()))
-                            .anyMatch(won -> inserts.stream()
-                                    .anyMatch(lost -> lost.origin().equals(loser.origin()) && areRivals(won, lost)));
+                    boolean isCollision = !winner.isUpdate()
+                            && inserts.stream()
+                                    .filter(isOf(winner.transaction()))
+                                    .anyMatch(won -> inserts.stream()
+                                            .anyMatch(lost ->
+                                                    lost.origin().equals(loser.origin()) && areRivals(won, lost)));
                     losses.add(new Loss(row.table(), row.key(), cell.column(), loser, winner, isCollision));
                 }
             }

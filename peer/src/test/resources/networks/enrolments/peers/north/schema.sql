@@ -1,0 +1,3 @@
+CREATE TABLE student (no INTEGER PRIMARY KEY, name TEXT);
+CREATE TABLE exam (no INTEGER REFERENCES student, code TEXT, grade INTEGER, PRIMARY KEY (no, code));
+CREATE TABLE enrolment (no INTEGER PRIMARY KEY);

@@ -1,0 +1,2 @@
+CREATE TABLE student (id INTEGER PRIMARY KEY, no INTEGER NOT NULL UNIQUE, name TEXT);
+CREATE TABLE exam (student INTEGER REFERENCES student, code TEXT, grade INTEGER, PRIMARY KEY (student, code));
