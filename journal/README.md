@@ -15,6 +15,7 @@ One page for each key decision: the problem, what was tried, what failed, and wh
 | [revising-in-place](revising-in-place.md) | following a change of definition |
 | [knots](knots.md) | cycles that invent and bind ids, and what they cost |
 | [leads](leads.md) | choosing among premises without multiplying their histories, and the bytes of a witness |
+| [late-recollections](late-recollections.md) | keeping at home a correction that has logged nothing for its way there |
 | [needless-waiting](needless-waiting.md) | what is held during an outage although it lacks nothing, and how an origin bounds a stuck row |
 | [the-board](the-board.md) | what an outage costs the peers that only hear of it |
 | [sweeping-the-simulator](sweeping-the-simulator.md) | the wrong answers of random networks, and their causes |

@@ -20,7 +20,7 @@ The other way round, north corrected a course that south had entered, and tidied
 
 **Not built.** Keeping a tombstone when a child is deleted would log nothing for most patches, but does not help when an enrolment ends.
 
-**Cost.** A patch of a parent logs an entry or two for each derived child, up to 1,000 children. In the others it still goes with the child.
+**Cost.** A patch of a parent logs an entry or two for each derived child, up to 1,000 children. The peer logs the others by itself.
 
 **Tests.** `4-a-corrected-name-outlasts-the-exam-that-it-was-typed-in`, `4-a-corrected-faculty-outlasts-the-student-that-it-was-typed-in`, `4-a-corrected-faculty-stays-when-its-author-tidies-up`,
 `4-a-corrected-title-stays-when-its-author-tidies-up`, `4-a-corrected-parent-stays-at-home-when-the-enrolment-ends`.

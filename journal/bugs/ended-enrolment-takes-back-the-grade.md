@@ -16,7 +16,7 @@ So the rule for patches reads nothing but recalled values there, from the start.
 
 **What failed.** Making the read optional within the rule would not do: a parent that has ended moves to the archive, and the join then finds no row at all.
 
-**Cost.** Such a patch is sent by both rules, and the first correction under each parent logs a few more entries. A correction that was logged by an earlier release has none, and still goes with its ids.
+**Cost.** Such a patch is sent by both rules, and the first correction under each parent logs a few more entries.
 
 **Found later,** by the tester of operations: nothing was logged of a code whose origin any peer distrusted, even one with no mapping. It is logged now, and what is made of it is distrusted with that origin
 (`4-a-grade-stays-at-home-though-a-peer-distrusts-that-campus`).
@@ -24,7 +24,6 @@ So the rule for patches reads nothing but recalled values there, from the start.
 Nor was anything logged for a correction on the host's laptop, whose own rules recall nothing. A peer that copies its tables to a neighbour now logs what that one's rules recall, and sends it along
 (`plan.Copies`, `4-a-grade-from-the-hosts-laptop-stays-at-home`).
 
-**Still open.** Nothing is logged for a correction that is older than the way back or the upgrade, or that comes from a peer with another schema. Only the host could make up for that, with a transaction that no client has asked for,
-and it has none such. Making the correction again at the host cures it. The known gap is `4-a-grade-from-a-third-campus-stays-at-home`.
+For a correction that is older than the way back or the upgrade, or comes from a peer with another schema, [the host logs it later](a-correction-without-recollections-left-home.md).
 
 **Tests.** `4-a-grade-stays-at-home-when-the-enrolment-ends`, `4-a-grade-stays-at-home-without-the-ids-that-named-it`.

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.NewColumns;
 import org.crosswalk.exchange.Opening;
@@ -54,6 +55,8 @@ public final class Admission {
     /** A trial with so many rows takes up no further holds that a parent may lift. */
     private final long mostLifted;
 
+    private Consumer<RowId> watcher = _ -> {};
+
     public Admission(Exchange.Parts parts, Tables tables, Holds holds, long mostLifted) {
         this.mostLifted = mostLifted;
         this.parts = parts;
@@ -62,6 +65,11 @@ public final class Admission {
         collisions = Listing.collisions(parts.batch());
         orphaned = Listing.orphans(parts.batch());
         court = new Trial.Court(parts, tables, new Touched(parts.batch()), new NewColumns(parts));
+    }
+
+    /** From now on, the watcher is told of each row that it has looked at, once the tables have changed. */
+    public void watch(Consumer<RowId> rows) {
+        watcher = rows;
     }
 
     /** Decides the holds around the rows whose history has grown, and changes the tables. */
@@ -131,6 +139,7 @@ public final class Admission {
             collisions.note(view.relation.table(), view.id.key(), collides);
             orphaned.note(view.relation.table(), view.id.key(), orphans.cause(view) != null);
         }
+        rows.forEach(watcher);
         new OrphanedFills(court, orphaned, orphans).note(opened.keySet(), histories);
         return new Result(
                 authors(opened, changes, trial, views, wereHeld),
@@ -247,6 +256,12 @@ public final class Admission {
         return new Inspection(shown(row));
     }
 
+    /** The same, with all that has ended if the row has gone. */
+    public Inspection inspectWithPast(RowId row) {
+        View view = shown(row);
+        return new Inspection(view.values() == null && view.histories.thaw() ? shown(row) : view);
+    }
+
     /** The same in words, with those values marked that the witness rests on. */
     public Explanation explain(RowId row, Set<Long> witness) {
         return explain(shown(row), witness);
@@ -255,6 +270,11 @@ public final class Admission {
     /** Where a row shows, once the placeholders in its key are replaced by what they stand for. */
     public RowId resolve(RowId row) {
         return new Histories(court).resolve(row, holds::has);
+    }
+
+    /** What a value stands for. */
+    public Value resolve(Value value) {
+        return new Histories(court).resolve(value, holds::has);
     }
 
     /** The rows whose history names a transaction. */

@@ -1,10 +1,12 @@
 package org.crosswalk.admission;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RecalledCells;
@@ -43,6 +45,37 @@ public final class Inspection {
     /** Null if the row does not show. */
     public @Nullable List<Value> values() {
         return view.values();
+    }
+
+    public boolean isEnteredHere() {
+        return seen().stream().anyMatch(spell -> spell.column() == Relation.EXISTS && spell.isEnteredHere());
+    }
+
+    /** The patches of a cell that have not ended, also those that do not show. */
+    public List<Spell> lastingPatches(int column) {
+        return view.spells.stream()
+                .filter(spell -> spell.column() == column
+                        && spell.end() == null
+                        && spell.fact().is(Fact.PATCH))
+                .toList();
+    }
+
+    /** What a cell shows or, in a row that has gone, what it had last; were it not for some of its spells. */
+    public @Nullable Spell last(int column, Predicate<Spell> isLeftOut) {
+        Spell shown = view.shown(column);
+        boolean isAsShown = shown != null ? !isLeftOut.test(shown) : view.values() != null;
+        return isAsShown
+                ? shown
+                : view.spells.stream()
+                        .filter(spell -> spell.column() == column && !isLeftOut.test(spell))
+                        .filter(spell -> spell.end() != null || (view.isOn(spell) && !view.isStale(spell)))
+                        .min(Comparator.comparing(
+                                        (Spell spell) -> spell.end() == null
+                                                ? Stamp.LAST
+                                                : spell.end().stamp(),
+                                        Comparator.reverseOrder())
+                                .thenComparing((one, other) -> view.histories.policy.compare(view.id, one, other)))
+                        .orElse(null);
     }
 
     public boolean showsDefault(int column) {

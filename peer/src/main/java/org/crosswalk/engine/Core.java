@@ -22,6 +22,7 @@ import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.Transaction;
 import org.crosswalk.log.Log;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.CellFlows;
@@ -138,6 +139,28 @@ final class Core {
                 yield outcome;
             }
         };
+    }
+
+    /** Whether corrections may lack what keeps them at home. A peer that recovers has yet to read its log. */
+    boolean hasToRecall() {
+        return !recovery.isRecovering() && workspace.lateRecollections.isOwed();
+    }
+
+    /** Logs and sends some of that, in a transaction that no client has asked for. */
+    void recall(long nowMs, long wallMs) {
+        // Like an edit, it takes what is stable for granted.
+        show(nowMs);
+        List<Transaction.Write> writes = workspace.lateRecollections.work();
+        if (!writes.isEmpty()) {
+            Transaction own = new Transaction(log.draw(wallMs), writes);
+            Exchange.Result exchanged = exchange.commit(own, own.stamp());
+            Opening opening = workspace.opening(visibility);
+            exchanged.arrivals().forEach(row -> opening.open(row, own.stamp()));
+            Admission.Result admitted = admission.admit(opening.opened());
+            log.append(own);
+            completion.commit(own.stamp(), exchanged);
+            addStep(admitted);
+        }
     }
 
     /** Writes all changes so far to the store. */

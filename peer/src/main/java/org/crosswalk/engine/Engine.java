@@ -195,6 +195,9 @@ public final class Engine {
             core.show(timeMs);
         }
         commitSubmissions();
+        if (core.hasToRecall()) {
+            core.recall(timeMs, wallMs);
+        }
         core.recovery.work(core::addStep);
         if (core.recovery.mustStartOver()) {
             startOver();
@@ -401,7 +404,7 @@ public final class Engine {
     }
 
     private boolean hasWork() {
-        return isDue(submissions) || isSweepingRuns() || isDue(largeSubmissions) || large.isDue();
+        return isDue(submissions) || isSweepingRuns() || isDue(largeSubmissions) || large.isDue() || core.hasToRecall();
     }
 
     /** A job reads the store and goes by the last decision of what shows, so it comes before all that changes those. */

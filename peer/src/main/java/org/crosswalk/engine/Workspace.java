@@ -18,6 +18,7 @@ import org.crosswalk.exchange.Rows;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.log.Author;
+import org.crosswalk.log.LateRecollections;
 import org.crosswalk.log.Log;
 import org.crosswalk.log.RefusedException;
 import org.crosswalk.log.RunSweep;
@@ -67,6 +68,7 @@ final class Workspace {
     final Tables tables;
     final Admission admission;
     final RunSweep runSweep;
+    final LateRecollections lateRecollections;
 
     private final String self;
     private final Author author;
@@ -97,6 +99,8 @@ final class Workspace {
         admission = new Admission(parts, tables, holds, setup.limits().rowsLifted());
         Runs runs = new Runs(batch, admission, setup.flows(), self);
         runSweep = new RunSweep(runs, parts, self);
+        lateRecollections = new LateRecollections(setup.plan(), parts, tables, admission);
+        admission.watch(lateRecollections::note);
         author = new Author(self, parts, tables, admission, runs, setup.plan(), setup.names());
         ids = new IdMaker(setup.idBlocks(), peerKey, nonce);
     }
@@ -126,6 +130,7 @@ final class Workspace {
         parts.rows().forget();
         exchange.adopt(other.exchange);
         admission.adopt(other.admission);
+        lateRecollections.adopt(other.lateRecollections);
     }
 
     private Attempt apply(Intake.Accepted request, Stamp stamp, Opening.Shown shown) {

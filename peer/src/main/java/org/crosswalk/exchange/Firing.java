@@ -238,7 +238,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
             carrier = i == cell.carrier ? count : carrier;
             // An erasure does not read the existence of its own row, and nor do most patches.
             if (patch != null && read.recalls() && carries.needsOwnRecollections()) {
-                candidates[count++] = only(read, recalled -> recalled.source().equals(patch.source()));
+                candidates[count++] = only(read, recalled -> RecalledCells.isFor(recalled, patch));
             } else if (patch != null && mode == Mode.ERASURE && i != cell.carrier) {
                 if (read.slot() >= 0 || read.atom() != cell.reads[cell.carrier].atom()) {
                     candidates[count++] = only(read, other -> !other.isLaterThan(patch.source()));
@@ -332,7 +332,11 @@ final class Firing implements Matcher.Sink, Choice.Step {
                         || !deadEnds.stopsErasure(
                                 rule, cell.rule, fact.reference().origin());
             case PATCHES, PATCHES_WITH_CHILDREN -> modeOf(fact) == Mode.PATCH;
-            case PATCHES_OF_PARENTS -> modeOf(fact) == Mode.PATCH && OriginRow.isKnown(fact.row());
+            case PATCHES_OF_PARENTS ->
+                modeOf(fact) == Mode.PATCH
+                        && OriginRow.isKnown(fact.row())
+                        // A parent's patch has become one of each child, and would go back to it once for each.
+                        && (withholding == null || fact.source().origin() != program.target);
             case OWN_ROWS -> fact.is(Fact.UNDER_DERIVED_PARENT);
             case RECOLLECTIONS -> fact.is(Fact.RECALLED) && !fact.isRecalledWhileCurrent();
         };

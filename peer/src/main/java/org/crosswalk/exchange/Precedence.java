@@ -18,6 +18,7 @@ final class Precedence {
     static boolean areLevel(Fact one, Fact other) {
         return LATEST_LAST.compare(one, other) == 0
                 && isUpdate(one) == isUpdate(other)
+                && ((one.flags() ^ other.flags()) & (Fact.INVENTED | Fact.RECALLED | Fact.RESTATED)) == 0
                 && (!isUpdate(one) || OriginRow.table(one.row()) == OriginRow.table(other.row()));
     }
 
@@ -32,6 +33,7 @@ final class Precedence {
         }
         int first = 0;
         boolean haveReturned = true;
+        boolean isAskedByName = false;
         for (int place = 0; place < facts.length; place++) {
             Fact fact = facts[place];
             boolean counts = switch (inputs.get(place).role()) {
@@ -40,11 +42,14 @@ final class Precedence {
                             .cycle()
                             .returning()
                             .contains(fact.enteredIn().origin());
+                    isAskedByName |= fact.is(Fact.INVENTED | Fact.RECALLED);
                     yield true;
                 }
                 case CHOOSER ->
                     isUpdate(fact) && !cell.carriers().cycle().flat().contains(OriginRow.table(fact.row()));
                 case ADDED -> haveReturned;
+                case ANSWER -> isAskedByName && isUpdate(fact);
+                case NAME -> isAskedByName && isUpdate(fact) && !fact.is(Fact.RESTATED);
             };
             first = counts && LATEST_LAST.compare(fact, facts[first]) > 0 ? place : first;
         }

@@ -109,6 +109,11 @@ public final class Log {
         return new Outcome.Committed(stamp.name(parts.catalogue()), stamp.toString(), request.generated());
     }
 
+    /** Logs one that no client has asked for. */
+    public void append(Transaction transaction) {
+        add(transaction.stamp(), null, encode(transaction, null, parts.catalogue()));
+    }
+
     static @Nullable Transaction stored(long clock, Exchange.Parts parts) {
         byte[] bytes = parts.batch().get(key(clock));
         return bytes == null ? null : read(new Decoder(bytes), parts);

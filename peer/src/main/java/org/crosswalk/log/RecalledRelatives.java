@@ -9,10 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.crosswalk.admission.Admission;
-import org.crosswalk.admission.Reference;
-import org.crosswalk.admission.Slot;
 import org.crosswalk.admission.Spell;
 import org.crosswalk.admission.Tables;
 import org.crosswalk.exchange.Entry;
@@ -23,8 +20,6 @@ import org.crosswalk.exchange.RecalledCells;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
-import org.crosswalk.network.Table;
-import org.crosswalk.plan.Body;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
@@ -36,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * under a derived parent needs that parent's cells, such as a student's number. A patch of a parent needs the children that it travels with.
  */
 final class RecalledRelatives {
-    /** A patch of a parent with more children stays at home in the others only while they are here. */
+    /** Further children are left to {@link LateRecollections}. */
     private static final int MOST_CHILDREN = 1000;
 
     private record Cell(RowId row, int column) {}
@@ -107,11 +102,10 @@ final class RecalledRelatives {
                     || isOwn(id, editor)) {
                 continue;
             }
-            int child = each.cell().recalled().getFirst().atom();
-            // A parent that is a row of its own at home gets there with any one child.
-            int most = child == each.rule().driver() ? MOST_CHILDREN : 1;
-            for (RowId row : descendants(each.rule().body(), each.edited(), id, child, editor)
-                    .limit(most)
+            int child = each.child();
+            for (RowId row : each.children(id, editor::get, editor.overlay, MOST_CHILDREN)
+                    .filter(row -> !isOwn(row, editor))
+                    .limit(each.standsForChild() ? MOST_CHILDREN : 1)
                     .toList()) {
                 each.cell().recalled().stream()
                         .filter(read -> read.atom() == child)
@@ -125,40 +119,9 @@ final class RecalledRelatives {
         }
     }
 
-    /** The derived rows of the atom {@code wanted} that foreign keys lead from to a row of another. */
-    private Stream<RowId> descendants(Body body, int atom, RowId row, int wanted, Editor editor) {
-        if (atom == wanted) {
-            return isOwn(row, editor) ? Stream.of() : Stream.of(row);
-        }
-        Body.Atom parent = body.atoms().get(atom);
-        int next = childOnWay(body, atom, wanted);
-        Body.Atom child = body.atoms().get(next);
-        Table.ForeignKey key = child.keysTo(parent).findFirst().orElseThrow();
-        Slot slot = new Reference(child.relation(), key, parent.relation()).childrenOf(editor.get(row));
-        return slot == null
-                ? Stream.of()
-                : editor.overlay.findAtMost(slot, MOST_CHILDREN).stream()
-                        .flatMap(each -> descendants(body, next, each, wanted, editor));
-    }
-
-    /** The child of an atom by which foreign keys lead to it from a descendant. */
-    private static int childOnWay(Body body, int parent, int descendant) {
-        return body.withParents(descendant, _ -> true).stream()
-                .filter(atom -> atom != parent
-                        && body.atoms()
-                                .get(atom)
-                                .keysTo(body.atoms().get(parent))
-                                .findAny()
-                                .isPresent())
-                .findFirst()
-                .orElseThrow();
-    }
-
     private boolean isOwn(RowId row, Editor editor) {
         Draft draft = editor.drafts.get(row);
-        return (draft != null && draft.isInserted)
-                || admission.inspect(row).seen().stream()
-                        .anyMatch(spell -> spell.column() == Relation.EXISTS && spell.isEnteredHere());
+        return (draft != null && draft.isInserted) || admission.inspect(row).isEnteredHere();
     }
 
     /** Of a cell as the transaction leaves it; null if that may not be recalled. */

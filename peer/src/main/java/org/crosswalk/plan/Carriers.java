@@ -13,7 +13,15 @@ public record Carriers(List<Input> inputs, Cycle cycle) {
         /** It chooses a joined row, and counts once that choice has been changed. */
         CHOOSER,
         /** It is added to a cycle, and counts while all the inputs on that have returning origins. */
-        ADDED
+        ADDED,
+        /** It is looked up by an id that a mapping has invented, and counts once it has been changed. */
+        ANSWER,
+        /** The same, in a UNIQUE column. Rows that only restate it have chosen the parent by it, and changed nothing. */
+        NAME;
+
+        boolean isLookedUp() {
+            return this == ANSWER || this == NAME;
+        }
     }
 
     /**
@@ -35,10 +43,15 @@ public record Carriers(List<Input> inputs, Cycle cycle) {
             Set<Integer> withParts,
             Set<Integer> flat) {
         static final Cycle NONE = new Cycle(false, Set.of(), Set.of(), false, Set.of(), Set.of());
+        static final Cycle PLAIN = new Cycle(true, Set.of(), Set.of(), false, Set.of(), Set.of());
     }
 
     static Carriers only(Rule.Read read) {
         return new Carriers(List.of(new Input(read, Role.ALWAYS)), Cycle.NONE);
+    }
+
+    Role roleOf(Rule.Read read) {
+        return inputs.get(placeOf(read)).role();
     }
 
     /** The place of a read among the inputs, or -1. */

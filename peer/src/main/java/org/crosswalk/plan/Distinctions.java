@@ -106,6 +106,7 @@ public final class Distinctions {
                                 && condition.slots().size() > 1)
                 && rule.cells().stream()
                         .allMatch(cell -> cell.carrier().equals(read)
+                                || isAnswerTo(read, cell)
                                 || cell.term().slots().stream().noneMatch(dependent::contains));
         if (!isOnlyCarried) {
             ask(atom.relation(), use.column(), value -> value);
@@ -129,6 +130,12 @@ public final class Distinctions {
                                 : value);
             }
         }
+    }
+
+    /** Whether a cell repeats one that this read carries, with the looked-up value as its carrier. */
+    private static boolean isAnswerTo(Rule.Read asker, Rule.Cell cell) {
+        return cell.carriers().placeOf(asker) >= 0
+                && cell.carriers().roleOf(cell.carrier()).isLookedUp();
     }
 
     /** Whether a foreign key promises that the other atom has a row for every value of this cell. A winner without one is held here.

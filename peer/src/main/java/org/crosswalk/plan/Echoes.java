@@ -1,7 +1,8 @@
 package org.crosswalk.plan;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +18,13 @@ final class Echoes implements Inventor.Renaming {
     private record Crossing(List<Flows.Column> from, Relation to) {}
 
     private final Flows flows;
-    private final Map<Crossing, Integer> inventions = new HashMap<>();
+    private final ListMultimap<Crossing, Inventor.Key> inventions = ArrayListMultimap.create();
     private final Set<Identifier> identifiers = new LinkedHashSet<>();
     private final Set<Flows.Column> rooted = new LinkedHashSet<>();
 
     Echoes(Flows flows, List<Inventor.Key> keys) {
         this.flows = flows;
-        keys.forEach(key -> inventions.merge(crossing(key), 1, Integer::sum));
+        keys.forEach(key -> inventions.put(crossing(key), key));
     }
 
     /** Columns that stand for a key, because a cycle treats them as one. */
@@ -36,6 +37,13 @@ final class Echoes implements Inventor.Renaming {
         return rooted;
     }
 
+    /** The other ids that are invented in its table from the same rows. */
+    List<Inventor.Key> siblingsOf(Inventor.Key key) {
+        return inventions.get(crossing(key)).stream()
+                .filter(other -> !other.equals(key))
+                .toList();
+    }
+
     /** The name under which an id of this column comes back to it. */
     Term echoOf(Flows.Column id) {
         return new Term.Rooted(
@@ -46,7 +54,7 @@ final class Echoes implements Inventor.Renaming {
     public Term rename(Inventor.Key key) {
         List<Integer> slots = key.term().slots();
         // Two inventions from the same rows are two things, such as a home address and a term address.
-        if (slots.isEmpty() || inventions.getOrDefault(crossing(key), 0) > 1) {
+        if (slots.isEmpty() || inventions.get(crossing(key)).size() > 1) {
             return key.term();
         }
         if (key.copied().keySet().containsAll(slots)) {

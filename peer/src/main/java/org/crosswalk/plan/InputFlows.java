@@ -33,7 +33,15 @@ final class InputFlows {
     /** The cycles on which some mapping does more than copy a value. */
     private final Set<Integer> changingCycles = new HashSet<>();
 
+    /** The tables for whose rows some mapping invents ids. Such a row is asked like a look-up table, and yet corrected like a parent. */
+    private final Set<Relation> withInventedIds = new HashSet<>();
+
     InputFlows(Map<Body, List<Head>> mappings) {
+        mappings.values().stream()
+                .flatMap(List::stream)
+                .filter(head -> head.ifPlaceholder().isEmpty()
+                        && !head.key().stream().allMatch(Term.Computed.class::isInstance))
+                .forEach(head -> withInventedIds.add(head.relation()));
         List<Map.Entry<Column, List<Column>>> combinations = new ArrayList<>();
         SetMultimap<Column, Column> changes = LinkedHashMultimap.create();
         mappings.forEach(
@@ -55,6 +63,33 @@ final class InputFlows {
 
     /** {@code changesKeys} says whether the rule is on a cycle that may bring a row back under another key. */
     Carriers carriers(Inputs inputs, Column head, Term term, boolean changesKeys) {
+        Carriers asked = ofOperands(inputs, head, term, changesKeys);
+        List<Read> answers = correctableAnswers(inputs, term);
+        boolean returns = answers.stream().anyMatch(read -> shareCycle(inputs.columnOf(read), head));
+        return new Carriers(
+                Stream.concat(
+                                asked.inputs().stream(),
+                                answers.stream()
+                                        .map(read -> new Input(
+                                                read, isUnique(inputs.columnOf(read)) ? Role.NAME : Role.ANSWER)))
+                        .toList(),
+                returns && !asked.cycle().exists() ? Carriers.Cycle.PLAIN : asked.cycle());
+    }
+
+    private static boolean isUnique(Column column) {
+        return column.relation().table().uniques().stream().anyMatch(unique -> unique.contains(column.column()));
+    }
+
+    private List<Read> correctableAnswers(Inputs inputs, Term term) {
+        return term instanceof Term.Computed
+                ? inputs.answers(term).stream()
+                        .filter(read ->
+                                withInventedIds.contains(inputs.columnOf(read).relation()))
+                        .toList()
+                : List.of();
+    }
+
+    private Carriers ofOperands(Inputs inputs, Column head, Term term, boolean changesKeys) {
         List<Read> operands = inputs.operands(term);
         if (operands.isEmpty()) {
             return Carriers.only(inputs.row(term));
@@ -97,7 +132,8 @@ final class InputFlows {
             if (head.relation().keyPosition(position) < 0 && !head.isStopgap(position)) {
                 Column column = new Column(head.relation(), position);
                 List<Read> operands = inputs.operands(term);
-                Stream.concat(operands.stream(), inputs.choosers(operands).stream())
+                Stream.of(operands, inputs.choosers(operands), correctableAnswers(inputs, term))
+                        .flatMap(List::stream)
                         .forEach(read -> {
                             inputsOf.put(column, inputs.columnOf(read));
                             if (Subject.copiedBy(inputs.body, term) != read.slot()) {

@@ -55,6 +55,13 @@ final class Inputs {
                 .toList();
     }
 
+    /** The cells of look-up tables that a term is computed from, for which their askers stand among its operands. */
+    List<Read> answers(Term term) {
+        return sources(term.slots()).stream()
+                .filter(read -> read.column() != EXISTS && !askerOrItself(read).equals(read))
+                .toList();
+    }
+
     /** For a term without operands, the row whose existence it comes with. */
     Read row(Term term) {
         return sources(term.slots()).stream().findFirst().orElse(new Read(driver, EXISTS, -1));

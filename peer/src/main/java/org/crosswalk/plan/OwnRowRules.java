@@ -57,9 +57,6 @@ final class OwnRowRules {
     }
 
     private static Carriers.Role roleOf(Rule.Cell cell) {
-        return cell.carriers()
-                .inputs()
-                .get(cell.carriers().placeOf(cell.carrier()))
-                .role();
+        return cell.carriers().roleOf(cell.carrier());
     }
 }

@@ -80,6 +80,7 @@ public record Plan(
                 .filter(id -> id.relation().peer().equals(peer))
                 .forEach(id -> rules.add(
                         Rules.offer(Body.ofKey(id.relation()), id.column(), echoes.echoOf(id), Offer.BINDING)));
+        rules.addAll(new Siblings(drafts, echoes).offers(peer));
         return new Plan(
                 List.copyOf(rules),
                 identifiers,

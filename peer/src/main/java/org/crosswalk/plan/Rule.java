@@ -173,7 +173,7 @@ public record Rule(
         /** What was recalled with a patch, for the rules of a neighbour that has {@link Copies} of its tables. */
         RECOLLECTIONS;
 
-        /** Whether a patch meets only what its own transaction has recalled. */
+        /** Whether a patch meets only what was recalled with it or since, of a value that is no later than itself. */
         public boolean needsOwnRecollections() {
             return this == PATCHES_OF_PARENTS || this == PATCHES_WITH_CHILDREN;
         }

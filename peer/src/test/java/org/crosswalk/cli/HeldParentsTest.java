@@ -23,14 +23,24 @@ class HeldParentsTest extends WithRegistry {
     }
 
     @Test
-    void aRowThatIsNotSentOnForAHeldParentHasNotArrived() {
+    void soHasOneWhoseParentWasRenamedFirst() {
         registry.commit("office", "INSERT INTO course VALUES (50, 'L1')");
         String result = registry.commit("south", "INSERT INTO result VALUES (1, 50, 8)");
+        registry.commit("office", "UPDATE course SET code = 'L9'");
+        registry.commit("office", "DELETE FROM course");
+
+        registry.ok("arrived", result);
+        assertThat(registry.rows("west", "SELECT * FROM exam")).containsExactly("1,L9,8");
+    }
+
+    @Test
+    void aRowThatIsNotSentOnForAHeldParentHasNotArrived() {
+        registry.commit("office", "INSERT INTO course VALUES (50, 'L1')");
+        // South only relays this result, and so has logged nothing with it.
+        String result = registry.commit("office", "INSERT INTO result VALUES (1, 50, 8)");
         String lecture = registry.commit("south", "INSERT INTO lecture VALUES (1, 50)");
         registry.ok("arrived", result);
 
-        // South has logged the code with its result, and that is of no use once the code has changed.
-        registry.commit("office", "UPDATE course SET code = 'L9'");
         registry.commit("office", "DELETE FROM course");
         assertThat(registry.run("arrived", result).exitCode()).isEqualTo(1);
         assertThat(registry.rows("west", "SELECT * FROM lecture")).containsExactly("1,50");

@@ -18,6 +18,7 @@ import org.crosswalk.exchange.OriginRow;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Body;
 import org.crosswalk.plan.Carriers;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
 import org.crosswalk.value.Type;
@@ -221,6 +222,9 @@ record Match(
                                         ? ageOf(input).reference()
                                         : ageOf(input).source())
                                 .origin()));
+        boolean isAskedByName = inputs.stream()
+                .anyMatch(input ->
+                        input.role() == Carriers.Role.ALWAYS && ageOf(input).isByName());
         return inputs.stream()
                 .filter(input -> switch (input.role()) {
                     case ALWAYS -> true;
@@ -231,6 +235,11 @@ record Match(
                                         .flat()
                                         .contains(ageOf(input).table());
                     case ADDED -> haveReturned;
+                    case ANSWER -> isAskedByName && ageOf(input).isUpdate();
+                    case NAME ->
+                        isAskedByName
+                                && ageOf(input).isUpdate()
+                                && !ageOf(input).isRestated();
                 })
                 .sorted(Comparator.comparing(this::ageOf, Reading.Age.LATEST_FIRST))
                 .findFirst()
@@ -274,15 +283,22 @@ record Match(
         return switch (rule.carries()) {
             case ALL -> true;
             case PATCHES, PATCHES_WITH_CHILDREN -> isPatch;
-            case PATCHES_OF_PARENTS -> isPatch && OriginRow.isKnown(fact.row());
+            case PATCHES_OF_PARENTS -> isPatch && OriginRow.isKnown(fact.row()) && !returnsToOrigin(fact);
             case OWN_ROWS -> fact.is(Fact.UNDER_DERIVED_PARENT);
             case RECOLLECTIONS -> fact.is(Fact.RECALLED) && !fact.isRecalledWhileCurrent();
         };
     }
 
+    private boolean returnsToOrigin(Fact fact) {
+        String target = Objects.requireNonNull(rule.target()).peer();
+        return Ids.of(target) == fact.source().origin()
+                && !rule.body().atoms().getFirst().relation().peer().equals(target);
+    }
+
     private boolean isRecalledForCarrier(Fact recalled) {
         return (!rule.carries().needsOwnRecollections()
-                        || recalled.source().equals(carrier().source()))
+                        || (recalled.reference().compareTo(carrier().source()) <= 0
+                                && carrier().source().compareTo(recalled.source()) <= 0))
                 && (!rule.carries().needsCurrentValues() || recalled.isRecalledWhileCurrent());
     }
 

@@ -23,7 +23,14 @@ record Reading(Placement placement, int depth, boolean passes) {
             Contributors adds) {}
 
     /** What decides which of several inputs carries a value. */
-    record Age(boolean isEntered, Stamp source, Stamp reference, boolean isUpdate, int table) {
+    record Age(
+            boolean isEntered,
+            Stamp source,
+            Stamp reference,
+            boolean isUpdate,
+            int table,
+            boolean isByName,
+            boolean isRestated) {
         static final Comparator<Age> LATEST_FIRST = Comparator.comparing(Age::isEntered)
                 .thenComparing(Age::source)
                 .thenComparing(Age::reference)
@@ -47,7 +54,9 @@ record Reading(Placement placement, int depth, boolean passes) {
                 fact().source(),
                 fact().reference(),
                 fact().is(Fact.REPLACING | Fact.PATCH),
-                OriginRow.table(fact().row()));
+                OriginRow.table(fact().row()),
+                fact().is(Fact.INVENTED | Fact.RECALLED),
+                fact().is(Fact.RESTATED));
     }
 
     Fact fact() {

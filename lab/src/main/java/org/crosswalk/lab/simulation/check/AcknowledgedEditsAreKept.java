@@ -3,6 +3,7 @@ package org.crosswalk.lab.simulation.check;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.crosswalk.exchange.Transaction;
 
 /**
  * Promise 1: each origin's log has exactly the transactions that it acknowledged. Clients send again until they are
@@ -11,7 +12,10 @@ import java.util.stream.Collectors;
 record AcknowledgedEditsAreKept(Scene scene) implements Checker {
     @Override
     public void settled(long workMs) {
-        Set<String> logged = scene.logs().stream().map(scene::id).collect(Collectors.toCollection(TreeSet::new));
+        Set<String> logged = scene.logs().stream()
+                .filter(AcknowledgedEditsAreKept::isAskedFor)
+                .map(scene::id)
+                .collect(Collectors.toCollection(TreeSet::new));
         for (Attempt attempt : scene.attempts()) {
             if (attempt.transaction().isPresent()
                     && !logged.remove(attempt.transaction().get())
@@ -22,5 +26,11 @@ record AcknowledgedEditsAreKept(Scene scene) implements Checker {
         if (!logged.isEmpty()) {
             throw new Violation(this, logged + " were logged, but never acknowledged");
         }
+    }
+
+    /** A peer logs by itself only what edits have seen, which changes no row here. */
+    private static boolean isAskedFor(Transaction transaction) {
+        return transaction.writes().isEmpty()
+                || !transaction.writes().stream().allMatch(Transaction.Write::isRecollection);
     }
 }
