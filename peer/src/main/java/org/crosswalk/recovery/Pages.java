@@ -13,7 +13,10 @@ record Pages(Recovery.Parts parts, Vault vault) {
     /** @throws IllegalArgumentException if it is no deposit of this peer's */
     Opened open(byte[] sealed) {
         boolean isOfFormat4 = Vault.isOfFormat4(sealed);
-        byte[] page = isOfFormat4 ? Upgrade.convertAlone(vault.open(sealed), parts.plan()) : vault.open(sealed);
+        byte[] page = isOfFormat4
+                ? Upgrade.convertAlone(
+                        vault.open(sealed), parts.plan(), parts.shared().batch())
+                : vault.open(sealed);
         return new Opened(Stamp.read(new Decoder(page)).clock(), page, isOfFormat4);
     }
 

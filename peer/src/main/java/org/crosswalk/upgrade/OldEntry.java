@@ -1,6 +1,8 @@
 package org.crosswalk.upgrade;
 
 import org.crosswalk.exchange.Stamp;
+import org.crosswalk.log.Log;
+import org.crosswalk.store.Batch;
 import org.crosswalk.value.Value;
 
 /**
@@ -20,8 +22,13 @@ record OldEntry(
         boolean patch,
         int sharing) {
 
-    /** It never goes stale, as no patch of format 4 did. */
-    static final Stamp REFERENCE_OF_PATCH = Stamp.LAST;
+    /**
+     * The reference of each patch. Format 4 did not note which row its author saw, and no patch went stale. So one belongs to every row
+     * that this peer has heard of until now, and to none that takes its key later.
+     */
+    static Stamp referenceOfPatches(Batch batch) {
+        return new Stamp(Log.clockIn(batch) + 1, 0);
+    }
 
     /** Stored by position. */
     enum Kind {

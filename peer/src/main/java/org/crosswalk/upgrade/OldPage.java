@@ -13,19 +13,21 @@ import org.crosswalk.exchange.Transaction;
 import org.crosswalk.plan.Identifier;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
+import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Value;
 
 /** Converts one page of the log. Its entries name rows as they showed, so its markers become wide ones. */
-record OldPage(Stamp stamp, List<Identifier> identifiers) {
+record OldPage(Stamp stamp, List<Identifier> identifiers, Stamp referenceOfPatches) {
     /** The lowest bits of a named placeholder. */
     private static final long NAMED = 2;
 
-    static byte[] convert(byte[] page, List<Identifier> identifiers, UnaryOperator<Transaction> amend) {
+    static byte[] convert(byte[] page, List<Identifier> identifiers, Batch batch, UnaryOperator<Transaction> amend) {
         Decoder in = new Decoder(page);
         OldReader reader = new OldReader(in);
-        OldPage old = new OldPage(Stamp.read(in), identifiers);
+        Stamp stamp = Stamp.read(in);
+        OldPage old = new OldPage(stamp, identifiers, stamp.max(OldEntry.referenceOfPatches(batch)));
         List<Transaction.Write> writes = in.list(() -> old.write(OldRow.readId(in), in.list(reader::entry)));
         Transaction transaction = new Transaction(old.stamp, writes).with(renamed(writes));
         Encoder out = amend.apply(transaction).write(new Encoder());
@@ -65,7 +67,7 @@ record OldPage(Stamp stamp, List<Identifier> identifiers) {
     private Entry entry(RowId row, OldEntry old, List<OldEntry> all) {
         checkArgument(old.source().equals(stamp), "an entry is of another transaction");
         int column = old.column();
-        Stamp reference = old.patch() ? OldEntry.REFERENCE_OF_PATCH : stamp;
+        Stamp reference = old.patch() ? referenceOfPatches : stamp;
         boolean isWide = old.kind().isMarker() && (isOwn(old.target()) || !unbinds(row, column, all));
         return switch (old.kind()) {
             case VALUE -> new Entry(column, Entry.Kind.VALUE, old.value(), reference, old.patch(), false);
@@ -90,7 +92,7 @@ record OldPage(Stamp stamp, List<Identifier> identifiers) {
                                 entry.column() == column && entry.kind().isMarker() && isOwn(entry.target()));
     }
 
-    private static Value asNamed(Value value) {
+    static Value asNamed(Value value) {
         return value instanceof Value.Placeholder loose && !Names.isBindable(loose)
                 ? new Value.Placeholder(loose.high(), loose.low() | NAMED)
                 : value;

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.exchange.Fact;
@@ -21,11 +22,13 @@ import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Value;
 
 /** The history of one row of a table, or of an alias, as far as it showed. */
 final class OldRow {
     private static final int TABLE = 0;
+    private static final int STAGED = 1;
     private static final int ALIAS = 2;
     private static final int RECEIVED = 2;
 
@@ -46,6 +49,16 @@ final class OldRow {
     /** Whether the id that starts with this byte is of such a row. The other kinds only follow from those. */
     static boolean isKept(int kind) {
         return kind == TABLE || kind == ALIAS;
+    }
+
+    /** What the keys of all aliases start with. */
+    static Encoder aliases(Encoder space) {
+        return space.octet(ALIAS);
+    }
+
+    /** The key of the record that has what came for a row while that was spelt with a placeholder. */
+    static Encoder stagedKey(RowId row, Encoder space) {
+        return space.octet(STAGED).fixed32(row.owner()).number(row.key().size()).tuple(row.key());
     }
 
     static RowId readId(Decoder in) {
@@ -103,7 +116,7 @@ final class OldRow {
     }
 
     /** What mappings have brought, by the id of the peer that ran the last. The rest follows from the log. */
-    Map<Integer, List<Inherited>> inherited(Catalogue catalogue, Predicate<Stamp> isHeld) {
+    Map<Integer, List<Inherited>> inherited(Catalogue catalogue, Predicate<Stamp> isHeld, Stamp referenceOfPatches) {
         // Only a hold shows the past, and an erasure acts for good.
         boolean needsPast = closed.values().stream().anyMatch(isHeld);
         Map<Integer, List<Inherited>> bySender = new TreeMap<>();
@@ -124,12 +137,24 @@ final class OldRow {
                     && saysSomething(advert)) {
                 int sender = Ids.of(catalogue.mapping(route.getLast()).source());
                 List<Inherited> all = bySender.computeIfAbsent(sender, _ -> new ArrayList<>());
-                Fact fact = fact(advert.entry());
+                Fact fact = fact(advert.entry(), referenceOfPatches);
                 Stream.concat(Stream.of(fact), newDefaults(catalogue, fact))
                         .forEach(next -> add(new Inherited(next, advert.born(), end, route), all));
             }
         }
         return bySender;
+    }
+
+    /** For an alias, the real values that its placeholder is bound to. */
+    Set<Value> boundTo() {
+        List<Advert> movedMarkers = movedMarkers();
+        return adverts.stream()
+                .filter(advert -> advert.hasShown()
+                        && advert.entry().kind() == OldEntry.Kind.VALUE
+                        && advert.entry().value().isReal()
+                        && end(advert, movedMarkers).equals(Stamp.LAST))
+                .map(advert -> advert.entry().value())
+                .collect(Collectors.toSet());
     }
 
     /** What comes with an existence in the columns that its table has gained since the earlier release last ran. */
@@ -205,7 +230,7 @@ final class OldRow {
                 && marker.entry().target().equals(entry.source());
     }
 
-    private Fact fact(OldEntry entry) {
+    private Fact fact(OldEntry entry, Stamp referenceOfPatches) {
         if (!id.isOfTable()) {
             return new Fact(Fact.BINDING, entry.value(), entry.source(), entry.source(), Fact.INHERITED, 0, 0);
         }
@@ -217,7 +242,7 @@ final class OldRow {
                 | (entry.patch() ? Fact.PATCH : 0)
                 | (entry.sharing() > 0 ? Fact.SHARED : 0)
                 | (entry.sharing() > 1 && !entry.patch() ? Fact.RESTATED : 0);
-        Stamp reference = isErasure ? entry.target() : entry.patch() ? OldEntry.REFERENCE_OF_PATCH : entry.source();
+        Stamp reference = isErasure ? entry.target() : entry.patch() ? referenceOfPatches : entry.source();
         return new Fact(
                 entry.column(), entry.value(), entry.source(), reference, flags, entry.conversions(), entry.depth());
     }

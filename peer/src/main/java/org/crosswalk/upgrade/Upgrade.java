@@ -45,7 +45,7 @@ public final class Upgrade {
     public static void requireReadable(Batch batch, String peer) {
         if (isDue(batch)) {
             try {
-                batch.forEach(old(LOG), (_, page) -> OldPage.convert(page, List.of(), UnaryOperator.identity()));
+                batch.forEach(old(LOG), (_, page) -> OldPage.convert(page, List.of(), batch, UnaryOperator.identity()));
                 batch.forEach(old(ROW), (key, record) -> {
                     if (OldRow.isKept(key[1])) {
                         row(batch, new Encoder(), key, record);
@@ -92,7 +92,10 @@ public final class Upgrade {
             Batch batch, Catalogue catalogue, int self, BiConsumer<Integer, Delivery> visitor) {
         Chunks.forEach(batch, aside().octet(ROW), (key, record) -> {
             OldRow row = row(batch, aside(), Arrays.copyOfRange(key, 1, key.length), record);
-            row.inherited(catalogue, stamp -> batch.get(stamp.write(aside().octet(HOLD))) != null)
+            row.inherited(
+                            catalogue,
+                            stamp -> batch.get(stamp.write(aside().octet(HOLD))) != null,
+                            OldEntry.referenceOfPatches(batch))
                     .forEach(
                             (sender, facts) -> visitor.accept(sender, Inherited.delivery(self, sender, row.id, facts)));
         });
@@ -106,8 +109,8 @@ public final class Upgrade {
     }
 
     /** Converts a page of the log without the others, so that each of its values begins a run. */
-    public static byte[] convertAlone(byte[] page, Plan plan) {
-        return OldPage.convert(page, plan.identifiers(), UnaryOperator.identity());
+    public static byte[] convertAlone(byte[] page, Plan plan, Batch batch) {
+        return OldPage.convert(page, plan.identifiers(), batch, UnaryOperator.identity());
     }
 
     /** A later format notes that it is done before it stores its definition. */
@@ -117,10 +120,19 @@ public final class Upgrade {
 
     private static void setAside(Batch batch, Catalogue catalogue, Plan plan) {
         OldRuns runs = new OldRuns(catalogue);
+        OldSpellings spellings = new OldSpellings(row -> batch.get(OldRow.stagedKey(row, old(ROW))) != null);
+        batch.forEach(
+                OldRow.aliases(old(ROW)), (key, record) -> spellings.note(row(batch, new Encoder(), key, record)));
         Chunks.forEach(
                 batch,
                 old(LOG),
-                (key, page) -> batch.put(aside().raw(key), OldPage.convert(page, plan.identifiers(), runs::amend)));
+                (key, page) -> batch.put(
+                        aside().raw(key),
+                        OldPage.convert(
+                                page,
+                                plan.identifiers(),
+                                batch,
+                                transaction -> spellings.amend(runs.amend(transaction)))));
         for (char space : new char[] {ROW, ARCHIVE}) {
             Chunks.forEach(batch, old(space), (key, record) -> {
                 if (OldRow.isKept(key[1])) {

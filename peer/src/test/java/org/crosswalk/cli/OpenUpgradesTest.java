@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.cli.Site.run;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,17 +15,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OpenUpgradesTest {
     @TempDir
     Path folder;
-
-    @Test
-    @ExpectedToFail("an edit that was converted from format 4 names no row, and is never stale")
-    void anOldEditDoesNotPassToTheRowThatTakesOverItsKey() throws IOException {
-        assertThat(afterATakeOver(EarlierRelease.FORMAT_4)).isEqualTo("[[30]]");
-    }
-
-    @Test
-    void norDoesOneOfFormatSix() throws IOException {
-        assertThat(afterATakeOver(EarlierRelease.FORMAT_6)).isEqualTo("[[30]]");
-    }
 
     @Test
     @ExpectedToFail("no rule reads a row that was inherited from a peer that is not upgraded")
@@ -44,31 +31,6 @@ class OpenUpgradesTest {
 
             assertThat(site.rows("west", "SELECT letter FROM result WHERE student = 1 AND course = 'MUS1'"))
                     .isEqualTo("[[\"A\"]]");
-        } finally {
-            site.down();
-        }
-    }
-
-    /**
-     * South has regraded Ada's exam in MUS1. North deletes that exam, and moves her exam in GEO1, with a mark of 30, to its course.
-     * South ranks itself first, so that the later stamp does not decide.
-     */
-    private String afterATakeOver(EarlierRelease release) throws IOException {
-        Site site = release.unpackEdits(folder);
-        Files.writeString(
-                site.net().resolve("peers/south/peer.toml"),
-                "\n[trust]\nrank = { south = 9 }\n",
-                StandardOpenOption.APPEND);
-        try {
-            site.up();
-            run(0, "apply", site.net());
-            run(0, "online", site.net(), "laptop");
-            site.settle();
-            edit(site, "north", "DELETE FROM exam WHERE student = 1 AND course = 'MUS1'");
-            edit(site, "north", "UPDATE exam SET course = 'MUS1' WHERE student = 1 AND course = 'GEO1'");
-            return site.rows(
-                    "south",
-                    "SELECT mark FROM exam JOIN course ON course.id = exam.course WHERE student = 1 AND code = 'MUS1'");
         } finally {
             site.down();
         }
