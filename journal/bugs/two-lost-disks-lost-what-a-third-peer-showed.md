@@ -19,7 +19,7 @@
 
 **Cost.** Each hop carries and stores the whole encrypted transaction, and writes two small keys. That was not measured under the benchmark's load. A campus learns the size and route of each transaction of which it gets a part. An origin may gather its log twice.
 
-With this change alone, seed 3062285 went from passing to a read with one row too many (`ReadsKeepToTheLimit`). That was not traced. The seed has wipes and restores, and is known to end at a wrong read under some timings. 120 fresh seeds with wipes and restores, from 716000000, pass with and without the change.
+With this change alone, seed 3062285 went from passing to a read with one row too many (`ReadsKeepToTheLimit`). That was [an older bug](a-repair-showed-what-an-own-edit-had-ended.md). 120 fresh seeds with wipes and restores, from 716000000, pass with and without the change.
 
 **Still open.**
 

@@ -59,8 +59,9 @@ public final class Opening {
         for (int i = 0; i < row.derivations.size(); i++) {
             Derivation next = row.derivations.get(i);
             boolean isReturned = next.is(Derivation.RETURNED);
+            boolean awaitsOwn = isReturned || (!next.isVisible() && isReturnedByRepair(next));
             if (!next.isVisible()
-                    && ((next.needs == lastNeeds && !isReturned) || mayShow(next.needs, isReturned, id))
+                    && ((next.needs == lastNeeds && !awaitsOwn) || mayShow(next.needs, awaitsOwn, id))
                     && !awaitsOwnCut(row, next)) {
                 lastNeeds = next.needs;
                 next.state = (next.state | Derivation.VISIBLE) & ~Derivation.RETURNED;
@@ -102,6 +103,19 @@ public final class Opening {
             opened.put(id, result);
             rows.touch(row);
         }
+    }
+
+    /** A peer that recovers sends what it makes of an own transaction under its repair. That still shows with the rest of what comes back. */
+    private boolean isReturnedByRepair(Derivation derivation) {
+        if (!policy.isOwn(derivation.bornIn())) {
+            return false;
+        }
+        for (Stamp need : derivation.needs) {
+            if (need.isRepair() && !policy.isOwn(need)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean endsAnyVisible(Row row, End end) {
