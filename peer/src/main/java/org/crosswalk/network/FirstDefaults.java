@@ -1,5 +1,6 @@
 package org.crosswalk.network;
 
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.Map;
 import org.crosswalk.value.Value;
@@ -15,6 +16,10 @@ public record FirstDefaults(Map<String, Value> changed) {
 
     public static String name(String peer, Table table, int column) {
         return peer + " " + table.name() + " " + column;
+    }
+
+    public FirstDefaults ofPeer(String peer) {
+        return new FirstDefaults(Map.copyOf(Maps.filterKeys(changed, name -> name.startsWith(peer + " "))));
     }
 
     /** Where both have a column, the other's default counts. */

@@ -43,6 +43,19 @@ final class GivenDefaults {
         }
     }
 
+    /**
+     * Notes those that only the folder knows, as for a column that an earlier release has added. Returns whether there are any: the
+     * rows may have been given others.
+     */
+    static boolean noteFolders(Batch batch, String peer, FirstDefaults folders) {
+        FirstDefaults stored = stored(batch);
+        FirstDefaults all = folders.ofPeer(peer).with(stored);
+        if (!all.equals(stored)) {
+            store(batch, Ids.of(peer), all);
+        }
+        return !all.equals(stored);
+    }
+
     /** Takes those that a neighbour has kept. An old copy may have noted others since, which no row ever showed elsewhere. */
     static void adopt(Batch batch, Catalogue catalogue, byte[] page) {
         store(batch, Stamp.read(new Decoder(page)).origin(), stored(batch).with(read(page)));

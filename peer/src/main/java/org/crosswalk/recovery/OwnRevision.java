@@ -66,6 +66,12 @@ final class OwnRevision {
         }
     }
 
+    /** Has own rows given their late defaults again, in place of any others. */
+    static void oweDefaults(Batch batch) {
+        batch.setCounter(counter(Job.FILL), 1);
+        batch.setCounter(counter(Job.REVISIT), 1);
+    }
+
     /** To be called once all is owed. */
     void open() {
         current = Arrays.stream(Job.values()).filter(this::isOwed).findFirst().orElse(null);

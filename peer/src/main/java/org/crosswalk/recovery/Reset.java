@@ -95,6 +95,9 @@ public final class Reset {
             old.requireReadableBy(network.peer(start.name()), catalogue.firstDefaults());
             GivenDefaults.note(batch, old, network.peer(start.name()), catalogue.firstDefaults());
         }
+        if (old != null && GivenDefaults.noteFolders(batch, start.name(), catalogue.firstDefaults())) {
+            OwnRevision.oweDefaults(batch);
+        }
         catalogue.prefer(GivenDefaults.stored(batch));
         Definition.recall(batch, catalogue);
         boolean lacksItsLog = Upgrade.prepare(batch, catalogue, start.name(), RESTORED);

@@ -7,6 +7,7 @@ import static org.crosswalk.process.TestNetwork.insertStudents;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.process.TestNetwork;
@@ -80,6 +81,33 @@ class DefaultsTest {
         // Its own student has a NULL there, as if it had followed both changes.
         assertThat(site.client("south").held(null, 10).findValuesAsText("reason"))
                 .containsExactly("not_null");
+    }
+
+    /** The store then has no note of the column, as if an earlier release had added it. */
+    @Test
+    void alsoIfTheColumnCameWithALostDiskAndTheRecordOfDefinitionsIsLostLater() throws Exception {
+        site.kill("north");
+        PrivateFiles.deleteAll(site.data().resolve("north"));
+        for (String rules : List.of("DEFAULT 5", "DEFAULT 6")) {
+            Files.writeString(
+                    site.net().resolve("peers/north/schema.sql"),
+                    TestNetwork.SCHEMA.replace("NOT NULL);", "NOT NULL, year INTEGER " + rules + ");"));
+            run(0, "apply", site.net());
+            site.up();
+            site.settle();
+        }
+        site.down();
+        Files.delete(site.net().resolve(".applied"));
+        site.up();
+
+        Files.writeString(
+                site.net().resolve("peers/north/peer.toml"),
+                "[trust]\nrank = { south = 1 }\n",
+                StandardOpenOption.APPEND);
+        run(0, "apply", site.net());
+        site.settle();
+
+        assertThat(year("north", 1)).isEqualTo("5");
     }
 
     private String year(String peer, int student) throws IOException {

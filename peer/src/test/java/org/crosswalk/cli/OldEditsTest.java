@@ -54,11 +54,11 @@ class OldEditsTest {
 
     private void upgrade(EarlierRelease release) throws IOException {
         site = release.unpackEdits(folder);
+        site.up();
         Files.writeString(
                 site.net().resolve("peers/south/peer.toml"),
                 "\n[trust]\nrank = { south = 9 }\n",
                 StandardOpenOption.APPEND);
-        site.up();
         run(0, "apply", site.net());
         run(0, "online", site.net(), "laptop");
         site.settle();
