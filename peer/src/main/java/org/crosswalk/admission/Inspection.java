@@ -1,5 +1,6 @@
 package org.crosswalk.admission;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RecalledCells;
@@ -76,6 +78,22 @@ public final class Inspection {
                                         Comparator.reverseOrder())
                                 .thenComparing((one, other) -> view.histories.policy.compare(view.id, one, other)))
                         .orElse(null);
+    }
+
+    /**
+     * An existence that needs no own patch of this row, or else the given one. A corrected code comes back as a course of that
+     * name, which goes with the correction.
+     */
+    public Spell withoutOwnPatches(Spell existence) {
+        List<Spell> seen = seen();
+        Predicate<Spell> needsNone = spell -> seen.stream()
+                .filter(patch -> patch.isEnteredHere() && patch.fact().is(Fact.PATCH))
+                .noneMatch(patch -> Longs.contains(
+                        spell.derivation().witness(), patch.derivation().token()));
+        return Stream.concat(Stream.of(existence), seen.stream())
+                .filter(spell -> spell.column() == Relation.EXISTS && needsNone.test(spell))
+                .findFirst()
+                .orElse(existence);
     }
 
     public boolean showsDefault(int column) {

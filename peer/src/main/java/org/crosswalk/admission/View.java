@@ -308,7 +308,7 @@ final class View {
     private void weigh(Spell next, List<Spell> on, boolean namesCount) {
         Spell best = shown(next.column());
         hasLosers |= best != null && !best.value().equals(next.value()) && !best.isStopgap() && !next.isStopgap();
-        if (histories.isBetter(id, next, best, namesCount) && next.standsAmong(on) && !next.isStaleAmong(on)) {
+        if (histories.isBetter(id, next, best, namesCount) && next.competesAmong(on)) {
             shown[next.column() + 1] = next;
         }
     }

@@ -31,6 +31,16 @@ public interface Contender {
         return true;
     }
 
+    /** Whether it can win its cell among these. */
+    default boolean competesAmong(List<? extends Contender> others) {
+        for (int i = 0; i < others.size(); i++) {
+            if (others.get(i).fact().overrides(fact()) && !others.get(i).isStaleAmong(others)) {
+                return false;
+            }
+        }
+        return standsAmong(others) && !isStaleAmong(others);
+    }
+
     /** Whether it is an update of another row with this key than those whose existence is among these. */
     default boolean isStaleAmong(List<? extends Contender> others) {
         boolean isStale = false;

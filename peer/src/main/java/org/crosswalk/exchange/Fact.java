@@ -47,7 +47,7 @@ public record Fact(
     /** It was logged here as an update of a row that was entered here. What rules make of it is a plain value. */
     public static final int OWN_UPDATE = 1024;
 
-    /** It was logged here in an own row whose parent was not, or recalled for one. Rules do not pass that on. */
+    /** It was logged here in an own row whose parent was not, or recalled for one; or see {@link #isOverriding}. Rules do not pass that on. */
     public static final int UNDER_DERIVED_PARENT = 2048;
 
     /** It was logged with an edit, as what its author saw in a cell that the edit needs on its way. Only repetitions of rules read it. */
@@ -121,6 +121,25 @@ public record Fact(
     /** Whether it is recalled only until its cell has another value, as a parent's are for the own rows under it. */
     public boolean isRecalledWhileCurrent() {
         return is(RECALLED) && is(UNDER_DERIVED_PARENT);
+    }
+
+    /** Whether, at this peer, it is an entry of a row that was entered there, and no copy of one that has come back. */
+    public boolean isOfOwnRowAt(int peer) {
+        return source.origin() == peer && !is(PATCH | RECALLED | STOPGAP) && conversions == (is(DEFAULT) ? 1 : 0);
+    }
+
+    /** Whether it is a patch that was logged here without markers for some values that its author saw. */
+    public boolean isOverriding() {
+        return is(UNDER_DERIVED_PARENT) && is(PATCH) && !is(RECALLED);
+    }
+
+    /** Whether this patch beats a value whatever their ranks, since its author has seen that. */
+    boolean overrides(Fact other) {
+        return isOverriding()
+                && column == other.column
+                && source.origin() != other.source.origin()
+                && !reference.isBefore(other.source)
+                && !other.isLaterThan(source);
     }
 
     /** Whether a later transaction has had a part in it. That opens no way for an erasure, whose author could not see it. */

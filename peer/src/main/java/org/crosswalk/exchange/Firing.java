@@ -21,6 +21,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
 
     final Program program;
     private final Rows store;
+    private final int self;
     private final Matcher matcher;
     private final Conclusions conclusions;
     private final Contributions contributions;
@@ -79,6 +80,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
     Firing(Program program, Rows store, Index index, MappingStarts starts, Conclusions.Context context) {
         this.program = program;
         this.store = store;
+        self = context.policy().self();
         carries = program.heads[0].rule.carries();
         matcher = new Matcher(program, store, index, this);
         conclusions = new Conclusions(program, context);
@@ -336,8 +338,10 @@ final class Firing implements Matcher.Sink, Choice.Step {
                 modeOf(fact) == Mode.PATCH
                         && OriginRow.isKnown(fact.row())
                         // A parent's patch has become one of each child, and would go back to it once for each.
-                        && (withholding == null || fact.source().origin() != program.target);
-            case OWN_ROWS -> fact.is(Fact.UNDER_DERIVED_PARENT);
+                        && (program.target == self || fact.source().origin() != program.target);
+            case OWN_ROWS ->
+                (fact.is(Fact.UNDER_DERIVED_PARENT) && !fact.isOverriding())
+                        || (!cell.rule.recalled().isEmpty() && fact.isOfOwnRowAt(self));
             case RECOLLECTIONS -> fact.is(Fact.RECALLED) && !fact.isRecalledWhileCurrent();
         };
     }

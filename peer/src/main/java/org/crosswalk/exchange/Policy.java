@@ -161,8 +161,7 @@ public final class Policy {
             T next = contenders.get(i);
             if (next.fact().column() == column
                     && (best == null || compare(row, next, best, namesCount) < 0)
-                    && next.standsAmong(contenders)
-                    && !next.isStaleAmong(contenders)) {
+                    && next.competesAmong(contenders)) {
                 best = next;
             }
         }

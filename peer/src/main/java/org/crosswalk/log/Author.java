@@ -83,6 +83,7 @@ public record Author(
         editor.drafts.values().forEach(draft -> draft.isUnderDerivedParent = parents.hasOne(draft));
         editor.drafts.forEach(new Moves(tables, admission)::mark);
         editor.drafts.values().forEach(new Spellings(tables, admission)::respell);
+        editor.drafts.values().forEach(recollections::markSentWithChildren);
         runs.begin();
         editor.drafts.forEach(
                 (row, draft) -> draft.addEntries(row, stamp, admission.inspect(row), parts.policy(), runs, entries));

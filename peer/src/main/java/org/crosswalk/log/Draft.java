@@ -56,6 +56,9 @@ final class Draft {
     /** See {@link DerivedParents}. */
     boolean isUnderDerivedParent;
 
+    /** The columns whose patches go home with the row's children. */
+    final BitSet sentWithChildren = new BitSet();
+
     Draft(Relation relation, @Nullable List<Value> before) {
         this.relation = relation;
         this.before = before;
@@ -109,6 +112,8 @@ final class Draft {
                     : latest.max(spell.fact().source());
             existence = spell.column() == Relation.EXISTS && isBetterHome(spell, existence, id) ? spell : existence;
         }
+        RowId shownAs = existence == null ? id : existence.spelt();
+        existence = existence == null || existence.isEnteredHere() ? existence : visible.withoutOwnPatches(existence);
         boolean isOwnRow = existence != null && existence.isEnteredHere();
         boolean isPatch = !isInserted && !isOwnRow;
         long patched = isInserted || existence == null ? OriginRow.NONE : originRow(existence, seen, visible);
@@ -120,8 +125,9 @@ final class Draft {
                         .map(Spell::fact)
                         .allMatch(fact -> fact.is(Fact.RESTATED) && !policy.mayErase(fact.source()));
         BitSet overridden = new BitSet();
+        BitSet withLosers = new BitSet();
         List<Fact> kept = seen.stream()
-                .filter(spell -> isPatchOfAnotherRow(spell, visible, stamp))
+                .filter(spell -> isPatchOfAnotherRow(spell, visible, stamp) || (isPatch && staysInChildren(spell)))
                 .map(Spell::fact)
                 .toList();
         for (Spell spell : seen) {
@@ -145,7 +151,9 @@ final class Draft {
                         && row != null
                         && policy.leavesAsLoser(spell.fact(), patched)
                         && row.get(spell.column()).isReal();
-                if (!isOnlyBeaten) {
+                if (isOnlyBeaten) {
+                    withLosers.set(spell.column());
+                } else {
                     add(
                             entries,
                             spell.spelt(),
@@ -184,9 +192,13 @@ final class Draft {
                     isPatch,
                     !isInserted && replaces(column, seen),
                     patched,
-                    isUnderDerivedParent && !isPatch,
+                    isPatch ? withLosers.get(column) : isUnderDerivedParent,
                     isExistence ? dates.ages() : Ages.NONE);
             add(entries, home, entry);
+            if (isPatch && unbinds && existence != null && !shownAs.equals(home)) {
+                // The two come apart until the echo of the former value has gone.
+                add(entries, shownAs, entry);
+            }
         }
         for (int column :
                 isInserted ? new int[0] : written.stream().filter(this::clears).toArray()) {
@@ -275,6 +287,17 @@ final class Draft {
     private boolean isPatchOfAnotherRow(Spell spell, Inspection visible, Stamp stamp) {
         return spell.fact().is(Fact.PATCH)
                 && (before == null ? spell.fact().reference().isBefore(stamp) : visible.isStale(spell));
+    }
+
+    /** An earlier patch is all that keeps its value at home in the children that have left since. So a new one only beats it, unless it names the row. */
+    private boolean staysInChildren(Spell spell) {
+        List<Value> row = after;
+        return row != null
+                && spell.isEnteredHere()
+                && spell.fact().is(Fact.PATCH)
+                && sentWithChildren.get(spell.column())
+                && relation.table().uniques().stream().noneMatch(unique -> unique.contains(spell.column()))
+                && row.get(spell.column()).isReal();
     }
 
     /** A marker for the echo of a patch would cut the patch too. */

@@ -91,6 +91,7 @@ public final class LateRecollections {
                 ? List.of()
                 : rows.next().stream().map(Row::id).filter(RowId::isOfTable).toList();
         next.stream().filter(missing::mayLack).map(admission::resolve).forEach(this::list);
+        next.forEach(missing::lookAtParents);
         if (digest == 0 || rows.isDone()) {
             batch.setCounter(WALKED, digest);
         }

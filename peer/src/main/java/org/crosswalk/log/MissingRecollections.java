@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +49,8 @@ final class MissingRecollections {
     /** By the table of the patched row. */
     private final ListMultimap<Relation, RecallingCell> ofPatches;
 
+    private final ListMultimap<Relation, RecallingCell> ofOwnRows;
+
     /** The cells that send a parent's patch in each of its children, by the children's table. */
     private final ListMultimap<Relation, RecallingCell> inChildren = ArrayListMultimap.create();
 
@@ -62,6 +65,8 @@ final class MissingRecollections {
         ofPatches.values().stream()
                 .filter(RecallingCell::standsForChild)
                 .forEach(way -> inChildren.put(way.relation(way.child()), way));
+        ofOwnRows = RecallingCell.in(plan.rules(), carries -> carries == Rule.Carries.OWN_ROWS);
+        concerned.addAll(ofOwnRows.keySet());
         concerned.addAll(ofPatches.keySet());
         RecallingCell.in(plan.rules(), _ -> true)
                 .values()
@@ -102,6 +107,30 @@ final class MissingRecollections {
             }
         }
         renew(id, row);
+    }
+
+    /** Notes what an own row lacks of its parents, if it is older than the rules that recall those. */
+    void lookAtParents(RowId id) {
+        List<RecallingCell> ways = ofOwnRows.get(tables.relation(id));
+        List<Value> row = ways.isEmpty() ? null : tables.get(id);
+        if (row == null
+                || facts(id)
+                        .noneMatch(fact -> fact.column() == Relation.EXISTS
+                                && fact.isOfOwnRowAt(parts.policy().self()))) {
+            return;
+        }
+        Set<Cell> cells = new LinkedHashSet<>();
+        ways.forEach(way -> way.forEachOfParents(
+                way.edited(), row, tables::get, (parent, column) -> cells.add(new Cell(parent, column, true))));
+        if (cells.stream().allMatch(cell -> admission.inspect(cell.row()).isEnteredHere())) {
+            return;
+        }
+        for (Cell cell : cells) {
+            Spell shown = admission.inspect(cell.row()).shown(cell.column());
+            if (shown != null && RecalledCells.forOwnRows(parts.rows().get(cell.row()), cell.column()) == null) {
+                add(cell.row(), shown, true);
+            }
+        }
     }
 
     /** For each patch of a row that goes home in each of its children, those children. They are found as the stream is read. */
@@ -185,7 +214,7 @@ final class MissingRecollections {
     private void renew(RowId id, Inspection row) {
         for (int column = 0; column < tables.relation(id).table().columns().size(); column++) {
             Spell shown = row.values() == null ? null : row.shown(column);
-            if (shown != null && !shown.fact().is(Fact.STOPGAP) && !isEchoOfOtherCell(shown, row)) {
+            if (shown != null && !shown.fact().is(Fact.STOPGAP) && !isEchoOfPatch(shown, row)) {
                 renew(id, shown, false);
                 renew(id, shown, true);
             }
@@ -213,12 +242,15 @@ final class MissingRecollections {
         return spell.derivation().root() == patch.derivation().root();
     }
 
-    private static boolean isEchoOfOtherCell(Spell spell, Inspection row) {
-        return row.seen().stream()
-                .anyMatch(other -> other.column() != spell.column()
-                        && other.fact().is(Fact.PATCH)
-                        && other.fact().conversions() < spell.fact().conversions()
-                        && isEcho(spell, other));
+    /** Whether it has come of an own patch, or of any in another cell of its row. */
+    private boolean isEchoOfPatch(Spell spell, Inspection row) {
+        Fact fact = spell.fact();
+        return (fact.is(Fact.PATCH) && parts.policy().isOwn(fact.source()) && !spell.isEnteredHere())
+                || row.seen().stream()
+                        .anyMatch(other -> other.column() != spell.column()
+                                && other.fact().is(Fact.PATCH)
+                                && other.fact().conversions() < spell.fact().conversions()
+                                && isEcho(spell, other));
     }
 
     private void add(RowId id, Spell spell, boolean isCurrent) {

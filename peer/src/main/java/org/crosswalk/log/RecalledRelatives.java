@@ -3,12 +3,14 @@ package org.crosswalk.log;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Spell;
 import org.crosswalk.admission.Tables;
@@ -57,22 +59,56 @@ final class RecalledRelatives {
         }
     }
 
+    void markSentWithChildren(Draft draft) {
+        ofPatches.get(draft.relation).stream()
+                .mapToInt(each -> each.cell().carrier().column())
+                .filter(column -> column != Relation.EXISTS)
+                .forEach(draft.sentWithChildren::set);
+    }
+
     /** The writes that go with an editor's drafts. */
     List<Transaction.Write> of(Editor editor, Stamp stamp) {
         Set<Cell> cells = new LinkedHashSet<>();
         editor.drafts.forEach((id, draft) -> addParents(id, draft, editor, cells));
         cells.removeIf(cell -> valueOf(cell, editor).equals(recalled(cell)));
-        editor.drafts.forEach((id, draft) -> addChildren(id, draft, editor, cells));
+        Set<Cell> ofChildren = new LinkedHashSet<>();
+        editor.drafts.forEach((id, draft) -> addChildren(id, draft, editor, ofChildren));
+        Map<Cell, Entry> entries = new LinkedHashMap<>();
+        cells.forEach(cell -> add(cell, editor, stamp, Map.of(), entries));
+        Map<Value, Value> spellings = ofChildren.isEmpty() ? Map.of() : spellingsOfPatches(editor);
+        ofChildren.forEach(cell -> add(cell, editor, stamp, spellings, entries));
         Map<RowId, List<Entry>> byRow = new LinkedHashMap<>();
-        for (Cell cell : cells) {
-            Entry entry = entry(cell, editor, stamp);
-            if (entry != null) {
-                Draft.add(byRow, cell.row(), entry);
-            }
-        }
+        entries.forEach((cell, entry) -> Draft.add(byRow, cell.row(), entry));
         return byRow.entrySet().stream()
                 .map(row -> new Transaction.Write(row.getKey(), row.getValue()))
                 .toList();
+    }
+
+    /** The placeholders under which patches were logged, by those that their rows show. What makes the two one may end. */
+    private static Map<Value, Value> spellingsOfPatches(Editor editor) {
+        Map<Value, Value> spellings = new HashMap<>();
+        editor.drafts.forEach((id, draft) -> {
+            RowId home = draft.updatedIn;
+            for (int i = 0; home != null && i < id.key().size(); i++) {
+                if (!id.key().get(i).isReal()) {
+                    spellings.put(id.key().get(i), home.key().get(i));
+                }
+            }
+        });
+        return spellings;
+    }
+
+    private void add(Cell cell, Editor editor, Stamp stamp, Map<Value, Value> spellings, Map<Cell, Entry> entries) {
+        Entry entry = entry(cell, editor, stamp);
+        if (entry != null) {
+            UnaryOperator<Value> spelt = value -> spellings.getOrDefault(value, value);
+            RowId row = RowId.of(
+                    tables.relation(cell.row()),
+                    cell.row().key().stream().map(spelt).toList());
+            entries.putIfAbsent(
+                    new Cell(row, cell.column()),
+                    Entry.recalling(cell.column(), spelt.apply(entry.value()), entry.reference(), entry.row()));
+        }
     }
 
     private void addParents(RowId id, Draft draft, Editor editor, Set<Cell> cells) {

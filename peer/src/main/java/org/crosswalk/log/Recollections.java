@@ -49,6 +49,10 @@ public final class Recollections {
         relatives = new RecalledRelatives(plan, parts, tables, admission);
     }
 
+    void markSentWithChildren(Draft draft) {
+        relatives.markSentWithChildren(draft);
+    }
+
     /** The writes that go with these entries of an editor's drafts. */
     List<Transaction.Write> of(Editor editor, Map<RowId, List<Entry>> entries, Stamp stamp) {
         Map<Cell, Entry> recalled = new LinkedHashMap<>();

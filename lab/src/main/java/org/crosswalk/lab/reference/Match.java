@@ -284,7 +284,14 @@ record Match(
             case ALL -> true;
             case PATCHES, PATCHES_WITH_CHILDREN -> isPatch;
             case PATCHES_OF_PARENTS -> isPatch && OriginRow.isKnown(fact.row()) && !returnsToOrigin(fact);
-            case OWN_ROWS -> fact.is(Fact.UNDER_DERIVED_PARENT);
+            case OWN_ROWS ->
+                (fact.is(Fact.UNDER_DERIVED_PARENT) && !fact.isOverriding())
+                        || (!cell.recalled().isEmpty()
+                                && fact.isOfOwnRowAt(Ids.of(rule.body()
+                                        .atoms()
+                                        .getFirst()
+                                        .relation()
+                                        .peer())));
             case RECOLLECTIONS -> fact.is(Fact.RECALLED) && !fact.isRecalledWhileCurrent();
         };
     }

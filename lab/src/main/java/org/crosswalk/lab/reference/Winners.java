@@ -97,6 +97,7 @@ record Winners(Site site, boolean namesCount) {
             if (placement.column() == column
                     && !placement.is(Fact.ERASURE)
                     && competes(placement.statement(), row)
+                    && !isOverridden(placement.fact(), row)
                     && (best == null || compare(placement, best) < 0)) {
                 best = placement;
             }
@@ -139,6 +140,15 @@ record Winners(Site site, boolean namesCount) {
                         .compareTrueFirst(site.isOwn(one), site.isOwn(other))
                 : ComparisonChain.start().compare(a.value(), b.value(), Winners::lower);
         return order.compare(one, other).result();
+    }
+
+    private static boolean isOverridden(Fact fact, List<Placement> row) {
+        return row.stream()
+                .map(Placement::fact)
+                .filter(patch -> patch.isOverriding() && patch.column() == fact.column() && !isStale(patch, row))
+                .anyMatch(patch -> patch.source().origin() != fact.source().origin()
+                        && fact.source().compareTo(patch.reference()) <= 0
+                        && !fact.isLaterThan(patch.source()));
     }
 
     private static boolean isStale(Fact fact, List<Placement> row) {

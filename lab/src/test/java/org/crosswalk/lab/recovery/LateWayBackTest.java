@@ -69,6 +69,26 @@ class LateWayBackTest {
     }
 
     @Test
+    void anExamThatTheHostHasEnteredBeforeTheWayBack() {
+        start(OUT, 1);
+        Value course = cluster.host("south")
+                .read()
+                .rows("course")
+                .keySet()
+                .iterator()
+                .next()
+                .getFirst();
+        commit(
+                "south",
+                List.of(new Edit.Insert(table("south", "exam"), Map.of(0, number(5), 1, course, 2, number(9)))));
+        redefine(OUT + BACK);
+
+        commit("north", List.of(new Edit.Delete(table("north", "enrolment"), List.of(number(0)))));
+
+        assertThat(atHome(GRADE)).containsExactlyInAnyOrder(number(2), number(9));
+    }
+
+    @Test
     void theHostLogsNothingMoreForWhatItsEditsHaveLogged() {
         start(OUT + BACK, 2);
         correctGradeAndTitle();

@@ -13,12 +13,12 @@ import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An edit overrides the values that its author saw, whatever rank those get later. */
-class OpenRanksTest {
+class LaterRanksTest {
     private static final Value ONE = new Value.Int(1);
     private static final Value ART = new Value.Text("Art");
+    private static final Value MUSIC = new Value.Text("Music");
 
     @Test
     void aCorrectionStaysUnderARankThatWasThereBefore() {
@@ -26,14 +26,25 @@ class OpenRanksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a joined value that the correction outranks is only beaten, and not overridden",
-            withExceptions = AssertionError.class)
     void andUnderOneThatComesLater() {
         assertThat(facultyAfter("")).isEqualTo(ART);
     }
 
+    @Test
+    void butALaterValueWinsByThatRank() {
+        Cluster cluster = corrected("");
+        Table student = network("").peer("north").tables().get("student");
+        cluster.commit("north", null, List.of(new Edit.Update(student, List.of(ONE), Map.of(1, MUSIC))));
+        cluster.runUntilQuiet();
+
+        assertThat(faculty(cluster)).isEqualTo(MUSIC);
+    }
+
     private static Value facultyAfter(String firstTrust) {
+        return faculty(corrected(firstTrust));
+    }
+
+    private static Cluster corrected(String firstTrust) {
         Network network = network(firstTrust);
         Cluster cluster = new Cluster(network, 1, Timing.USUAL, new Observer() {});
         cluster.startAll();
@@ -55,6 +66,10 @@ class OpenRanksTest {
         cluster.hosts().forEach(host -> host.redefine(network("rank = { north = 5 }")));
         cluster.startAll();
         cluster.runUntilQuiet();
+        return cluster;
+    }
+
+    private static Value faculty(Cluster cluster) {
         return cluster.host("south")
                 .read()
                 .rows("result")

@@ -1,0 +1,13 @@
+# A host's exam from before the upgrade left home
+
+**Found by** the tester of operations.
+
+**How it showed.** Under d496f29 south entered an exam in a course that it had from north. After the upgrade north deleted the exam that gave that course, and lost south's too.
+
+**Cause.** Only entries that were flagged at their commit were sent without their parent, and only that commit logged the parent's cells. A row that is older than the mapping back had the same fate.
+
+**Fix.** After a change of rules the host recalls the derived parents of its own rows. A rule that reads those carries any entry of an own row, since it finds nothing under an own parent anyway.
+
+**Open.** If the mapping takes nothing from the parent, nothing is recalled, and the flag is still needed. Without it every own row would be sent twice. Such a row leaves while the hold lasts, and `arrived` says so.
+
+**Test.** `LateWayBackTest.anExamThatTheHostHasEnteredBeforeTheWayBack`.
