@@ -510,7 +510,7 @@ components:
         rows: {$ref: "#/components/schemas/Names"}
     Status:
       type: object
-      required: [peer, state, waiting_for, definition, behind, ahead, changing, offline, held, placeholders, collisions, orphans, stopped, on_one_disk, idle, activity, links]
+      required: [peer, state, waiting_for, definition, behind, ahead, changing, offline, held, placeholders, collisions, orphans, stopped, on_one_disk, lost_with, idle, activity, links]
       properties:
         peer: {type: string}
         state: {enum: [ready, recovering, failed]}
@@ -527,6 +527,7 @@ components:
         collisions: {$ref: "#/components/schemas/ListedRows"}
         orphans: {$ref: "#/components/schemas/ListedRows"}
         on_one_disk: {type: integer}
+        lost_with: {$ref: "#/components/schemas/Names"}
         idle: {type: boolean}
         activity: {type: integer}
         links:

@@ -17,8 +17,10 @@
 A restored peer also answered in the moment before its first link came up, which is just when a client that has been retrying gets through. It had the old rows, and committed a repeated request again.
 It now waits up to four seconds for a neighbour before it serves.
 
+A client of the change stream could resume in the other history, whose steps have the same numbers. An event's id now names the start that sent it, and the store knows how far each start got. That holds for any snapshot.
+
 **Cost.** One more sync and one small write a second while the store changes. A restored peer with no neighbour starts four seconds later, unless it is offline.
 
 **No fix is possible** for a snapshot of the whole machine. All that the peer can read is then as it would be after a power cut at the time of the snapshot, and after a power cut it must work with whichever neighbours are there.
 
-**Tests.** `SnapshotsTest`. The whole machine is `a-snapshot-passes-for-its-disk` in `OpenCasesTest`.
+**Tests.** `SnapshotsTest`, and `NewLifeTest.aStreamResumesOnASnapshotOnlyFromTheStepsThatItHas`. The whole machine is `a-snapshot-passes-for-its-disk` in `OpenCasesTest`.

@@ -15,6 +15,10 @@ The first version sent the notice after the greetings, and a gathering peer was 
 that is missing there starts over, once for each such notice.
 
 **Cost.** One key for each transaction that brings a cut, and some kilobytes at every peer for each origin that has recovered. After a real loss, the
-peers that it had reached answer 503 until they have recovered. Cuts that came before format 7, or before the listed end of the log, are not found.
+peers that it had reached answer 503 until they have recovered. Cuts that came before format 7 are not found.
+
+**Older deletes.** The list first had only the last 2,000 transactions. One further back can be lost if its keeper has lost its disk too, and a recovery [now knows that](a-loss-that-nothing-reported.md).
+It then lists its whole log, which costs every peer 8 bytes of heap for each transaction. Listing it at every recovery would have spent that where nothing can be lost. A chain from each page to the one
+before would name the gaps exactly, but old pages have none. A keeper that was retired or revoked says nothing, so the short list remains for that.
 
 **Test.** `LostTransactionsTest`

@@ -25,6 +25,6 @@ With this change alone, seed 3062285 went from passing to a read with one row to
 
 - Laptops are sent no relayed deposits. One that gets a row of each bulk import would otherwise have to fetch them whole over a slow line.
 - Rows also travel in the messages of other transactions. That has [its own page](rows-travelled-without-their-deposit.md).
-- A transaction that is sent nowhere has one keeper. When it is lost with both disks, no status says so.
+- A transaction that is sent nowhere has one keeper. When it is lost with both disks, [the status says that it may be](a-loss-that-nothing-reported.md).
 
 **Tests.** `RelayedDepositsTest`. `ManyLostDisksTest` now also demands the relayed deposits back. `LostTransactionsTest` has to delete them in order to lose anything.

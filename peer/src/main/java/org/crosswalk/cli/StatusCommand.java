@@ -81,6 +81,7 @@ final class StatusCommand implements Callable<Integer> {
         }
         note("a value lost where two rows were inserted as ", status.collisions(), notes);
         note("a changed mapping or a rename has orphaned an edit of ", status.orphans(), notes);
+        note(notes, "may have lost transactions with the disk of", status.lostWith());
         note(notes, "waits for", status.waitingFor());
         note(notes, "older definition at", behind(status, sweep));
         note(notes, "newer definition at", status.ahead());

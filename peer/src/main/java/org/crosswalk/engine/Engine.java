@@ -261,6 +261,7 @@ public final class Engine {
                 Listing.orphans(core.batch).status(),
                 core.exchange.stopped(),
                 core.recovery.onOneDisk(),
+                core.recovery.lostWith(),
                 !hasWork()
                         && submissions.isEmpty()
                         && largeSubmissions.isEmpty()
@@ -300,8 +301,18 @@ public final class Engine {
         return core.steps.series();
     }
 
-    /** Names the steps for a client that knows the rows from them alone. It also changes when old rows gain a column. */
+    /** Names the steps for a client that knows the rows from them alone. It changes with each start. */
     public long streamSeries() {
+        return widenedSeries() + core.steps.run();
+    }
+
+    /** Whether such a client may go on after a step that it has had under this name. It may not if old rows have gained a column. */
+    public boolean mayResume(long streamSeries, long step) {
+        return core.steps.hadIn(streamSeries - widenedSeries(), step)
+                && (step == lastStep() || steps(step, 1).isPresent());
+    }
+
+    private long widenedSeries() {
         return stepSeries() + NewColumns.widenings(core.batch);
     }
 

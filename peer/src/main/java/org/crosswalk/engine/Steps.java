@@ -23,6 +23,7 @@ final class Steps {
     private static final String SERIES = Reset.STEP_SERIES;
     private static final String LAST = "last step";
     private static final String FORGOTTEN = "forgotten steps";
+    private static final String RUN = "run of steps";
 
     final StepParts parts;
     private final Batch batch;
@@ -35,6 +36,22 @@ final class Steps {
         if (series() == 0) {
             begin(nonce);
         }
+        batch.setCounter(firstAfter(run()), last() + 1);
+        batch.setCounter(RUN, nonce);
+    }
+
+    /** Names this start. A snapshot that is put back gives the numbers of later steps to other steps, but in another run. */
+    long run() {
+        return batch.counter(RUN);
+    }
+
+    /** Whether this history has had a step by the end of a run. */
+    boolean hadIn(long run, long step) {
+        return run == run() ? step <= last() : step < batch.counter(firstAfter(run));
+    }
+
+    private static String firstAfter(long run) {
+        return "first step after " + run;
     }
 
     /** Begins a new series for tables that have changed by no step. Step 0 would say that they are empty. */

@@ -100,6 +100,7 @@ final class Answers {
         listed(out, "orphans", status.orphans());
         Json.writeStrings(out, "stopped", status.stopped());
         out.writeNumberField("on_one_disk", status.onOneDisk());
+        Json.writeStrings(out, "lost_with", status.lostWith());
         out.writeBooleanField("idle", status.idle() && !failed && !isBusy);
         out.writeNumberField("activity", status.activity());
         out.writeArrayFieldStart("links");

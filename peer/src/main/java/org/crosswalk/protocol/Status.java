@@ -1,6 +1,7 @@
 package org.crosswalk.protocol;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A peer's state at one moment.
@@ -16,6 +17,7 @@ import java.util.List;
  * @param orphans the keys under which an edit of this peer's has stayed while its row got another key
  * @param stopped the mappings at which the chase was stopped
  * @param onOneDisk how many acknowledged transactions no other peer has yet
+ * @param lostWith the neighbours that had lost this peer's deposits too when it last recovered, for 30 days
  * @param idle nothing is left to do here until a client or a neighbour acts, or a link comes up
  * @param activity grows with all work but heartbeats, so two equal readings mean that nothing happened between them
  */
@@ -34,9 +36,15 @@ public record Status(
         Rows orphans,
         List<String> stopped,
         long onOneDisk,
+        List<String> lostWith,
         boolean idle,
         long activity,
         List<Link> links) {
+    /** An earlier release sends no {@code lostWith}. */
+    public Status {
+        lostWith = Objects.requireNonNullElse(lostWith, List.of());
+    }
+
     /** {@code rows} names the first few, in words. */
     public record Rows(long count, List<String> rows) {}
 

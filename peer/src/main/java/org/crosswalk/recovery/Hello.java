@@ -33,20 +33,31 @@ record Hello(
      * @param life names its latest recovery
      * @param firstNumber its messages with lower numbers are from before that
      * @param awaitsUpgrades whether it knows of a peer with an {@link Inheritance}
+     * @param lacksDeposits whether it has started over, and has not been given the receiver's log again since
+     * @param refilled the life of the receiver in which that has been given the sender's whole log; else 0
      */
-    record Progress(long life, Stage stage, long firstNumber, boolean awaitsUpgrades) {
+    record Progress(
+            long life, Stage stage, long firstNumber, boolean awaitsUpgrades, boolean lacksDeposits, long refilled) {
         private static final int AWAITS_UPGRADES = 0x80;
 
         static Progress read(Decoder in) {
             long life = in.fixed64();
             int state = in.octet();
-            return new Progress(life, Stage.of(state & ~AWAITS_UPGRADES), in.number(), (state & AWAITS_UPGRADES) != 0);
+            return new Progress(
+                    life,
+                    Stage.of(state & ~AWAITS_UPGRADES),
+                    in.number(),
+                    (state & AWAITS_UPGRADES) != 0,
+                    in.flag(),
+                    in.fixed64());
         }
 
         Encoder write(Encoder out) {
             return out.fixed64(life)
                     .octet(stage.code() | (awaitsUpgrades ? AWAITS_UPGRADES : 0))
-                    .number(firstNumber);
+                    .number(firstNumber)
+                    .flag(lacksDeposits)
+                    .fixed64(refilled);
         }
     }
 

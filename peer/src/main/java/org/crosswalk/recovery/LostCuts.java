@@ -27,13 +27,16 @@ final class LostCuts {
     /** The clock at which a backup's log ended. */
     static final String BACKED_UP = Reset.KEPT + "backed up at";
 
-    /** It lists so many of the last transactions, or all since a backup. */
+    private static final String IS_ALL_IN_DOUBT = "whole log in doubt";
+
+    /** While every neighbour has kept its deposits, it lists so many of the last transactions, or all since a backup. */
     private static final int FEWEST_LISTED = 2_000;
 
     private static final int MOST_LISTED = 200_000;
 
     private final Batch batch;
     private final Catalogue catalogue;
+    private final int self;
     private final Map<Integer, LogEnd> ends = new HashMap<>();
     private final List<LogEnd> news = new ArrayList<>();
     private final Deque<Long> ownClocks = new ArrayDeque<>();
@@ -41,7 +44,8 @@ final class LostCuts {
     private Stamp lastNoted = Stamp.FIRST;
     private boolean isFound;
 
-    LostCuts(Batch batch, Catalogue catalogue) {
+    LostCuts(Batch batch, Catalogue catalogue, int self) {
+        this.self = self;
         this.batch = batch;
         this.catalogue = catalogue;
         batch.forEach(Space.LOG_END.key(), (_, bytes) -> {
@@ -78,9 +82,20 @@ final class LostCuts {
         }
     }
 
+    /** A neighbour has lost its deposits too, so any transaction may be missing. */
+    void doubtAll() {
+        batch.setCounter(IS_ALL_IN_DOUBT, 1);
+    }
+
     /** To be called for each transaction of the gathered log, in order. */
     void gathered(long clock) {
         ownClocks.add(clock);
+        // This list replaces the last, of which a peer that was away may not have heard.
+        LogEnd last = ends.get(self);
+        if (batch.counter(IS_ALL_IN_DOUBT) != 0
+                || (last != null && last.after() == 0 && last.clocks().length > FEWEST_LISTED)) {
+            return;
+        }
         long backedUp = batch.counter(BACKED_UP);
         if (ownClocks.size() > (backedUp != 0 && ownClocks.element() > backedUp ? MOST_LISTED : FEWEST_LISTED)) {
             ownAfter = ownClocks.remove();

@@ -33,6 +33,8 @@ final class Neighbour {
         IS_OWED_DEPOSITS(""),
         /** The repair under which it has given all its rows since then. */
         GIVEN(""),
+        /** This peer has started over, and has yet to be given the neighbour's whole log. */
+        OWES_REFILL(""),
         /** It is being sent the whole log. */
         IS_REFILLING(""),
         /** It may have been the only keeper of any of this many first transactions. */
@@ -58,6 +60,8 @@ final class Neighbour {
         // The rest is about this peer's own recovery.
         HAS_GREETED(""),
         HAS_SUPPLIED(""),
+        /** When this peer found that the neighbour had lost its deposits too, by the time of day. */
+        LACKED_DEPOSITS_AT(Reset.KEPT),
         /** It was gathering too, so its rows come only later. */
         IS_FELLOW("");
 

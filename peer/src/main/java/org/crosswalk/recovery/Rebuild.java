@@ -88,8 +88,26 @@ final class Rebuild {
         return stage(batch);
     }
 
-    Hello.Progress progress(boolean awaitsUpgrades) {
-        return new Hello.Progress(batch.counter(LIFE), stage(), batch.counter(FIRST_NUMBER), awaitsUpgrades);
+    Hello.Progress progress(Neighbour to, boolean awaitsUpgrades) {
+        boolean hasRefilled = stage() == Stage.READY && !to.is(Neighbour.Fact.IS_REFILLING);
+        return new Hello.Progress(
+                batch.counter(LIFE),
+                stage(),
+                batch.counter(FIRST_NUMBER),
+                awaitsUpgrades,
+                to.is(Neighbour.Fact.OWES_REFILL),
+                hasRefilled ? to.get(Neighbour.Fact.KNOWN_LIFE) : 0);
+    }
+
+    /** Takes note of what a neighbour says of the deposits that the two keep for each other. */
+    void hear(Neighbour neighbour, Hello.Progress progress, long wallMs) {
+        if (progress.refilled() == batch.counter(LIFE)) {
+            neighbour.set(Neighbour.Fact.OWES_REFILL, 0);
+        }
+        if (progress.lacksDeposits() && stage() == Stage.GATHERING) {
+            neighbour.set(Neighbour.Fact.LACKED_DEPOSITS_AT, Math.max(1, wallMs));
+            lostCuts.doubtAll();
+        }
     }
 
     /** Whether it has started over, and has yet to be told where to {@linkplain #countFrom count from}. */
@@ -102,6 +120,7 @@ final class Rebuild {
         batch.setCounter(FIRST_NUMBER, life + 1);
         batch.setCounter(Completion.LAST_NUMBER, life + 1);
         Lives.begin(batch, life);
+        neighbours.forEach(neighbour -> neighbour.set(Neighbour.Fact.OWES_REFILL, 1));
     }
 
     void supplied(Neighbour neighbour, long life, boolean isFellow) {

@@ -3,6 +3,7 @@ package org.crosswalk.recovery;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,6 +55,7 @@ public final class Recovery {
     }
 
     private static final int DEPOSIT_BYTES = 16 * 1024;
+    private static final long LOSS_LISTED_MS = Duration.ofDays(30).toMillis();
 
     private final Start start;
     private final int self;
@@ -106,7 +108,7 @@ public final class Recovery {
         Pages pages = new Pages(parts, vault);
         reclaim = new Reclaim(parts, start.formers(), depositor, pages);
         memory = new Memory(parts, neighbours.values());
-        lostCuts = new LostCuts(batch, parts.shared().catalogue());
+        lostCuts = new LostCuts(batch, parts.shared().catalogue(), self);
         rebuild = new Rebuild(parts, memory, depositor, reclaim, lostCuts, neighbours.values());
         revision = new Revision(parts, start.name(), neighbours.values(), definition, start.nonce());
         inheritance = new Inheritance(parts);
@@ -221,6 +223,14 @@ public final class Recovery {
 
     public long onOneDisk() {
         return depositor.onOneDisk();
+    }
+
+    /** The neighbours that could not give back all that they had kept, at a recent recovery. Nobody knows what that was. */
+    public List<String> lostWith() {
+        return !Rebuild.hasBegun(batch)
+                ? List.of()
+                : names(neighbour -> neighbour.is(Fact.LACKED_DEPOSITS_AT)
+                        && wallMs - neighbour.get(Fact.LACKED_DEPOSITS_AT) < LOSS_LISTED_MS);
     }
 
     /**
@@ -377,6 +387,7 @@ public final class Recovery {
         if (progress.awaitsUpgrades() && !isRecovering()) {
             inheritance.ask();
         }
+        rebuild.hear(neighbour, progress, wallMs);
         neighbour.link.setGathering(progress.stage() == Stage.GATHERING);
         neighbour.link.setFirstNumber(progress.firstNumber());
         if (progress.life() != neighbour.get(Fact.KNOWN_LIFE)) {
@@ -419,7 +430,7 @@ public final class Recovery {
     }
 
     private void greet(Neighbour neighbour, Session session, Consumer<byte[]> send) {
-        Hello.Progress progress = rebuild.progress(inheritance.isAwaited());
+        Hello.Progress progress = rebuild.progress(neighbour, inheritance.isAwaited());
         if (!progress.equals(session.told)) {
             if (progress.stage() == Stage.GATHERING) {
                 // The neighbour answers this greeting with its supply, which must have no lost cut.

@@ -95,6 +95,7 @@ class QuietTest {
                 new Status.Rows(0, List.of()),
                 List.of(),
                 0,
+                List.of(),
                 idle,
                 activity,
                 List.of(link));

@@ -17,6 +17,37 @@ class LostTransactionsTest {
     private static final List<Value> TWO = List.of(new Value.Int(2));
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostDeleteIsLiftedHoweverManyLaterTransactionsHaveSurvived(boolean missesTheFirstRecovery) {
+        Exams net = new Exams("north>relay relay>south south>west east>north");
+        net.enter("north", "exam", 1);
+        net.cluster.runUntilQuiet();
+        net.host("east").kill();
+        MemoryStore relay = net.backUp("relay");
+        net.cluster.commit("north", null, List.of(new Edit.Delete(net.table("north", "exam"), ONE)));
+        net.cluster.runUntilQuiet();
+        net.host("relay").kill();
+        net.start("east");
+        net.enter("north", "room", 2_001);
+        net.cluster.runUntilQuiet();
+
+        net.dropDeposits("north", "south");
+        net.dropDeposits("north", "west");
+        net.host("relay").restore(relay);
+        net.host("north").wipe();
+        if (missesTheFirstRecovery) {
+            net.host("west").kill();
+            net.start("north", "relay");
+            net.wipe("north");
+        }
+        net.start("north", "relay", "west");
+
+        for (String peer : List.of("north", "relay", "south", "west")) {
+            assertThat(net.count(peer, "exam")).as(peer).isEqualTo(1);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "north>relay relay>south south>west",

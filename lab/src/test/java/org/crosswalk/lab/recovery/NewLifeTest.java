@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
@@ -15,6 +16,29 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nothing of the history that a recovery or a restore replaces passes for the new one's. */
 class NewLifeTest {
+    @Test
+    void aStreamResumesOnASnapshotOnlyFromTheStepsThatItHas() {
+        Exams net = new Exams("north>south");
+        Host north = net.host("north");
+        net.host("south").kill();
+        net.enter("north", "exam", 1);
+        MemoryStore snapshot = north.disk().copy();
+        long shared = north.engine().lastStep();
+        net.enter("north", "exam", 1);
+        long series = north.engine().streamSeries();
+
+        north.restore(snapshot);
+        net.start("north");
+        net.enter("north", "exam", 2);
+
+        for (int restarts = 0; restarts < 2; restarts++) {
+            assertThat(north.engine().mayResume(series, shared)).isTrue();
+            assertThat(north.engine().mayResume(series, shared + 1)).isFalse();
+            north.kill();
+            net.start("north");
+        }
+    }
+
     private static final String CHAIN = "north>relay relay>south relay>field";
 
     /** The rows come back only if the relay's second life is beyond the ends that it has issued in its first. */
