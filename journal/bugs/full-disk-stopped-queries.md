@@ -9,3 +9,6 @@
 **Fix.** Such a query runs on the copy as it is, with the unwritten steps laid over it. That covers about 16,000 rows, and no export.
 
 **Test.** `OverlappingCommandsTest.aPeerWithAFullDiskAnswersQueriesAndTakesUpAChangeOnceThereIsRoom`
+
+**With not one block left** the query still failed, with "disk I/O error". After a failed write the copy closes all its connections, SQLite deletes the index of its log with the last, and a reader
+has to make that again. On a full disk one connection now stays open. Other failures still close all, so that the log is read afresh. Test: `aPeerAnswersQueriesWithNotOneBlockLeft`.

@@ -6,6 +6,6 @@
 
 **Fix.** `LoopDisk.keepFull` gives each file a second name, syncs and fills again, before the change. The assertions are as they were.
 
-**Found on the way (open).** The first filling leaves two blocks. When the stricter one came before the test's query, that failed with "disk I/O error", six times of six. It is not traced.
+**Found on the way.** The first filling leaves two blocks. When the stricter one came before the test's query, [that failed](full-disk-stopped-queries.md).
 
 **Test.** `OverlappingCommandsTest.aPeerWithAFullDiskAnswersQueriesAndTakesUpAChangeOnceThereIsRoom`.

@@ -119,7 +119,7 @@ public final class PeerClient {
             if (e.status() == 401 || e.code().isEmpty()) {
                 throw e;
             }
-            return String.valueOf(e.getMessage());
+            return e.code().equals("catching_up") ? "" : String.valueOf(e.getMessage());
         }
     }
 

@@ -63,7 +63,10 @@ record StateEndpoints(Peer peer, Keeper keeper) {
         if (problem != null) {
             throw new ApiError(503, problem.code(), String.valueOf(problem.getMessage()));
         }
-        requireReady();
+        if (Readiness.instance(keeper).tables().isOverdue()) {
+            throw new ApiError(
+                    503, "catching_up", "the copy of the tables is being made again; queries fail until then");
+        }
         return CompletableFuture.completedFuture(flag("healthy", true));
     }
 

@@ -5,7 +5,9 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Follower implements Runnable {
     private static final int PAGE_ROWS = 2000;
     private static final int PAGE_STEPS = 64;
+    private static final long FULL_BELOW_BYTES = 1 << 20;
 
     private final Path file;
     private final Peer peer;
@@ -37,7 +40,13 @@ final class Follower implements Runnable {
 
     private volatile long durable;
 
-    Follower(Path file, Peer peer, long series, Feed feed, Backlog backlog, Readers readers) {
+    /** When a query that came as the present rebuild began gives up. */
+    private volatile @Nullable Deadline rebuildDue;
+
+    private final Duration timeLimit;
+
+    Follower(Path file, Peer peer, long series, Feed feed, Backlog backlog, Readers readers, Duration timeLimit) {
+        this.timeLimit = timeLimit;
         this.file = file;
         this.peer = peer;
         this.series = series;
@@ -67,6 +76,11 @@ final class Follower implements Runnable {
         if (lastStep > 0) {
             backlog.planSync();
         }
+    }
+
+    boolean isOverdue() {
+        Deadline due = rebuildDue;
+        return due != null && due.remainingNs() <= 0;
     }
 
     long durableStep() {
@@ -102,7 +116,7 @@ final class Follower implements Runnable {
                 throw new InterruptedException();
             }
             warn("the copy of the tables could not be written, and will be tried again", e);
-            closeCopy();
+            closeCopy(!Sqlite.isDamage(e) && isDiskFull());
             if (Sqlite.isDamage(e)) {
                 applied = Copy.UNFINISHED;
                 backlog.reached(applied);
@@ -181,11 +195,13 @@ final class Follower implements Runnable {
         long shown = shownAt(step);
         copy().commit(shown);
         applied = step;
+        rebuildDue = shown == Copy.UNFINISHED ? rebuildDue : null;
         backlog.reached(shown);
     }
 
     private void rebuild() throws SQLException, IOException, InterruptedException {
         backlog.reached(Copy.UNFINISHED);
+        rebuildDue = Objects.requireNonNullElse(rebuildDue, Deadline.after(timeLimit));
         readers.pause();
         try {
             discard();
@@ -232,9 +248,21 @@ final class Follower implements Runnable {
         readers.checksums.load();
     }
 
+    private boolean isDiskFull() {
+        return Files.exists(file) && file.toFile().getUsableSpace() < FULL_BELOW_BYTES;
+    }
+
     private void closeCopy() {
+        closeCopy(false);
+    }
+
+    private void closeCopy(boolean staysReadable) {
         try {
-            readers.closeIdle();
+            if (staysReadable) {
+                readers.holdOpen();
+            } else {
+                readers.closeIdle();
+            }
             if (copy != null) {
                 copy.close();
             }

@@ -33,6 +33,7 @@ final class Readers {
     /** The running requests that began before the drain, and are left to finish. */
     private int established;
 
+    private @Nullable Reader holder;
     private boolean draining;
     private volatile boolean pausing;
 
@@ -99,7 +100,19 @@ final class Readers {
         turns.release(MAX_RUNNING);
     }
 
+    /** SQLite deletes the index of its log with the last connection, and a full disk has no room for a new one. */
+    void holdOpen() {
+        try {
+            holder = holder == null ? new Reader(file, checksums, peer) : holder;
+        } catch (SQLException _) {
+            // The queries will say why.
+        }
+    }
+
     void closeIdle() throws SQLException {
+        Reader held = holder;
+        holder = null;
+        close(held);
         close(idle.getAndSet(null));
     }
 

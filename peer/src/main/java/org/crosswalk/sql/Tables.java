@@ -53,7 +53,7 @@ public final class Tables implements AutoCloseable {
         this.timeLimit = timeLimit;
         backlog = new Backlog(lastStep, syncDelay);
         readers = new Readers(file, peer);
-        follower = new Follower(file, peer, series, feed, backlog, readers);
+        follower = new Follower(file, peer, series, feed, backlog, readers, timeLimit);
         follower.adopt(lastStep);
         thread = Thread.ofPlatform().name("tables").daemon().start(follower);
     }
@@ -63,6 +63,11 @@ public final class Tables implements AutoCloseable {
         if (!steps.isEmpty()) {
             backlog.publish(steps);
         }
+    }
+
+    /** Whether the copy has been being made again for longer than a query waits. */
+    public boolean isOverdue() {
+        return follower.isOverdue();
     }
 
     /** The copy will not ask for the steps up to this one again, even after a power cut. */

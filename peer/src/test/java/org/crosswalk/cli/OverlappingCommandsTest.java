@@ -112,6 +112,24 @@ class OverlappingCommandsTest {
     }
 
     @Test
+    void aPeerAnswersQueriesWithNotOneBlockLeft() throws Exception {
+        disk = LoopDisk.mount(folder.resolve("image"), site.data().resolve("south"));
+        site.up();
+        assertThat(site.students("south")).isZero();
+        site.client("north").commit(insertStudents(1, 2000));
+        site.settle();
+
+        disk.keepFull();
+
+        assertThat(site.students("south")).isEqualTo(2000);
+        run(1, "sql", site.net(), "south", "SELECT abs(-9223372036854775807 - id) FROM student");
+        assertThat(site.students("south")).isEqualTo(2000);
+        disk.makeRoom();
+        site.client("north").commit(insertStudents(2001, 1));
+        await("south goes on", () -> site.students("south") == 2001);
+    }
+
+    @Test
     void aSlowDownKeepsTheProcessIdOfAPeerThatIsStartedMeanwhile() throws Exception {
         site.up();
         String south = site.pid("south");

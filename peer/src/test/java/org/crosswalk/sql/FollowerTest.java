@@ -2,6 +2,7 @@ package org.crosswalk.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.crosswalk.process.TestNetwork.await;
 import static org.crosswalk.sql.FakeEngine.ask;
 import static org.crosswalk.sql.FakeEngine.put;
 import static org.crosswalk.sql.FakeEngine.remove;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.crosswalk.definition.NetworkReader;
@@ -80,6 +82,24 @@ class FollowerTest {
             Files.write(image.resolve("tables.db-wal"), Arrays.copyOf(log, log.length * 2 / 3));
         }
         assertCount(engine.open(image), 1000);
+    }
+
+    @Test
+    void itIsOverdueWhileARebuildOutlastsAQuery() throws Exception {
+        Semaphore pages = new Semaphore(0);
+        engine.step(students(1, 3));
+        engine.betweenPages = () -> {
+            pages.acquireUninterruptibly();
+            pages.release();
+        };
+        try (Tables tables = engine.open(folder, FakeEngine.NORTH, 1, Duration.ofMillis(50))) {
+            try {
+                await("it is overdue", tables::isOverdue);
+            } finally {
+                pages.release();
+            }
+            await("it is no longer", () -> !tables.isOverdue());
+        }
     }
 
     @Test

@@ -1,0 +1,17 @@
+# Two copies of one folder can make the same id (open)
+
+**Found by** working out the scheme for [generated ids](../ids-and-expectations.md).
+
+**How it shows.** Two copies that know nothing of each other each count on from a random place. With 10,000 ids in each they meet once in 2.5 million times, and that is reported.
+
+**Narrowed.** A data folder that is put back from a plain copy [now counts as restored](a-snapshot-passed-for-its-disk.md), and takes its ids from the other half of the range. One backup that is restored twice remains.
+
+| tried on paper | why not |
+|---|---|
+| Start at a place that the clock gives, a block a minute | The range lasts 95 years so. But an import of 100,000 rows uses 100 minutes, and a second restore within those collides for certain |
+| Spread the clock over the range by the golden ratio | Copies that start within a day are 250,000 ids apart at least, and a month later it is chance again. That would pass the test and mend little |
+| Count the restores with the credentials, and give each a fiftieth of the half | Two machines with copies of the credentials count alike, and would then meet fifty times as often |
+
+Copies that share all their state can differ only by the clock and by chance, and 15 digits have no room for a fine enough clock. More digits are rounded by JavaScript and spreadsheets.
+
+**Test.** `TwinIdsTest`, expected to fail.
