@@ -11,7 +11,8 @@ import org.crosswalk.process.TestNetwork;
 /** The files that an earlier release has written, from {@code formats/}. */
 enum EarlierRelease {
     FORMAT_4("8910e27"),
-    FORMAT_6("d496f29");
+    FORMAT_6("d496f29"),
+    FORMAT_7("fc44f179");
 
     private final String commit;
 
