@@ -1,11 +1,13 @@
-# Salvaged rows that refer to placeholders cannot be imported (open)
+# Salvaged rows that refer to placeholders could not be imported
 
-**Found by.** The tester of the operator's tools
+**Found by.** The tester of the operator's tools.
 
-**How it showed.** The new peer has other placeholders for the same courses, so the file of exams is refused whole.
+**How it showed.** The new peer has other placeholders for the same courses, so the file of exams was refused whole.
 
-**Cause.** A placeholder's name depends on the peer's, and nothing translates it.
+**Cause.** A placeholder's name depends on the peer's. Importing the courses binds the old names to the new ones by their `UNIQUE` codes, but an upsert did not follow that in a foreign key.
 
-**Fix.** None yet. The import would have to look each one up by its parent's `UNIQUE` values in another file. Meanwhile, fill the ids in both files.
+**Wrong guess.** That the import would have to look each placeholder up in its parent's file.
 
-**Test.** `SalvageTest.anOwnRowThatRefersToAPlaceholderIsImportedIntoANewPeer`, expected to fail
+**Fix.** [Another bug's](upsert-refused-a-filled-reference.md). Import the parents first, and both with `--upsert`.
+
+**Test.** `SalvageTest.anOwnRowThatRefersToAPlaceholderIsImportedIntoANewPeer`.

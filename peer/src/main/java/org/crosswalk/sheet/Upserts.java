@@ -57,7 +57,9 @@ final class Upserts {
         for (Map<Integer, Value> cells : rows) {
             List<Value> key = sheet.key(cells);
             current.add(
-                    shown.containsKey(key) || key.stream().allMatch(Value::isReal) ? cells : followed(cells, shown));
+                    shown.containsKey(key) || key.stream().noneMatch(Value.Placeholder.class::isInstance)
+                            ? cells
+                            : followed(cells, shown));
         }
         current.forEach(cells -> noteReplaced(cells, shown.getOrDefault(sheet.key(cells), Map.of())));
         current.forEach(cells -> add(cells, shown.getOrDefault(sheet.key(cells), Map.of())));

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South invents the ids of north's courses, and its rows are salvaged. */
 @Timeout(300)
@@ -78,7 +77,6 @@ class SalvageTest {
     }
 
     @Test
-    @ExpectedToFail("a placeholder's name depends on its peer's, and nothing translates it at the import")
     void anOwnRowThatRefersToAPlaceholderIsImportedIntoANewPeer() throws Exception {
         for (int i = 0; i < 40; i++) {
             run(0, "sql", site.net(), "north", "INSERT INTO course VALUES (%d, 'L%1$d')".formatted(i));
@@ -101,6 +99,11 @@ class SalvageTest {
 
         run(0, "import", site.net(), "south2", "course", folder.resolve("out/course.csv"), "--upsert");
         run(0, "import", site.net(), "south2", "exam", folder.resolve("out/exam.csv"), "--upsert");
+        assertThat(site.rows(
+                        "south2",
+                        "SELECT count(*) FROM exam e JOIN course c ON c.id = e.course WHERE c.code = 'L' || e.id"))
+                .isEqualTo("[[40]]");
+        assertThat(site.rows("south2", "SELECT count(*) FROM course")).isEqualTo("[[40]]");
     }
 
     private String salvage() throws Exception {
