@@ -6,7 +6,7 @@
 
 **Fix.** The line of a peer's first certificate follows from its name and the authority's key. Second keys get the same line, so revoking either revokes both.
 
-**Still open.** The second keys are made all the same. A peer whose first certificate is of an earlier release has a random line, and is revoked only if a roster has listed it.
+**Still open.** A peer whose first certificate is of an earlier release has a random line, and is revoked only if a roster or [`.issued`](a-peer-newer-than-the-copy-of-secrets-got-second-keys.md) has listed it.
 
 **Weighed:**
 
@@ -14,4 +14,4 @@
 - Accept only the certificate that the roster lists. That cuts the real laptop off as soon as the second keys are published.
 - Publish a roster with each new peer, and recall the peers' rosters before any keys are made. That should mend it where a peer is up, and is not built.
 
-**Test.** `IssuerTest.aPeerThatIsNewerThanTheCopyOfSecretsCanBeRevoked`, and `itGetsNoSecondKeys` for what is open.
+**Test.** `IssuerTest.alsoIfTheCopyOfTheRegisterIsLostAndItHasGotSecondKeys`.

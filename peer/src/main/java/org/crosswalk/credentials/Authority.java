@@ -37,12 +37,15 @@ final class Authority {
     final IdRanges idRanges;
 
     private final Path folder;
+    private final Path networkFolder;
     private final Signer signer;
     private final Register register;
     private X509Certificate certificate;
     private Revoked revoked;
+    private @Nullable RegisterCopy copy;
 
-    Authority(Path folder, Instant now) throws IOException, GeneralSecurityException {
+    Authority(Path folder, Path networkFolder, Instant now) throws IOException, GeneralSecurityException {
+        this.networkFolder = networkFolder;
         this.folder = folder;
         certificate = Pem.certificate(folder.resolve(Credentials.AUTHORITY_CERTIFICATE));
         signer = new Signer(new KeyPair(certificate.getPublicKey(), Pem.privateKey(folder.resolve(KEY), "RSA")), now);
@@ -79,6 +82,27 @@ final class Authority {
 
     boolean hasIssuedTo(String peer) {
         return register.newest(peer) != null;
+    }
+
+    /** Whether it has issued to the peer, even if it is an old copy that has forgotten so. */
+    boolean hasEverIssuedTo(String peer) throws IOException {
+        return hasIssuedTo(peer) || !copy().of(peer).isEmpty();
+    }
+
+    /** Enters those certificates, if it has. It is done only to revoke them: they may have been revoked already, and must not be renewed. */
+    void enterForgotten(String peer) throws IOException {
+        if (!hasIssuedTo(peer)) {
+            copy().of(peer).forEach(register::add);
+        }
+    }
+
+    private RegisterCopy copy() throws IOException {
+        copy = copy == null ? new RegisterCopy(networkFolder, certificate.getPublicKey()) : copy;
+        return copy;
+    }
+
+    void updateCopy() throws IOException, GeneralSecurityException {
+        copy().update(register, signer.now());
     }
 
     boolean hasRevoked(String peer) {

@@ -59,7 +59,7 @@ public final class Issuer {
             }
             Authority authority = authority();
             for (String peer : needed) {
-                if (!hasCredentials(peer) && authority.hasIssuedTo(peer)) {
+                if (!hasCredentials(peer) && authority.hasEverIssuedTo(peer)) {
                     throw new IOException(
                             ("%s is missing, and new keys could not read the log that %s has left with its"
                                             + " neighbours. Put it back from a copy or from its bundle, or retire %2$s and add"
@@ -72,11 +72,12 @@ public final class Issuer {
                 roster = renewAll(authority);
             }
             for (Peer peer : network.peers().values()) {
-                if (!hasCredentials(peer.name()) && !authority.hasIssuedTo(peer.name())) {
+                if (!hasCredentials(peer.name()) && !authority.hasEverIssuedTo(peer.name())) {
                     create(authority, peer, roster);
                 }
             }
             authority.saveRegister();
+            authority.updateCopy();
             return true;
         });
     }
@@ -112,7 +113,11 @@ public final class Issuer {
 
     /** Renews the certificate of every peer that is in the network and is not revoked. */
     public void renew() throws IOException {
-        withAuthority(() -> renewAll(authority()));
+        withAuthority(() -> {
+            Authority authority = authority();
+            authority.updateCopy();
+            return renewAll(authority);
+        });
     }
 
     /** Revokes a peer's certificate, and gives it a new one and new tokens. It keeps the key of its stored log. */
@@ -209,6 +214,7 @@ public final class Issuer {
     private Authority revoking(String peer) throws IOException, GeneralSecurityException {
         Authority authority = authority();
         authority.enter(peer, credentials(peer));
+        authority.enterForgotten(peer);
         if (!authority.hasIssuedTo(peer)) {
             throw new IOException("no certificate has been issued to " + peer);
         }
@@ -262,7 +268,7 @@ public final class Issuer {
 
     private Authority authority() throws IOException, GeneralSecurityException {
         requireAuthority();
-        Authority authority = new Authority(authorityFolder, clock.instant());
+        Authority authority = new Authority(authorityFolder, networkFolder, clock.instant());
         for (String peer : issued()) {
             authority.enter(peer, credentials(peer));
         }

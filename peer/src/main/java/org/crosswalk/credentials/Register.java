@@ -36,6 +36,10 @@ final class Register {
         return all(peer).isEmpty() ? null : all(peer).getLast();
     }
 
+    List<X509Certificate> allNewest() {
+        return issued.values().stream().map(List::getLast).toList();
+    }
+
     void add(X509Certificate certificate) {
         issued.computeIfAbsent(Tls.peerName(certificate), _ -> new ArrayList<>())
                 .add(certificate);

@@ -26,7 +26,6 @@ import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IssuerTest {
     @TempDir
@@ -255,16 +254,46 @@ class IssuerTest {
     @Test
     void aPeerThatIsNewerThanTheCopyOfSecretsCanBeRevoked() throws Exception {
         X509Certificate real = addALaptopAndPutTheCopyBack();
+        issuer(network).revoke("ada");
+        assertThat(new Keyring(north).objectionTo(real)).isNotNull();
+    }
+
+    @Test
+    void alsoIfTheCopyOfTheRegisterIsLostAndItHasGotSecondKeys() throws Exception {
+        X509Certificate real = addALaptopAndPutTheCopyBack();
+        Files.delete(network.folder().resolve(RegisterCopy.FILE));
         issuer(network).ensure(network.read().peers().keySet());
         issuer(network).revoke("ada");
         assertThat(new Keyring(north).objectionTo(real)).isNotNull();
     }
 
     @Test
-    @ExpectedToFail("an old copy of secrets/ cannot tell that peer from a new one")
     void itGetsNoSecondKeys() throws IOException {
         addALaptopAndPutTheCopyBack();
         assertThatThrownBy(() -> issuer(network).ensure(List.of("ada"))).hasMessageContaining("ada is missing");
+    }
+
+    @Test
+    void norWhenAnotherPeerIsAdded() throws IOException {
+        addALaptopAndPutTheCopyBack();
+        issuer(network.laptop("bo")).ensure(List.of("bo"));
+        assertThat(issuer(network).issued()).contains("bo").doesNotContain("ada");
+    }
+
+    @Test
+    void aNetworkThatStartsAfreshGetsNewKeys() throws IOException {
+        PrivateFiles.deleteAll(network.folder().resolve("secrets"));
+        issuer(network).ensure(List.of("north"));
+        assertThat(north.exist()).isTrue();
+    }
+
+    @Test
+    void aDamagedCopyOfTheRegisterIsNamedAndStopsNoRevocation() throws IOException {
+        X509Certificate south = Credentials.of(network.folder(), "south").certificate();
+        Files.writeString(network.folder().resolve(RegisterCopy.FILE), "south ???\n");
+        assertThatThrownBy(() -> issuer(network).renew()).hasMessageContaining(".issued is damaged");
+        issuer(network).revoke("south");
+        assertThat(new Keyring(north).objectionTo(south)).isNotNull();
     }
 
     @Test
