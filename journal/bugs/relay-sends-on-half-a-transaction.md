@@ -13,4 +13,7 @@ a corrected grade and a moved enrolment both have one.
 
 **Left.** The ends can still be late if they come by another route than the new rows, or in a later slice of a fan-out. A relay cannot wait for the seal before it sends, since the seal waits for the relay.
 
-**Test.** `RelayedHalfTest`, whose case of two routes is expected to fail.
+With two routes no order at the origin helps: the end may be stuck for days behind an absent peer, while promise 1 has the new row travel on. The relay would have to keep back what it derives, and claim it as stuck
+on itself. That was not built.
+
+**Test.** `RelayedHalfTest`, whose cases of two routes and of a fan-out are expected to fail.

@@ -21,6 +21,9 @@ public final class End {
     /** In a delivery: of what the sender has sent to the row, only derivations of its parents rest on the token. */
     static final int OF_PARENTS = 8;
 
+    /** In a delivery of a repair: all that the sender means it for had ended by a stable transaction. */
+    static final int OF_PAST = 16;
+
     final long token;
     final Time time;
 
@@ -88,7 +91,11 @@ public final class End {
     }
 
     public boolean isOfParentsOnly() {
-        return state == OF_PARENTS;
+        return (state & OF_PARENTS) != 0;
+    }
+
+    boolean isOfPast() {
+        return (state & OF_PAST) != 0;
     }
 
     public List<Stamp> needs() {

@@ -6,6 +6,7 @@ import static org.crosswalk.lab.sim.Networks.delete;
 import static org.crosswalk.lab.sim.Networks.insert;
 import static org.crosswalk.lab.sim.Networks.update;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -79,6 +80,28 @@ class RelayedHalfTest implements Observer {
         assertThat(toSouth.indexOf("private")).isNegative();
     }
 
+    @Test
+    @ExpectedToFail("the ends of a fan-out leave slice by slice, and the rest of its transaction leaves with the first")
+    void norVisitsThatEndInALaterSliceOfAFanOut() {
+        Network joined = network(
+                "mapping b: office.visit(student: s, campus: c), office.campus(name: c) -> north.visit(student: s, campus: c).");
+        Cluster fanning = new Cluster(joined, 1, Timing.USUAL, this);
+        fanning.startAll();
+        Table campus = Networks.table(joined, "office", "campus");
+        List<Edit> visits = IntStream.range(0, 4 * STUDENTS)
+                .mapToObj(id -> insert(visit, id, "south"))
+                .toList();
+        fanning.commit("office", null, visits);
+        fanning.commit("office", null, List.of(insert(campus, "south")));
+        fanning.runUntilQuiet();
+        assertThat(fanning.host("north").tables().rows("visit")).hasSize(4 * STUDENTS);
+        List<Edit> edits = new ArrayList<>(List.of(new Edit.Delete(campus, List.of(Networks.value("south")))));
+        IntStream.range(0, STUDENTS / 10).forEach(id -> edits.add(insert(exam, 40 * id, "private")));
+        fanning.commit("office", null, edits);
+        fanning.runUntilQuiet();
+        assertThat(toSouth.indexOf("private")).isNegative();
+    }
+
     @Override
     public void sent(String from, String to, byte[] frame) {
         if (to.equals("south")) {
@@ -97,6 +120,7 @@ class RelayedHalfTest implements Observer {
         return Networks.of("""
             CREATE TABLE exam (student INTEGER PRIMARY KEY, grade TEXT);
             CREATE TABLE visit (student INTEGER PRIMARY KEY, campus TEXT);
+            CREATE TABLE campus (name TEXT PRIMARY KEY);
             """, """
             mapping a: office.exam(student: s, grade: g) -> north.exam(student: s, grade: g).
             mapping c: north.exam(student: s, grade: g), north.visit(student: s, campus: 'south') -> south.exam(student: s, grade: g).
