@@ -1,10 +1,21 @@
-# A correction under a shortened key never reaches its origin (open)
+# A correction under a shortened key never reached its origin
 
 **Found by** the tester who played a term on schemas that differ.
 
-**How it shows.** North keys a sitting by its time, and south by its day. South's correction goes to midnight of that day, where north has no row. Nothing is listed.
+**How it showed.** North keys a sitting by its time, and south by its day. South's correction went to midnight of that day, where north has no row. Nothing was listed.
 
-**Cause.** A patch goes to the key that the way back computes. It names its origin row, but a peer finds rows only by key, and a row that several are gathered into names none.
-A cure has to place a fact in another row than its key says, in the engine and in the model. That was not tried.
+**Cause.** A patch goes to the key that the way back computes. It names its origin row, but a peer finds rows only by key.
 
-**Test.** `4-a-correction-finds-a-row-whose-key-was-shortened`, a known gap.
+**Fix.** Home looks the row up in its log, and logs that row's key, as recalled cells, where the patch has arrived (`log.StrayPatches`). A rule at home copies the patch there (`plan.StrayRules`), so an undo or a later edit follows as any does.
+
+| option | outcome |
+|---|---|
+| Send the whole key out, hidden | On paper: it would leave the peer, and no mapping selects it |
+| Keep the way from every own row's shortened key to its own | On paper: a second record for each row |
+| Home enters the value itself | On paper: the author's undo and rank would no longer apply |
+
+**Cost.** The correction shows at home one step after the rest of its transaction. If the latest value that its author saw was not written with the row, home reads its log from the start to find it.
+
+**Open.** If two rows of home come to one shortened key, a correction of that names neither, and stays where it was made.
+
+**Tests.** `4-a-correction-finds-a-row-whose-key-was-shortened`, `4-a-correction-finds-a-sitting-by-its-day`.

@@ -339,6 +339,10 @@ final class Firing implements Matcher.Sink, Choice.Step {
                         && OriginRow.isKnown(fact.row())
                         // A parent's patch has become one of each child, and would go back to it once for each.
                         && (program.target == self || fact.source().origin() != program.target);
+            case STRAY_PATCHES ->
+                modeOf(fact) == Mode.PATCH
+                        && OriginRow.table(fact.row())
+                                == program.body.atoms().getFirst().relation().id();
             case OWN_ROWS ->
                 (fact.is(Fact.UNDER_DERIVED_PARENT) && !fact.isOverriding())
                         || (!cell.rule.recalled().isEmpty() && fact.isOfOwnRowAt(self));

@@ -34,6 +34,7 @@ public final class LateRecollections {
     private final Batch batch;
     private final Admission admission;
     private final MissingRecollections missing;
+    private final StrayPatches strays;
     private final long digest;
     private @Nullable RowWalk walk;
 
@@ -45,18 +46,21 @@ public final class LateRecollections {
         this.admission = admission;
         batch = parts.batch();
         missing = new MissingRecollections(plan, parts, tables, admission);
+        strays = new StrayPatches(plan, parts);
         List<RecallingCell> ways =
                 RecallingCell.in(plan.rules(), _ -> true).values().stream().toList();
         digest = ways.stream()
-                .mapToLong(way ->
-                        Hashing.sha256().hashString(way.toString(), UTF_8).asLong())
-                .sum();
-        first = ways.isEmpty() ? null : first;
+                        .mapToLong(way -> Hashing.sha256()
+                                .hashString(way.toString(), UTF_8)
+                                .asLong())
+                        .sum()
+                + strays.tables.stream().mapToLong(table -> table).sum();
+        first = digest == 0 ? null : first;
     }
 
     /** Is told of each row that admission has looked at. */
     public void note(RowId row) {
-        if (missing.mayLack(row)) {
+        if (missing.mayLack(row) || strays.hasAny(row)) {
             list(row);
         }
     }
@@ -77,20 +81,26 @@ public final class LateRecollections {
         if (batch.counter(WALKED) != digest) {
             walkOn();
         }
+        List<Transaction.Write> writes = new ArrayList<>();
         for (RowId row : take()) {
+            writes.addAll(strays.writes(row));
             missing.look(row);
             listChildrenOnce(row);
         }
-        return missing.take();
+        writes.addAll(missing.take());
+        return writes;
     }
 
     private void walkOn() {
-        RowWalk rows = walk == null ? new RowWalk(parts, missing::concerns) : walk;
+        RowWalk rows = walk == null
+                ? new RowWalk(parts, table -> missing.concerns(table) || strays.tables.contains(table.id()))
+                : walk;
         walk = rows;
         List<RowId> next = digest == 0
                 ? List.of()
                 : rows.next().stream().map(Row::id).filter(RowId::isOfTable).toList();
         next.stream().filter(missing::mayLack).map(admission::resolve).forEach(this::list);
+        next.stream().filter(strays::hasAny).forEach(this::list);
         next.forEach(missing::lookAtParents);
         if (digest == 0 || rows.isDone()) {
             batch.setCounter(WALKED, digest);

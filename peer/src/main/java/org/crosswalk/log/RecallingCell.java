@@ -30,6 +30,7 @@ record RecallingCell(Rule rule, Rule.Cell cell) {
         for (Rule rule : rules) {
             rule.cells().stream()
                     .filter(cell -> isWanted.test(rule.carries())
+                            && rule.carries() != Rule.Carries.STRAY_PATCHES
                             && !cell.recalled().isEmpty()
                             && !cell.recalled().contains(cell.carrier()))
                     .forEach(cell -> found.put(

@@ -61,6 +61,7 @@ public record Plan(
                 .flatMap(rule -> Stream.concat(PatchRules.of(rule, rules).stream(), OwnRowRules.of(rule).stream()))
                 .toList());
         rules.addAll(new Copies(catalogue, peer).sending(rules));
+        rules.addAll(StrayRules.of(drafts, lineage, peer));
         List<Identifier> identifiers = identifiers(catalogue.relationsOf(peer), flows, echoes);
         Identities identities = drafts.identities;
         identifiers.forEach(identifier -> rules.add(Offer.of(

@@ -97,8 +97,11 @@ public record Rule(
                 && !namesCorrectedParent(cell, read);
     }
 
-    /** A correction stays with the parent that its author saw when the child moves on. A UNIQUE value may pass to another parent. */
+    /** A correction stays with the parent that its author saw when the child moves on. A UNIQUE value may pass to another parent. Patches of several rows may stray to one key. */
     private boolean namesCorrectedParent(Cell cell, Read read) {
+        if (carries == Carries.STRAY_PATCHES) {
+            return cell.recalled().contains(read);
+        }
         if (carries == Carries.PATCHES_WITH_CHILDREN) {
             return cell.recalled().contains(read) && cell.carrier().atom() == driver() && read.atom() != driver();
         }
@@ -170,6 +173,8 @@ public record Rule(
         PATCHES_WITH_CHILDREN,
         /** What was logged in an own row under a derived parent. */
         OWN_ROWS,
+        /** The patches of an own row that have come home under another key. */
+        STRAY_PATCHES,
         /** What was recalled with a patch, for the rules of a neighbour that has {@link Copies} of its tables. */
         RECOLLECTIONS;
 

@@ -284,6 +284,10 @@ record Match(
             case ALL -> true;
             case PATCHES, PATCHES_WITH_CHILDREN -> isPatch;
             case PATCHES_OF_PARENTS -> isPatch && OriginRow.isKnown(fact.row()) && !returnsToOrigin(fact);
+            case STRAY_PATCHES ->
+                isPatch
+                        && OriginRow.table(fact.row())
+                                == Objects.requireNonNull(rule.target()).id();
             case OWN_ROWS ->
                 (fact.is(Fact.UNDER_DERIVED_PARENT) && !fact.isOverriding())
                         || (!cell.recalled().isEmpty()
