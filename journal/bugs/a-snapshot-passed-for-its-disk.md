@@ -17,7 +17,8 @@
 A restored peer also answered in the moment before its first link came up, which is just when a client that has been retrying gets through. It had the old rows, and committed a repeated request again.
 It now waits up to four seconds for a neighbour before it serves.
 
-A client of the change stream could resume in the other history, whose steps have the same numbers. An event's id now names the start that sent it, and the store knows how far each start got. That holds for any snapshot.
+A client of the change stream could resume in the other history, whose steps have the same numbers. An event's id now names the start that made its step. That holds for any snapshot.
+The first version named the start that sent the event. A step then had another id after a restart, and a client that compares ids to see whether it has caught up waited for ever, as the lab's own did.
 
 **Cost.** One more sync and one small write a second while the store changes. A restored peer with no neighbour starts four seconds later, unless it is offline.
 

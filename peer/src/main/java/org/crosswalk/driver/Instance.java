@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.credentials.Roster;
 import org.crosswalk.engine.Engine;
@@ -31,7 +32,7 @@ public final class Instance {
     private final Steps steps;
     private final Driver driver;
     private final Tables tables;
-    private final long streamSeries;
+    private final LongUnaryOperator streamSeries;
     private long lastForgotten;
     private List<Long> keysNoted = List.of();
     private boolean stopped;
@@ -62,8 +63,8 @@ public final class Instance {
     }
 
     /** See {@link Engine#streamSeries}. */
-    public long streamSeries() {
-        return streamSeries;
+    public long streamSeries(long step) {
+        return streamSeries.applyAsLong(step);
     }
 
     /** It may be a moment old, but it takes no turn of the engine. */

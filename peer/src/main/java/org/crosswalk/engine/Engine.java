@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -301,19 +302,13 @@ public final class Engine {
         return core.steps.series();
     }
 
-    /** Names the steps for a client that knows the rows from them alone. It changes with each start. */
-    public long streamSeries() {
-        return widenedSeries() + core.steps.run();
-    }
-
-    /** Whether such a client may go on after a step that it has had under this name. It may not if old rows have gained a column. */
-    public boolean mayResume(long streamSeries, long step) {
-        return core.steps.hadIn(streamSeries - widenedSeries(), step)
-                && (step == lastStep() || steps(step, 1).isPresent());
-    }
-
-    private long widenedSeries() {
-        return stepSeries() + NewColumns.widenings(core.batch);
+    /**
+     * Names each step's history for a client that knows the rows from the steps alone. It also changes when old rows gain a column. Any
+     * thread may ask the result, until the peer starts over.
+     */
+    public LongUnaryOperator streamSeries() {
+        long series = stepSeries() + NewColumns.widenings(core.batch);
+        return core.steps.makers().andThen(run -> series + run);
     }
 
     public long lastStep() {

@@ -2,8 +2,13 @@ package org.crosswalk.engine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.protocol.Step;
@@ -36,22 +41,35 @@ final class Steps {
         if (series() == 0) {
             begin(nonce);
         }
-        batch.setCounter(firstAfter(run()), last() + 1);
+        long before = batch.counter(RUN);
+        boolean madeNone = before != 0 && batch.counter(beganAfter(before)) == last();
+        batch.setCounter(runBefore(nonce), madeNone ? batch.counter(runBefore(before)) : before);
+        batch.setCounter(beganAfter(nonce), last());
         batch.setCounter(RUN, nonce);
     }
 
-    /** Names this start. A snapshot that is put back gives the numbers of later steps to other steps, but in another run. */
-    long run() {
-        return batch.counter(RUN);
+    /**
+     * Names the start that has made each kept step, or will make it. A snapshot that is put back gives the numbers of the lost steps to
+     * others, but in another start.
+     */
+    LongUnaryOperator makers() {
+        NavigableMap<Long, Long> runs = new TreeMap<>(Map.of(-1L, 0L));
+        long after = Long.MAX_VALUE;
+        for (long run = batch.counter(RUN);
+                run != 0 && after >= batch.counter(FORGOTTEN) && batch.counter(beganAfter(run)) < after;
+                run = batch.counter(runBefore(run))) {
+            after = batch.counter(beganAfter(run));
+            runs.put(after, run);
+        }
+        return step -> Objects.requireNonNull(runs.lowerEntry(step)).getValue();
     }
 
-    /** Whether this history has had a step by the end of a run. */
-    boolean hadIn(long run, long step) {
-        return run == run() ? step <= last() : step < batch.counter(firstAfter(run));
+    private static String beganAfter(long run) {
+        return "last step before " + run;
     }
 
-    private static String firstAfter(long run) {
-        return "first step after " + run;
+    private static String runBefore(long run) {
+        return "run before " + run;
     }
 
     /** Begins a new series for tables that have changed by no step. Step 0 would say that they are empty. */

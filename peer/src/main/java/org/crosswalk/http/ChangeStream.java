@@ -61,7 +61,7 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements Steps.F
     }
 
     static String eventId(Instance instance, long step) {
-        return Long.toHexString(instance.streamSeries()) + "-" + step;
+        return Long.toHexString(instance.streamSeries(step)) + "-" + step;
     }
 
     /** The stream of the steps after this one. */

@@ -13,7 +13,7 @@ import org.crosswalk.network.Peer;
 
 /** {@code GET /v1/changes}: decides where a client's stream starts. */
 record ChangesEndpoint(Peer peer, Keeper keeper) implements Route.Endpoint {
-    private static final Pattern EVENT_ID = Pattern.compile("([0-9a-f]{1,16})-([0-9]{1,18})");
+    private static final Pattern EVENT_ID = Pattern.compile("[0-9a-f]{1,16}-([0-9]{1,18})");
 
     @Override
     public CompletableFuture<Reply> answer(Request request) {
@@ -38,12 +38,12 @@ record ChangesEndpoint(Peer peer, Keeper keeper) implements Route.Endpoint {
                     ChangeStream.reply(request, instance, instance.steps().last(), tables));
         }
         Matcher id = EVENT_ID.matcher(lastId);
-        if (!id.matches()) {
+        long after = id.matches() ? Long.parseLong(id.group(1)) : -1;
+        if (after < 0 || !lastId.equals(ChangeStream.eventId(instance, after))) {
             throw gone();
         }
-        long series = Long.parseUnsignedLong(id.group(1), 16);
-        long after = Long.parseLong(id.group(2));
-        return instance.read(engine -> engine.mayResume(series, after))
+        return instance.read(engine -> after == engine.lastStep()
+                        || (after < engine.lastStep() && engine.steps(after, 1).isPresent()))
                 .thenApply(kept -> kept ? ChangeStream.reply(request, instance, after, tables) : gone().reply());
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.protocol.Edit;
@@ -25,15 +26,17 @@ class NewLifeTest {
         MemoryStore snapshot = north.disk().copy();
         long shared = north.engine().lastStep();
         net.enter("north", "exam", 1);
-        long series = north.engine().streamSeries();
+        LongUnaryOperator lost = north.engine().streamSeries();
 
         north.restore(snapshot);
         net.start("north");
         net.enter("north", "exam", 2);
 
-        for (int restarts = 0; restarts < 2; restarts++) {
-            assertThat(north.engine().mayResume(series, shared)).isTrue();
-            assertThat(north.engine().mayResume(series, shared + 1)).isFalse();
+        long other = north.engine().streamSeries().applyAsLong(shared + 1);
+        for (int restarts = 0; restarts < 3; restarts++) {
+            LongUnaryOperator now = north.engine().streamSeries();
+            assertThat(now.applyAsLong(shared)).isEqualTo(lost.applyAsLong(shared));
+            assertThat(now.applyAsLong(shared + 1)).isEqualTo(other).isNotEqualTo(lost.applyAsLong(shared + 1));
             north.kill();
             net.start("north");
         }
@@ -122,10 +125,10 @@ class NewLifeTest {
         MemoryStore backup = net.backUp("north");
 
         for (int times = 0; times < 2; times++) {
-            long replaced = net.host("north").engine().streamSeries();
+            long replaced = net.host("north").engine().streamSeries().applyAsLong(0);
             net.host("north").restore(backup);
             net.start("north");
-            assertThat(net.host("north").engine().streamSeries()).isNotEqualTo(replaced);
+            assertThat(net.host("north").engine().streamSeries().applyAsLong(0)).isNotEqualTo(replaced);
         }
     }
 }
