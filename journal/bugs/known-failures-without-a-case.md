@@ -12,6 +12,17 @@ Earlier runs of the simulator and the storms found these. None has a test that s
 | A peer that is being restored shows a row beside joined rows of another version of it | `faults --virtual 1 --seed 8200233 --peers 5 --seconds 40 --rate 4 --tangled`, which once failed, passes |
 | Several peers are away, and exams of one course are corrected and deleted. A transaction is neither shown nor listed for a while | `CrowdedWeekTest` from seed 1000 was stopped after 200 s, with no result |
 
+A later search, with several disks lost at once, found [three](a-joint-recovery-answered-too-soon.md) [causes](a-returned-transaction-was-logged-and-not-run.md) of wrong first reads, and [one](a-repair-showed-what-an-own-edit-had-ended.md) of a
+row that showed for a step. They may be behind some of the lines above. After those fixes:
+
+| run | result |
+|---|---|
+| `simulate --seed 880300 --seeds 400 --with wipes,cycles,invented_ids,foreign_keys,uniques --without hot_rows,nested_ids,restores` | 395 passed, 2 were undecided, and 3 had a wrong read. Each shrinks to an incomplete own edit on a cycle, and none is a first read. None came to rest wrongly |
+| `simulate --seed 7700000 --seeds 400 --with several_disks,redefinitions --without hot_rows,nested_ids,restores,campuses` | 392 passed, 4 were slow, 3 had such a read, and in 7700212 a commit under mappings within a peer is never answered. All four shrink to cases with no lost disk |
+| `faults --peers 5 --seconds 60 --rate 4`, which once gave up on a recovery, with a load average of about 100 on 32 cores | passed, in one run |
+
+That a peer which was not heard holds again what it had shown can be ended only by showing nothing until a neighbour has confirmed it. [That was rejected](../first-reads.md): a peer that is cut off could then show nothing.
+
 Some open bugs have a test for only one of their forms. No case was written for these:
 
 - A transaction that is kept back by one on its way is listed only after four seconds. With over 256 notices, a peer that has had nothing of an origin lists none of its transactions.
