@@ -21,6 +21,8 @@ record Query(List<String> statements, List<Step.Change> pending) {
     /** An edit that changes a key hides one row and shows another. */
     private static final int MAX_PENDING = 2 * Transaction.MAX_EDITS;
 
+    private static final int MAX_STATEMENTS = 100_000;
+
     private static final String SHAPE = "'pending' must give for each table an array of objects with 'key' and 'row'";
 
     static Query read(byte[] body, Peer peer) throws IOException {
@@ -47,6 +49,9 @@ record Query(List<String> statements, List<Step.Change> pending) {
         List<String> statements = new ArrayList<>();
         require(in.hasToken(JsonToken.START_ARRAY), "'sql' must be an array of strings");
         for (String statement = in.nextTextValue(); statement != null; statement = in.nextTextValue()) {
+            if (statements.size() == MAX_STATEMENTS) {
+                throw ApiError.tooLarge("a query may have up to " + MAX_STATEMENTS + " statements");
+            }
             statements.add(statement);
         }
         require(in.hasToken(JsonToken.END_ARRAY), "'sql' must be an array of strings");

@@ -17,6 +17,7 @@ import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of all that has ended, a changed mapping sends only what its target had before. That it does send, since the target may hold its end. */
 class ChangedMappingTest {
@@ -41,6 +42,15 @@ class ChangedMappingTest {
         net.define(LAW);
         assertThat(net.sentTo("south")).containsExactly("<<present>>");
         assertThat(notesAt("south", net)).containsExactly("<<present>>");
+    }
+
+    @Test
+    @ExpectedToFail("a target with an empty disk cannot say what it has had, and may have held a delete")
+    void norIfTheTargetHasLostItsDiskBeforeItHears() {
+        Wiretap net = withAPast("north", ARTS, BOTH);
+        net.host("south").wipe();
+        net.define(BOTH);
+        assertThat(net.sentTo("south")).containsExactly("<<present>>");
     }
 
     @Test
