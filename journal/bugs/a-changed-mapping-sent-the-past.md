@@ -20,6 +20,9 @@ would leave the row without it. What is sent later with an older end is added to
 | The list names rows, or cells | A changed key loses a held row, and a second change sends the past that the first kept back |
 | Only inventories go by the list | Tried. A filter on another column gets new verdicts, which fire the rule before any inventory does |
 
+**A fault of the first version.** A comparison of two networks of real peers, one of which had its mappings renamed, found an exam without its faculty. The exam was the target's own, so its existence had never been
+sent back, and was not on the list. A value that came without its row now lists the rows that it rests on (`ChangedEchoTest`).
+
 **Cost.** The target walks its rows once, and sends 8 bytes for each value that it has from the source, which stores a key for each. The inventory waits for that. A target that holds an old transaction does not show
 replaced values that it never had.
 

@@ -2,8 +2,10 @@ package org.crosswalk.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -30,10 +32,25 @@ public record SentEntries(Batch batch, int neighbour) {
                 if (!next.isLocal() && next.sender == sender && target.isOfTable()) {
                     tokens.add(token(next, target.owner()));
                     row.endsOf(next).forEach(end -> tokens.add(token(end)));
+                    if (!cameWithItsRow(next, row)) {
+                        Arrays.stream(next.witness())
+                                .filter(Tokens::isOfExistence)
+                                .forEach(existence -> tokens.add(Tokens.mix(existence, target.owner())));
+                    }
                 }
             }
         }
         return tokens;
+    }
+
+    /** A row that would only be an echo is not sent, although a value for it may be. Its entry is then among those that the value rests on. */
+    private static boolean cameWithItsRow(Derivation value, Row row) {
+        return value.fact.column() == Relation.EXISTS
+                || row.derivations.stream()
+                        .anyMatch(other -> other.fact.column() == Relation.EXISTS
+                                && other.mapping() == value.mapping()
+                                && Objects.equals(other.parent, value.parent)
+                                && value.restsOn(other.root()));
     }
 
     /** The mappings have changed at this clock. */
