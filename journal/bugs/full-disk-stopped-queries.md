@@ -12,3 +12,6 @@
 
 **With not one block left** the query still failed, with "disk I/O error". After a failed write the copy closes all its connections, SQLite deletes the index of its log with the last, and a reader
 has to make that again. On a full disk one connection now stays open. Other failures still close all, so that the log is read afresh. Test: `aPeerAnswersQueriesWithNotOneBlockLeft`.
+
+**Still open.** The tester's own case, a disk of 24 MiB that a neighbour's rows fill, refused every query in one run of four, both before and after that last fix: "the tables cannot be brought up to date". So
+either more was unwritten than the overlay covers, or the copy was being made again. That was not traced, and has no test.
