@@ -10,4 +10,4 @@
 
 **Cost.** An own mark and a derived one of the same exam and kind are now one row. Of two own ones, a correction goes to the earlier, as it does with one invented id.
 
-**Test.** `4-a-correction-finds-one-of-two-marks`.
+**Tests.** `4-a-correction-finds-one-of-two-marks`. Open: `4-a-correction-finds-the-later-of-two-written-marks`.

@@ -16,6 +16,6 @@
 
 **Cost.** The correction shows at home one step after the rest of its transaction. If the latest value that its author saw was not written with the row, home reads its log from the start to find it.
 
-**Open.** If two rows of home come to one shortened key, a correction of that names neither, and stays where it was made.
+**Open.** If two rows of home come to one shortened key, a correction of that names neither, and stays where it was made: `4-a-correction-finds-one-of-two-rows-under-a-shortened-key`.
 
 **Tests.** `4-a-correction-finds-a-row-whose-key-was-shortened`, `4-a-correction-finds-a-sitting-by-its-day`.

@@ -31,3 +31,4 @@ What is made of that is a stand-in, which its own origin distrusts. Otherwise it
 Its receipt names that hold, and `arrived` fails (`HeldParentsTest`).
 
 **Tests.** `4-a-hosts-exam-stays-at-home-under-a-held-parent`, `1-a-grade-stays-under-a-parent-whose-change-is-held`, `1-a-hosts-exam-stays-at-home-without-the-ids-that-named-it`, `4-a-hosts-exam-holds-no-delete-elsewhere`, `1-a-grade-stays-under-a-held-parent-that-was-renamed`.
+Open: `1-a-relayed-grade-stays-under-a-held-parent`.
