@@ -16,11 +16,8 @@ class PropertiesTest {
     private static final int SEEDS = 30;
 
     /** The properties that open bugs break in these seeds. Each has a scenario that is a known gap, and none can go stale. */
-    private static final Map<String, Set<String>> EXPECTED_TO_FAIL = Map.of(
-            "flat",
-            Set.of("an entered value stays"),
-            "surrogates",
-            Set.of("a row has support", "an entered value stays"));
+    private static final Map<String, Set<String>> EXPECTED_TO_FAIL =
+            Map.of("flat", Set.of("an entered value stays"), "surrogates", Set.of("a row has support"));
 
     static List<Path> networks() throws IOException {
         return Scenario.filesIn(Path.of("networks"));
