@@ -20,13 +20,14 @@ would leave the row without it. What is sent later with an older end is added to
 | The list names rows, or cells | A changed key loses a held row, and a second change sends the past that the first kept back |
 | Only inventories go by the list | Tried. A filter on another column gets new verdicts, which fire the rule before any inventory does |
 
-**A fault of the first version.** A comparison of two networks of real peers, one of which had its mappings renamed, found an exam without its faculty. The exam was the target's own, so its existence had never been
+**Faults of the first version.** A comparison of two networks of real peers, one of which had its mappings renamed, found an exam without its faculty. The exam was the target's own, so its existence had never been
 sent back, and was not on the list. A value that came without its row now lists the rows that it rests on (`ChangedEchoTest`).
+A second one lost a held course that 300 exams had gathered: after a lost disk another exam stood for it. A gathered fact is now listed by its transaction too (`ChangedGatheringTest`).
 
 **Cost.** The target walks its rows once, and sends 8 bytes for each value that it has from the source, which stores a key for each. The inventory waits for that. A target that holds an old transaction does not show
 replaced values that it never had.
 
 **Still open.** The past goes as before if the change comes with an upgrade, if the target loses its disk before its list is in, if both lose theirs together, and for transactions that were still queued for the target.
-An entry that is listed may be sent under a new key or in another column.
+An entry that is listed may be sent under a new key or in another column, and a relay sends the past of all that it has gathered from a transaction if the target had any of that.
 
 **Test.** `ChangedMappingTest`, `UnselectedValuesTest.norWhenAFilterIsWidened`, and the three plays of `RandomChangesTest` that spare the past.

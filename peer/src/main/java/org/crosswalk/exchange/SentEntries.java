@@ -30,7 +30,7 @@ public record SentEntries(Batch batch, int neighbour) {
             for (Derivation next : row.derivations) {
                 RowId target = next.parent == null ? row.id : next.parent;
                 if (!next.isLocal() && next.sender == sender && target.isOfTable()) {
-                    tokens.add(token(next, target.owner()));
+                    tokens(next, target.owner()).forEach(tokens::add);
                     row.endsOf(next).forEach(end -> tokens.add(token(end)));
                     if (!cameWithItsRow(next, row)) {
                         Arrays.stream(next.witness())
@@ -119,7 +119,7 @@ public record SentEntries(Batch batch, int neighbour) {
                                                 .get(read.atom())
                                                 .relation()
                                                 .id()))
-                .map(premise -> token(premise.derivation, table))
+                .flatMap(premise -> tokens(premise.derivation, table))
                 .toList();
     }
 
@@ -140,8 +140,12 @@ public record SentEntries(Batch batch, int neighbour) {
                         .notNull();
     }
 
-    private static long token(Derivation derivation, int table) {
-        return Tokens.mix(derivation.root(), table);
+    /** Any of many entries may stand for a gathered fact, and another after a lost disk. So that goes by its transactions too. */
+    private static Stream<Long> tokens(Derivation derivation, int table) {
+        Fact fact = derivation.fact;
+        Stream<Stamp> stamps = fact.is(Fact.SHARED) ? Stream.of(fact.source(), fact.reference()) : Stream.of();
+        return Stream.concat(Stream.of(derivation.root()), stamps.map(stamp -> Tokens.mix(1, stamp)))
+                .map(token -> Tokens.mix(token, table));
     }
 
     private static long token(End end) {
