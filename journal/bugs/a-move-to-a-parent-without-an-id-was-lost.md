@@ -25,3 +25,6 @@ The property tests then found that the exam still vanished where both campuses h
 Letting it pass there too would leave every moved row in its old parent's filters.
 
 **Tests.** `5-a-move-to-a-parent-without-an-id-arrives`, `5-a-move-to-a-parent-without-an-id-reaches-the-origin`, `5-only-a-move-lets-a-placeholder-beat-an-id`, `5-an-exam-moves-to-a-course-that-its-origin-lacks`, `5-a-new-boss-without-an-id-arrives` and `3-a-move-to-an-unknown-parent-merges-no-parents`.
+
+**A cure for both, on paper.** The loser is stopped like any other, and gets a verdict of its own by which it only supports the move. Where a mapping leads straight to the mover, only the rule for the moved row reads that, so the old parent goes.
+It would begin only while the winner is a placeholder, and last as long as that winner, so a later fill changes nothing.
