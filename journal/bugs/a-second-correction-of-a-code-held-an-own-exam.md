@@ -6,6 +6,6 @@
 
 **Cause.** The echo of south's exam states the course under the placeholder that the corrected code names. That was the latest existence, so the second correction was logged there, and took away the code that this spelling rests on.
 
-**Fix.** The same as for [a second correction of a parent](a-second-correction-of-a-parent-took-back-the-first.md): an update is logged where the existence with the shortest route is spelt, and an echo has come further.
+**Fix.** An update is logged where the existence with the shortest route is spelt, and an echo has come further (`Draft.isBetterHome`).
 
 **Test.** `3-a-code-is-corrected-twice-above-an-own-exam`.
