@@ -174,7 +174,14 @@ public final class Ways {
         Guard guard = step.guard();
         return subject != null
                 ? way.about(subject)
-                : guard != null && guard.isShared(atom) ? way.indirect(Way.Manner.SPILLS) : way.open();
+                : guard != null && guard.isShared(atom) && !isFiltered(step.body(), atom)
+                        ? way.indirect(Way.Manner.SPILLS)
+                        : way.open();
+    }
+
+    /** Rows may wait at a relay for their parent's value to pass, so any row that brings that parent can let them through. */
+    private static boolean isFiltered(Body body, Body.Atom parent) {
+        return parent.cells().stream().anyMatch(use -> body.isFiltered(use.slot()));
     }
 
     /** Null if no row of the atom can give the way's constants. Only keys count, since any other cell may be overruled. */
