@@ -34,9 +34,6 @@ class KeptCasesTest {
         Network network = kept.blueprint().read();
         assertThat(kept.script()).isNotEmpty();
         for (long seed = kept.seed(); seed < kept.seed() + SEEDS; seed++) {
-            if (seed == OpenCasesTest.SEED_OF_A_KEPT_CASE) {
-                continue;
-            }
             Verdict verdict = Trial.play(kept.with(seed), network, WorkLimit.AMPLE);
             assertThat(verdict.failure())
                     .as("seed %d: %s", seed, verdict.describe())

@@ -13,9 +13,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plays the shrunk cases that still fail, each under most delays. One that is mended moves up to the {@link KeptCasesTest}. */
 class OpenCasesTest {
-    /** Under this seed's names for placeholders, a kept case is {@link #anOwnUpdateShowsWhereItEndsUp}. */
-    static final long SEED_OF_A_KEPT_CASE = 100_001_630;
-
     private static final int SEEDS = 20;
 
     @Test
@@ -28,12 +25,6 @@ class OpenCasesTest {
     @ExpectedToFail("an own edit ends a binding at once, while an echo that it has bound goes only after a lap")
     void anOwnEditUnbindsNoEchoThatLasts() throws IOException {
         play("an-own-edit-unbinds-an-echo-that-it-does-not-end");
-    }
-
-    @Test
-    @ExpectedToFail("a neighbour's binding lasts until the own edit that ends it is back")
-    void anOwnUpdateShowsWhereItEndsUp() throws IOException {
-        play("an-own-update-shows-in-the-row-that-it-leaves");
     }
 
     @Test
