@@ -53,7 +53,7 @@ final class Excuses {
                 int table = Objects.requireNonNullElse(next.parent(), row.id()).owner();
                 // A repair brings whole histories, and so also values that have ended since.
                 Stamp at = transaction.isRepair() ? next.bornIn() : transaction;
-                if (row.outlives(next, at)) {
+                if (row.outlives(next, at) && !hasYetToErase(next, row)) {
                     Set<Long> edits = witnessed.computeIfAbsent(
                             new Way(table, next.fact().column(), next.route()), _ -> new HashSet<>());
                     for (long token : next.witness()) {
@@ -81,6 +81,19 @@ final class Excuses {
             arrivals.put(new Arrival(way.table(), way.column(), edit), way.route());
             arrivals.put(new Arrival(way.table(), ANY, edit), way.route());
         }));
+    }
+
+    /** An erasure only passes by. Its delete has arrived once the origin has ended what it is aimed at. */
+    private static boolean hasYetToErase(Derivation next, Row row) {
+        Fact erasure = next.fact();
+        return erasure.is(Fact.ERASURE)
+                && !erasure.is(Fact.RECALLED)
+                && row.derivations().stream()
+                        .anyMatch(aim -> aim.fact().column() == erasure.column()
+                                && aim.parent() == null
+                                && !aim.fact().is(Fact.ERASURE)
+                                && aim.fact().source().equals(erasure.reference())
+                                && row.isLiving(aim));
     }
 
     /** An end also reaches the rows that have only borrowed a parent, or a value of it. That says nothing of those that it is for. */
