@@ -85,6 +85,9 @@ final class LaptopCommand implements Callable<Integer> {
         Laptop laptop =
                 new Laptop(name, network.peer(campus), api == null ? unusedAddress() : api, filters(), mayDelete);
         Sources before = Sources.of(folder);
+        if (applied.digest().isEmpty() && applied.hasAnyRun(network.read())) {
+            applied.update(before);
+        }
         boolean isInForce = !applied.digest().isEmpty();
         if (isInForce && !applied.digest().equals(before.digest())) {
             throw new IllegalArgumentException(

@@ -1,5 +1,7 @@
 package org.crosswalk.cli;
 
+import static java.util.function.Predicate.not;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -48,9 +50,7 @@ final class UpCommand implements Callable<Integer> {
         if (!launch.warning().isEmpty()) {
             err.println("crosswalk: " + launch.warning());
         }
-        List<String> elsewhere = launch.network().peers().keySet().stream()
-                .filter(peer -> Bundle.isElsewhere(network.folder, peer, data.resolve(peer)))
-                .toList();
+        List<String> elsewhere = elsewhere(launch.network());
         if (only == null && !elsewhere.isEmpty()) {
             err.println("These have been given bundles, and start here only if --only names them: "
                     + Columns.some(elsewhere, 10));
@@ -86,7 +86,16 @@ final class UpCommand implements Callable<Integer> {
                 ? only.stream().map(String::strip).toList()
                 : new Issuer(network.folder, definition)
                         .residents().stream()
-                                .filter(peer -> !Bundle.isElsewhere(network.folder, peer, data.resolve(peer)))
+                                .filter(not(elsewhere(definition)::contains))
                                 .toList();
+    }
+
+    /** A bundle is for its one peer, whatever marks a copy of that peer's secrets has brought along. */
+    private List<String> elsewhere(Network definition) {
+        return new Issuer(network.folder, definition).isBundle()
+                ? List.of()
+                : definition.peers().keySet().stream()
+                        .filter(peer -> Bundle.isElsewhere(network.folder, peer, data.resolve(peer)))
+                        .toList();
     }
 }

@@ -189,9 +189,11 @@ public final class Issuer {
 
     /** The peers to start from this folder: all, unless it is one peer's bundle. */
     public Collection<String> residents() {
-        return !Files.exists(authorityFolder) && issued().size() == 1
-                ? issued()
-                : network.peers().keySet();
+        return isBundle() ? issued() : network.peers().keySet();
+    }
+
+    public boolean isBundle() {
+        return !Files.exists(authorityFolder) && issued().size() == 1;
     }
 
     /** The peers that have credentials in this folder. */

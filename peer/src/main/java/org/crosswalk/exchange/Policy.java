@@ -65,8 +65,20 @@ public final class Policy {
     }
 
     /** Whether the origin of a value lists this peer's deletes now. Otherwise a delete only hides it, whatever is granted later. */
-    public boolean mayErase(Stamp source) {
-        return !isOwn(source) && acceptingOwnDeletes.contains(source.origin());
+    public boolean mayErase(Fact fact) {
+        return mayErase(fact.source(), fact.row());
+    }
+
+    /** It goes by the table of the {@link OriginRow}, or by any of the origin's if that is not known. */
+    public boolean mayErase(Stamp source, long row) {
+        if (isOwn(source) || !acceptingOwnDeletes.contains(source.origin())) {
+            return false;
+        }
+        Trust theirs = catalogue.network().peer(origin(source)).trust();
+        return !OriginRow.isKnown(row)
+                || !catalogue.hasRelation(OriginRow.table(row))
+                || theirs.acceptsDeletes(
+                        catalogue.relation(OriginRow.table(row)).table().name(), catalogue.peer(self));
     }
 
     public int rank(Stamp stamp) {

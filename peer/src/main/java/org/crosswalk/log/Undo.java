@@ -23,7 +23,6 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.network.Table;
-import org.crosswalk.network.Trust;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.CellFlows;
 import org.crosswalk.plan.Homes;
@@ -180,26 +179,11 @@ record Undo(String self, Exchange.Parts parts, Tables tables, Admission admissio
         if (entry.kind() == Entry.Kind.UNDO) {
             throw refusal(id + " is an undo itself; make the edit again instead");
         }
-        // A retired origin accepts nothing.
-        if (entry.kind() == Entry.Kind.ERASE
-                && parts.catalogue().hasPeer(entry.reference().origin())) {
-            String origin = parts.catalogue().peer(entry.reference().origin());
-            Trust trust = parts.catalogue().network().peer(origin).trust();
-            if (tablesOf(entry, origin).stream()
-                    .anyMatch(table -> trust.acceptsDeletes(table.table().name(), self))) {
-                throw refusal(origin + " accepts the deletes of " + self + ", so " + id
-                        + " deletes at the origin too; enter the values again instead");
-            }
+        if (entry.kind() == Entry.Kind.ERASE && parts.policy().mayErase(entry.reference(), entry.row())) {
+            throw refusal(
+                    "%s accepts the deletes of %s, so %s deletes at the origin too; enter the values again instead"
+                            .formatted(parts.catalogue().peer(entry.reference().origin()), self, id));
         }
-    }
-
-    /** The tables in which the origin may have entered what an erasure is aimed at. */
-    private List<Relation> tablesOf(Entry erasure, String origin) {
-        List<Relation> all = parts.catalogue().relationsOf(origin);
-        List<Relation> named = all.stream()
-                .filter(table -> OriginRow.isKnown(erasure.row()) && table.id() == OriginRow.table(erasure.row()))
-                .toList();
-        return named.isEmpty() ? all : named;
     }
 
     /** A deleted row must not come back into one that has taken its key since. */

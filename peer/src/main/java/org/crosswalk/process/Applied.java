@@ -126,12 +126,30 @@ public record Applied(Path folder) {
         if (digest().equals(sources.digest())) {
             return;
         }
+        if (digest().isEmpty()) {
+            requireNoneRunsAnother(sources);
+        }
         PrivateFiles.syncAll(folder, sources.files().keySet());
         Map<String, String> entries = new HashMap<>(sources.files());
         if (hasAnyRun()) {
             entries.putAll(past().after(sources(), sources).entries());
         }
         write(entries, sources.digest());
+    }
+
+    /** With no record of what is in force, a change cannot be checked, so none must reach the peers that run. */
+    private void requireNoneRunsAnother(Sources sources) throws IOException {
+        for (String peer : sources.read().peers().keySet()) {
+            Receipt receipt = receipt(peer);
+            if (receipt != null
+                    && receipt.isOfLiveProcess()
+                    && !receipt.digest().equals(sources.digest())) {
+                throw new IOException(
+                        ("%s has lost its .applied, and %s runs another definition than the folder's, so nothing was changed."
+                                        + " Put that file back or take back the edits; or stop all peers, and 'crosswalk up' puts the folder into force unchecked")
+                                .formatted(folder, peer));
+            }
+        }
     }
 
     /** Whether a peer has been started from this folder, or given a bundle. */

@@ -92,6 +92,32 @@ class StartsTest {
     }
 
     @Test
+    void withoutTheRecordOfWhatIsInForceNoStartBringsADraftToThePeersThatRun() throws Exception {
+        Path mapping = site.net().resolve("mappings/north_students_south.map");
+        String inForce = Files.readString(mapping);
+        network.mapping("north_students_south", DRAFT);
+        Files.delete(site.net().resolve(".applied"));
+        site.kill("south");
+        assertThat(run(1, "up", site.net(), "--data", site.data())).contains("north runs another definition");
+        assertThat(run(1, "laptop", site.net(), "north", "ada")).contains("north runs another definition");
+        assertThat(run(1, "bundle", site.net(), "south", folder.resolve("b")))
+                .contains("north runs another definition");
+
+        Files.writeString(mapping, inForce);
+        site.up();
+        site.settle();
+        assertThat(site.students("south")).isEqualTo(3);
+    }
+
+    @Test
+    void aBundleStartsItsPeerAfterItsSecretsAreCopiedAgain() throws Exception {
+        Path bundle = folder.resolve("ada");
+        run(0, "laptop", site.net(), "north", "ada", "--api", "127.0.0.1:" + freePort(), "--bundle", bundle);
+        Files.copy(site.net().resolve("secrets/ada/.elsewhere"), bundle.resolve("secrets/ada/.elsewhere"));
+        assertThat(run(0, "up", bundle, "--data", site.data())).contains("1 started");
+    }
+
+    @Test
     void aBundleHasWhatIsInForceAndItsPeerIsNotStartedBesideIt() throws Exception {
         run(
                 0,
