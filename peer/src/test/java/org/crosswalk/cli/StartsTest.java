@@ -147,6 +147,7 @@ class StartsTest {
         network.mapping("north_students_south", DRAFT);
         assertThat(run(1, "apply", site.net())).contains("has lost its .applied", "nothing was changed");
 
+        site.down();
         site.up();
         run(0, "apply", site.net());
         site.settle();

@@ -1,0 +1,11 @@
+# Without `.applied`, a start put a draft into force
+
+**Found by.** The tester of the operator's tools.
+
+**Symptom.** The file was deleted while a retirement was being previewed. Restarting one peer, or making a laptop or a bundle, retired that peer at all that ran.
+
+**Cause.** Only `apply` told a lost record from a network that has never run.
+
+**Fix.** `Applied` itself refuses to record a first definition while a running peer has another. With all peers stopped a start still takes the folder as it is, as an upgrade from 8910e27 must.
+
+**Test.** `StartsTest`. Its older case for a lost record now stops the peers before it starts them.
