@@ -1,9 +1,12 @@
 package org.crosswalk.completion;
 
 import com.google.common.base.Suppliers;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -12,7 +15,6 @@ import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Batch;
-import org.jspecify.annotations.Nullable;
 
 /** Finds, from the notices of one transaction, what is stuck of it that may come here, and which others it is after. */
 final class Judge {
@@ -23,6 +25,9 @@ final class Judge {
     private final Relevance relevance;
     private final Detours detours;
     private final Function<Stamp, List<RowId>> shownRows;
+
+    /** What is stuck of the transactions that others rely on. In an outage many rely on one, which has many claims. */
+    private final Map<Stamp, Optional<Relevance.Obstacle>> unexcused = new HashMap<>();
 
     /** Those that a lost disk had shown, until the peer serves again. */
     Set<Stamp> recalled = Set.of();
@@ -40,6 +45,11 @@ final class Judge {
         this.shownRows = shownRows;
         batch = parts.batch();
         detours = new Detours(parts.catalogue(), parts.policy().self());
+    }
+
+    /** The board may have changed since the last decision. */
+    void beginDecision() {
+        unexcused.clear();
     }
 
     void judge(Pending next) {
@@ -101,7 +111,9 @@ final class Judge {
                         }
                     }
                     if (next.obstacle == null && after.contains(reliance.on()) && reliance.isOwed()) {
-                        next.obstacle = anyObstacle(reliance.on());
+                        next.obstacle = unexcused
+                                .computeIfAbsent(reliance.on(), this::anyObstacle)
+                                .orElse(null);
                     }
                 }
                 case Bounds _ -> {}
@@ -176,12 +188,11 @@ final class Judge {
         return false;
     }
 
-    private Relevance.@Nullable Obstacle anyObstacle(Stamp transaction) {
+    private Optional<Relevance.Obstacle> anyObstacle(Stamp transaction) {
         return board.of(transaction).stream()
                 .flatMap(notice -> notice instanceof Claim claim && claim.isOpen()
                         ? Stream.ofNullable(relevance.unexcused(claim))
                         : Stream.of())
-                .findFirst()
-                .orElse(null);
+                .findFirst();
     }
 }

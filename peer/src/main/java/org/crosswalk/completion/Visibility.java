@@ -254,6 +254,7 @@ public final class Visibility implements Opening.Shown {
                     .values());
         }
         NavigableMap<Stamp, Pending> members = new TreeMap<>();
+        judge.beginDecision();
         for (Pending next = open.poll(); next != null; next = open.poll()) {
             if (rests && mayRest(next)) {
                 polled.add(next);
