@@ -51,6 +51,13 @@ class WaitingTest {
         assertEquals(0, heldNeedlessly);
     }
 
+    @Test
+    @ExpectedToFail("a stuck exam counts for other students only where this peer's rows give a reason")
+    void aPeerWaitsForWhatAStuckExamDoesToItsCourse() {
+        new Term(28).play();
+        assertEquals(List.of(), halves);
+    }
+
     private final class Term {
         private final int seed;
         private final SplittableRandom random;

@@ -51,6 +51,12 @@ class OpenCasesTest {
         play("a-row-is-entered-under-a-placeholder-and-deleted-under-its-id");
     }
 
+    @Test
+    @ExpectedToFail("placeholders that are bound to each other multiply their derivations")
+    void aKnotWithinAPeerIsAnsweredInTime() throws IOException {
+        play("a-knot-within-a-peer-takes-minutes");
+    }
+
     private static void play(String name) throws IOException {
         Case open = CaseReader.read(Files.readString(Path.of("open-cases", name + ".case")));
         Network network = open.blueprint().read();
