@@ -8,6 +8,7 @@
 
 **Fix.** It follows the row to the key that it resolves to (`Rehearsal.whereItShows`). The old value is then overridden, and an update whose row is not there is refused as `missing_row`. Two values for one cell are found in the same way (seed 950019).
 At first that refused every correction of an id, whose draft still has the old one in its key.
+Leaving all key columns unchecked then let an upsert follow its row into another course (seed 820000941, `3-an-upsert-lands-in-no-other-course`), so only the ids that are replaced are left out.
 
 **Left.** A transaction that inserts a row under a placeholder, binds that, and deletes the row under its real key keeps the row. Its edits have no order among them once they are logged.
 

@@ -82,7 +82,7 @@ final class Draft {
         return row.equals(shown)
                 ? List.of()
                 : written.stream()
-                        .filter(column -> relation.keyPosition(column) < 0)
+                        .filter(column -> relation.keyPosition(column) < 0 || !fills.mayReplace(row.get(column)))
                         .filter(column -> !row.get(column).equals(shown.get(column)))
                         .filter(column -> row.get(column).isReal() || (clears(column) && before != null))
                         .boxed()
