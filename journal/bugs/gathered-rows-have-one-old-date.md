@@ -22,8 +22,8 @@ a new run of its values. A patch names the entered row where one supports it, an
 
 **Cost.** A key in `RUN` for each row, gathered cell and gathering. A patch of a row that was both entered and gathered is orphaned when only the gathered support is left.
 
-**Still open.** An insert that only repeats its campus's value joins the run. So it loses to another campus's value in between, and a resit with the same grade stays hidden where the result was deleted.
+**Still open.** An insert that only repeats its campus's value joins the run. So it loses to another campus's value in between.
 Dating each such entry by itself is the second option above, and would let every new exam take back another campus's correction of its course. A cure needs a second stamp on gathered facts.
 
 **Tests.** `4-a-gathered-row-is-dated-by-what-is-said-of-it`, `4-a-gathered-row-lasts-while-any-row-states-it`, `4-an-exam-does-not-bring-back-the-note-on-another-student`.
-Open: `5-a-repeated-faculty-is-a-later-edit`, `4-a-resit-with-the-same-grade-arrives`.
+Open: `5-a-repeated-faculty-is-a-later-edit`.

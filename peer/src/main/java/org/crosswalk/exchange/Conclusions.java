@@ -431,6 +431,9 @@ final class Conclusions {
                 combination.needs());
         next.route = route(carrier.derivation.route);
         next.lives = combination.lives();
+        if (fact.column() == Relation.EXISTS && (cell.flags & Fact.RESTATED) != 0) {
+            next.insertedIn = carrier.fact().source();
+        }
         Program.Read read = cell.reads[cell.carrier];
         if (program.mayEcho[read.atom()]
                 && outcome == Program.Outcome.HOLDS

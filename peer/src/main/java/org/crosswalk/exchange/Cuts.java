@@ -70,7 +70,7 @@ final class Cuts {
             return;
         }
         List<Marker> cutting = row.markers.stream()
-                .filter(marker -> marker.cuts(derivation.fact))
+                .filter(marker -> marker.cuts(derivation))
                 .sorted(Comparator.comparing(Marker::at))
                 .toList();
         long token = derivation.token;

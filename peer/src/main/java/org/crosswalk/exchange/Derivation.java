@@ -76,6 +76,9 @@ public final class Derivation extends Mortal {
     @Nullable
     RowId parent;
 
+    /** If its rule gathers it into an existence, the source of the row that it is made from. Else the first stamp. */
+    Stamp insertedIn = Stamp.FIRST;
+
     /** For a placement, the row in which the fact is spelt. */
     @Nullable
     RowId spelt;
@@ -133,6 +136,7 @@ public final class Derivation extends Mortal {
         Derivation copy = new Derivation(fact, otherToken, otherBirth, shared, own, otherNeeds);
         copy.route = route;
         copy.lives = lives;
+        copy.insertedIn = insertedIn;
         copy.echo = echo;
         copy.sender = sender;
         copy.inventory = inventory;
@@ -244,6 +248,7 @@ public final class Derivation extends Mortal {
         return fact.column() == other.fact.column()
                 && fact.dominates(other.fact)
                 && Objects.equals(parent, other.parent)
+                && (parent == null || !insertedIn.isBefore(other.insertedIn))
                 && Objects.equals(spelt, other.spelt)
                 && (fact.conversions() < other.fact.conversions()
                         ? spelt == null || fact.column() == Relation.EXISTS

@@ -72,9 +72,10 @@ public record Entry(
     /** The marker that overrides a fact. */
     public static Entry ending(Fact fact, boolean travels) {
         boolean isWide = fact.is(Fact.INHERITED);
+        long row = fact.column() == Relation.EXISTS && fact.is(Fact.RESTATED) ? OriginRow.GATHERED : fact.row();
         return travels
-                ? new Entry(fact.column(), Kind.ERASE, fact.value(), fact.source(), isWide, false, fact.row())
-                : new Entry(fact.column(), Kind.REJECT, Value.NULL, fact.source(), isWide, false, fact.row());
+                ? new Entry(fact.column(), Kind.ERASE, fact.value(), fact.source(), isWide, false, row)
+                : new Entry(fact.column(), Kind.REJECT, Value.NULL, fact.source(), isWide, false, row);
     }
 
     /** The marker for setting a cell to NULL, which has no value with which to beat this peer's earlier updates of that row. */

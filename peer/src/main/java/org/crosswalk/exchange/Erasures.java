@@ -45,7 +45,7 @@ record Erasures(Exchange.Parts parts) {
 
     /** Whether it is an id that was filled in here for one row of an origin, and not for whatever has that row's key. */
     static boolean isFillOfRow(Derivation binding) {
-        return binding.isLogged() && binding.fact.is(Fact.OWN_UPDATE);
+        return binding.isLogged() && OriginRow.isKnown(binding.fact.row());
     }
 
     /** Whether another row under this id could take over a fill of the placeholder. */

@@ -37,6 +37,11 @@ public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long ed
         return reach == Reach.WIDE || reach == Reach.FILLING;
     }
 
+    boolean cuts(Derivation derivation) {
+        return cuts(derivation.fact) && !(row == OriginRow.GATHERED && at.isBefore(derivation.insertedIn));
+    }
+
+    /** Whether it cuts any derivation of a fact. */
     boolean cuts(Fact fact) {
         return column == fact.column()
                 && aimsAt(fact)

@@ -14,6 +14,9 @@ public final class OriginRow {
      */
     public static final long MENTIONED = 1;
 
+    /** Of a marker that hides a gathered row. It spares what later inserts give, which have the same source. */
+    public static final long GATHERED = 2;
+
     private OriginRow() {}
 
     static long of(Transaction transaction, int write) {
@@ -23,7 +26,7 @@ public final class OriginRow {
     }
 
     public static boolean isKnown(long row) {
-        return row != NONE && row != MENTIONED;
+        return row != NONE && row != MENTIONED && row != GATHERED;
     }
 
     /** The id of the table of a row that {@linkplain #isKnown is known}, and else 0. */

@@ -113,6 +113,7 @@ public final class Reader {
             next.value = in.value();
         }
         next.introduces = (differs & Writer.INTRODUCES) != 0 ? in.integer() : 0;
+        next.insertedIn = (differs & Writer.INSERTED) != 0 ? stamp() : Stamp.FIRST;
         next.lives = (differs & Writer.LIVES) != 0 ? in.list(this::stamp) : last.lives;
         last = next;
         return next;

@@ -27,6 +27,7 @@ public final class Writer {
     static final int LIVES = 2048;
     static final int CONTRIBUTORS = 4096;
     static final int AGES = 8192;
+    static final int INSERTED = 16384;
 
     /** Beside the flags of a pass's fact: its contributors follow. */
     static final int HAS_CONTRIBUTORS = 1 << 30;
@@ -157,6 +158,9 @@ public final class Writer {
         if ((differs & INTRODUCES) != 0) {
             out.number(next.introduces);
         }
+        if ((differs & INSERTED) != 0) {
+            stamp(next.insertedIn);
+        }
         if ((differs & LIVES) != 0) {
             out.list(next.lives, this::stamp);
         }
@@ -184,6 +188,7 @@ public final class Writer {
                 | (a.lives.equals(b.lives) ? 0 : LIVES)
                 | (other.others().isEmpty() ? 0 : CONTRIBUTORS)
                 | (other.ages().isEmpty() ? 0 : AGES)
+                | (b.insertedIn.equals(Stamp.FIRST) ? 0 : INSERTED)
                 | (b.spelt == null ? 0 : PLACED)
                 | (b.introduces == 0 ? 0 : INTRODUCES);
     }

@@ -26,7 +26,7 @@ import org.crosswalk.value.Value;
 
 /** The real ids that one local transaction gives to placeholders, for the first time or in place of wrong ones. */
 final class Fills {
-    /** {@code row} is the {@link OriginRow} that it is meant for, if it is not for whatever has the placeholder. */
+    /** {@code row} is the {@link OriginRow} that it is meant for, or merely mentioned if it is for whatever has the placeholder. */
     private record Fill(Value id, long row, boolean corrects) {}
 
     private final Exchange.Parts parts;
@@ -84,7 +84,7 @@ final class Fills {
     /** A linked placeholder is named by a key at the origin, which another row may take. */
     private long originRow(RowId row, Value placeholder) {
         if (!Policy.isLinked(placeholder)) {
-            return OriginRow.NONE;
+            return OriginRow.MENTIONED;
         }
         long[] rows = admission.inspect(row).seen().stream()
                 .filter(spell ->
@@ -93,7 +93,7 @@ final class Fills {
                 .filter(OriginRow::isKnown)
                 .distinct()
                 .toArray();
-        return rows.length == 1 ? rows[0] : OriginRow.NONE;
+        return rows.length == 1 ? rows[0] : OriginRow.MENTIONED;
     }
 
     /** A key that was filled in for a row which has gone since is free. That row must not come back into its next owner. */
@@ -152,9 +152,17 @@ final class Fills {
 
     void addEntries(Stamp stamp, Map<RowId, List<Entry>> entries) {
         overridden.forEach(spell -> Draft.add(entries, spell.spelt(), Entry.ending(spell.fact(), false)));
-        bindings.forEach((placeholder, fill) -> Draft.add(
-                entries,
-                RowId.alias(placeholder),
-                new Entry(Fact.BINDING, Entry.Kind.VALUE, fill.id(), stamp, false, fill.corrects(), fill.row())));
+        bindings.forEach((placeholder, fill) -> {
+            RowId alias = RowId.alias(placeholder);
+            Draft.add(
+                    entries,
+                    alias,
+                    new Entry(Fact.BINDING, Entry.Kind.VALUE, fill.id(), stamp, false, fill.corrects(), fill.row()));
+            // Of two first fills the earlier wins, and this peer may have made one that is held, or that its old copy
+            // lacks.
+            if (!fill.corrects()) {
+                Draft.add(entries, alias, Entry.clearing(Fact.BINDING, fill.row(), stamp));
+            }
+        });
     }
 }

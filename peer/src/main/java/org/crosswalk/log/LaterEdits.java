@@ -68,7 +68,8 @@ record LaterEdits(Exchange.Parts parts, Admission admission, Stamp now) {
                         && fill.fact().source().equals(transaction)
                         && !alias.isLiving(fill)
                         && alias.markers().stream()
-                                .noneMatch(marker -> marker.target().equals(transaction)));
+                                .noneMatch(marker -> marker.target().equals(transaction)
+                                        && !marker.at().equals(transaction)));
     }
 
     private static boolean hidesAnything(Row row, Stamp transaction, Stamp now) {

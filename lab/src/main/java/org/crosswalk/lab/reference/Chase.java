@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.plan.Catalogue;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ final class Chase {
     record Setting(Catalogue catalogue, Firings firings, Budget budget) {}
 
     /** A fact on its way from one peer to another, or to itself. */
-    record Shipment(String sender, String receiver, Statement statement, int depth) {}
+    record Shipment(String sender, String receiver, Statement statement, int depth, Stamp insertedIn) {}
 
     /** How the links of an absence stand: the chases with and without the transactions that they have missed. */
     private record Lag(Absence absence, Chase whole, Chase without) {
@@ -128,8 +129,8 @@ final class Chase {
     /** The least fixpoint. Verdicts and cuts depend only on the phase before, so the order of the steps does not matter. */
     private Map<String, Derivation> deriveFromLogs(Consumer<Shipment> watcher) {
         Map<String, Derivation> peers = new LinkedHashMap<>();
-        Consumer<Shipment> arrival =
-                each -> Objects.requireNonNull(peers.get(each.receiver())).arrive(each.statement(), each.depth());
+        Consumer<Shipment> arrival = each -> Objects.requireNonNull(peers.get(each.receiver()))
+                .arrive(each.statement(), each.depth(), each.insertedIn());
         Consumer<Shipment> links = watcher.andThen(each -> {
             if (lag == null || !lag.absence().stops(each.sender(), each.receiver())) {
                 arrival.accept(each);

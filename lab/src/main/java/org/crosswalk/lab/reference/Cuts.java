@@ -113,12 +113,17 @@ final class Cuts {
         return cutsMore;
     }
 
-    boolean cuts(Statement statement) {
-        return !markersThatCut(statement).isEmpty() || isErased(statement) || takenOver.contains(statement);
+    /** See {@link Firing.Made} for the stamp. */
+    boolean cuts(Statement statement, Stamp insertedIn) {
+        return !markersThatCut(statement, insertedIn).isEmpty() || isErased(statement) || takenOver.contains(statement);
     }
 
     /** The transactions whose markers cut a fact. */
     List<Stamp> markersThatCut(Statement statement) {
+        return markersThatCut(statement, Stamp.FIRST);
+    }
+
+    private List<Stamp> markersThatCut(Statement statement, Stamp insertedIn) {
         Fact fact = statement.fact();
         if (fact.value() instanceof Value.Null) {
             return List.of();
@@ -134,6 +139,8 @@ final class Cuts {
             if ((marker.kind() == Entry.Kind.UNDO || !fact.is(Fact.ERASURE))
                     && !OriginRow.areRivals(marker.originRow(), fact.row())
                     && !fact.others().hasOneAfter(marker.transaction())
+                    && !(marker.originRow() == OriginRow.GATHERED
+                            && marker.transaction().isBefore(insertedIn))
                     && !isUndone(new Aim(statement.row(), fact.column(), marker.transaction()))) {
                 cutting.add(marker.transaction());
             }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.crosswalk.exchange.Fact;
 import org.crosswalk.exchange.RowId;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Trust;
 import org.crosswalk.plan.Homes;
 import org.crosswalk.plan.Names;
@@ -89,10 +90,16 @@ final class Derivation {
         return true;
     }
 
-    void arrive(Statement statement, int depth) {
+    private void arrive(Statement statement, int depth) {
+        arrive(statement, depth, Stamp.FIRST);
+    }
+
+    void arrive(Statement statement, int depth, Stamp insertedIn) {
         setting.budget().spend(1);
         Integer known = depths.get(statement);
-        if (known != null ? known <= depth : state.cuts().cuts(statement) || isUnobservable(statement, depth)) {
+        if ((known != null && known <= depth)
+                || state.cuts().cuts(statement, insertedIn)
+                || (known == null && isUnobservable(statement, depth))) {
             return;
         }
         depths.put(statement, depth);
@@ -242,7 +249,7 @@ final class Derivation {
     }
 
     private void send(Firing.Made made, String receiver) {
-        links.accept(new Chase.Shipment(site.name(), receiver, made.statement(), made.depth()));
+        links.accept(new Chase.Shipment(site.name(), receiver, made.statement(), made.depth(), made.insertedIn()));
         for (Value placeholder : receiver.equals(site.name()) ? List.<Value>of() : made.introduced()) {
             Statement statement = made.statement();
             Relation table = site.relation(statement.row());
@@ -277,7 +284,7 @@ final class Derivation {
         if (!(judge == null
                 ? trust.general().distrust().contains(origin)
                 : trust.distrusts(judge.table().name(), origin))) {
-            links.accept(new Chase.Shipment(site.name(), to.neighbour(), binding.asFollowed(judge), 0));
+            links.accept(new Chase.Shipment(site.name(), to.neighbour(), binding.asFollowed(judge), 0, Stamp.FIRST));
             if (Names.isBindable(binding.fact().value())) {
                 introduce(binding.fact().value(), to);
             }

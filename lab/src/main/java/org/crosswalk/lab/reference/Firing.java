@@ -26,8 +26,16 @@ import org.crosswalk.value.ValueException;
 
 /** Makes what one match of a rule gives. */
 final class Firing {
-    /** A fact for the rule's target, or for an offer's own peer, and the placeholders that it introduces there. */
-    record Made(Statement statement, int depth, List<Value> introduced) {}
+    /**
+     * A fact for the rule's target, or for an offer's own peer, and the placeholders that it introduces there.
+     *
+     * @param insertedIn for an existence that the rule gathers, the carrier's source
+     */
+    record Made(Statement statement, int depth, List<Value> introduced, Stamp insertedIn) {
+        Made(Statement statement) {
+            this(statement, 0, List.of(), Stamp.FIRST);
+        }
+    }
 
     private final Catalogue catalogue;
     private final Names names;
@@ -74,8 +82,7 @@ final class Firing {
     }
 
     private Made bid(Value name, Value id) {
-        return new Made(
-                new Statement(RowId.alias(name), Fact.inAlias(cell.column(), id, carrier.source())), 0, List.of());
+        return new Made(new Statement(RowId.alias(name), Fact.inAlias(cell.column(), id, carrier.source())));
     }
 
     private List<Made> head(Relation target) {
@@ -114,7 +121,8 @@ final class Firing {
             }
         }
         RowId row = RowId.of(target, key.stream().map(this::inKey).toList());
-        made.add(new Made(new Statement(row, fact), depth, introduced));
+        boolean isGathered = cell.column() == Relation.EXISTS && cell.sharing() == Rule.Sharing.ANY_SOURCE;
+        made.add(new Made(new Statement(row, fact), depth, introduced, isGathered ? carrier.source() : Stamp.FIRST));
         return made;
     }
 
@@ -208,9 +216,7 @@ final class Firing {
         Value lower = isLower ? one.get() : other.get();
         Value higher = isLower ? other.get() : one.get();
         // Whatever is lower than a bindable placeholder is real or bindable.
-        return Names.isBindable(higher)
-                ? List.of(new Made(Statement.binding(higher, lower, source), 0, List.of()))
-                : List.of();
+        return Names.isBindable(higher) ? List.of(new Made(Statement.binding(higher, lower, source))) : List.of();
     }
 
     /** Empty if the term cannot be computed. */

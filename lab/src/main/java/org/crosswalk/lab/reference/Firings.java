@@ -136,7 +136,8 @@ final class Firings {
                         .map(made -> new Firing.Made(
                                 statements.computeIfAbsent(made.statement(), same -> same),
                                 made.depth(),
-                                made.introduced()))
+                                made.introduced(),
+                                made.insertedIn()))
                         .toList();
     }
 

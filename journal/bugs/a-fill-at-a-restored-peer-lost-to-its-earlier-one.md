@@ -1,0 +1,19 @@
+# A fill at a restored peer lost to its earlier one
+
+**Found by** the fix of corrected ids.
+
+**How it showed.** South gave a course the id 50, was put back to an older copy, and gave it 60. After recovery it had 50.
+
+**Cause.** A fill overrides the bindings that its author saw. The 50 came back from the neighbours' deposits, and of two first fills the earlier wins.
+
+| option | |
+|---|---|
+| The later of one origin's bindings wins | With another origin's in between there would be no order. On paper |
+| A restored peer logs its fills as corrections | Tried. A snapshot that is put back does not know that it is one |
+| **A first fill also logs a clearing marker, as a NULL does** | Taken |
+
+**Fix.** A fill counts as an own update of its origin row, or of a row that is merely mentioned, so the marker cuts this peer's earlier fills of that placeholder and nothing else.
+
+**Cost.** One more entry for each fill. A fill of a named placeholder that was logged before is not cut.
+
+**Test.** `2-a-fill-at-a-restored-peer-beats-its-earlier-one`.
