@@ -135,7 +135,7 @@ class ImportEchoTest extends WithRegistry {
                                     ":" + line.getAddress().getPort() + '"'));
             Path file = Files.writeString(scratch.resolve("units.csv"), "id,code\n1,Z\n2,B\n");
             registry.ok("import", "west", "unit", file, "--upsert");
-            assertThat(registry.rows("west", "SELECT code FROM unit WHERE id < 3 ORDER BY id"))
+            assertThat(registry.rows("west", "SELECT code FROM unit ORDER BY id"))
                     .containsExactly("Z", "X");
         } finally {
             line.stop(0);

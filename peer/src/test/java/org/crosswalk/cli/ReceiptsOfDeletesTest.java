@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code arrived} says of rows that a peer has deleted for itself alone. */
 @Timeout(180)
@@ -25,6 +26,16 @@ class ReceiptsOfDeletesTest extends WithRegistry {
         assertThat(registry.run("arrived", delete).out()).containsPattern("north .* it keeps the rows");
         String atOrigin = registry.commit("north", "DELETE FROM student");
         assertThat(registry.run("arrived", atOrigin).out()).doesNotContain("keeps");
+    }
+
+    @Test
+    @ExpectedToFail("a receipt knows of no loss in a row that another peer's delete has removed")
+    void aRowThatARelayHasDeletedIsNotSaidToShowBehindIt() {
+        String insert = registry.commit("north", "INSERT INTO exam VALUES (1, 4)");
+        registry.commit("south", "DELETE FROM exam");
+
+        assertThat(registry.rows("west", "SELECT * FROM exam")).isEmpty();
+        assertThat(WithConsortium.squeezed(registry.run("arrived", insert).out())).doesNotContain("west shows it");
     }
 
     @Test

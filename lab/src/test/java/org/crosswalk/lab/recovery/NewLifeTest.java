@@ -30,6 +30,7 @@ class NewLifeTest {
 
         north.restore(snapshot);
         net.start("north");
+        assertThat(north.engine().streamSeries().applyAsLong(shared + 1)).isNotEqualTo(lost.applyAsLong(shared + 1));
         net.enter("north", "exam", 2);
 
         long other = north.engine().streamSeries().applyAsLong(shared + 1);

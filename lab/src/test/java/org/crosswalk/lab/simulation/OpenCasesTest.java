@@ -57,6 +57,12 @@ class OpenCasesTest {
         play("a-knot-within-a-peer-takes-minutes");
     }
 
+    @Test
+    @ExpectedToFail("the job of a large commit goes on for good")
+    void aLargeCommitOnAKnotIsAnswered() throws IOException {
+        play("a-large-commit-on-a-knot-is-never-answered");
+    }
+
     private static void play(String name) throws IOException {
         Case open = CaseReader.read(Files.readString(Path.of("open-cases", name + ".case")));
         Network network = open.blueprint().read();
