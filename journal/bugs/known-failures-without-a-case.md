@@ -32,3 +32,6 @@ Some open bugs have a test for only one of their forms. No case was written for 
 - A peer cannot start on a disk with no room, and `up` never rotates its log.
 
 One no longer shows. Behind a relay that had deleted a row, `arrived` said for ever that a registry was still to get its correction. It now counts that registry as not concerned, and `ReceiptsOfDeletesTest` keeps the case.
+
+The fixer of leaks played a year of corrections on real peers twice, once with mappings renamed and a disk lost on the way. For two seeds the final tables differed. They did so with that fixer's changes switched off too,
+and not on the commit before corrections were kept under a later rank. It has not been shrunk or traced.

@@ -35,7 +35,8 @@ class ReceiptsOfDeletesTest extends WithRegistry {
         registry.commit("south", "DELETE FROM exam");
 
         assertThat(registry.rows("west", "SELECT * FROM exam")).isEmpty();
-        assertThat(WithConsortium.squeezed(registry.run("arrived", insert).out())).doesNotContain("west shows it");
+        assertThat(WithConsortium.squeezed(registry.run("arrived", insert).out()))
+                .doesNotContain("west shows it");
     }
 
     @Test

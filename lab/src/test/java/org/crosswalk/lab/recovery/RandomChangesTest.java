@@ -110,6 +110,12 @@ class RandomChangesTest {
     }
 
     @Test
+    void bothAlsoWhereTheChangeSparesThePast() {
+        plays().map(Play::sparingThePast).forEach(Play::changeAndWipe);
+        plays().map(Play::sparingThePast).forEach(Play::changeBackInAnOutage);
+    }
+
+    @Test
     void manyPeersAreOldCopiesAtOnce() {
         plays().forEach(Play::restoreMany);
     }
