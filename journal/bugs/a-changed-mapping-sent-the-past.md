@@ -1,4 +1,4 @@
-# A changed mapping sent the past
+# A changed mapping sends the past (open)
 
 **Found by** the fixer of [new mappings](a-new-mapping-sent-the-whole-past.md), who left it open.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A changed mapping kept its start, because its target may hold a delete and must be given that row again. So it also gave what it had never selected.
 
-**Fix.** The source asks the target which entries it has had from it, for which table (`EntryList`, `SentEntries`), and gives the inventory once it has the list. Of what had ended by the change, only listed entries go.
+**Tried, and taken back.** The source asks the target which entries it has had from it, for which table (`EntryList`, `SentEntries`), and gives the inventory once it has the list. Of what had ended by the change, only listed entries go.
 An entry's token is the same under any mapping, so this also holds if keys or scales change. A `NOT NULL` column of a listed row is given too if the target has had an end of the same transaction, or a held delete
 would leave the row without it. What is sent later with an older end is added to the list. A source that loses its disk gets a new list with its supply.
 
@@ -24,10 +24,13 @@ would leave the row without it. What is sent later with an older end is added to
 sent back, and was not on the list. A value that came without its row now lists the rows that it rests on (`ChangedEchoTest`).
 A second one lost a held course that 300 exams had gathered: after a lost disk another exam stood for it. A gathered fact is now listed by its transaction too (`ChangedGatheringTest`).
 
-**Cost.** The target walks its rows once, and sends 8 bytes for each value that it has from the source, which stores a key for each. The inventory waits for that. A target that holds an old transaction does not show
+**Its cost.** The target walks its rows once, and sends 8 bytes for each value that it has from the source, which stores a key for each. The inventory waits for that. A target that holds an old transaction does not show
 replaced values that it never had.
 
-**Still open.** The past goes as before if the change comes with an upgrade, if the target loses its disk before its list is in, if both lose theirs together, and for transactions that were still queued for the target.
+**What it left.** The past goes as before if the change comes with an upgrade, if the target loses its disk before its list is in, if both lose theirs together, and for transactions that were still queued for the target.
 An entry that is listed may be sent under a new key or in another column, and a relay sends the past of all that it has gathered from a transaction if the target had any of that.
 
-**Test.** `ChangedMappingTest`, `UnselectedValuesTest.norWhenAFilterIsWidened`, and the three plays of `RandomChangesTest` that spare the past.
+**Why it was taken back.** A tester of the fixes widened a filter to a student whose later update the target then held. Her former name was past, and was not sent, so she had none. That held the old transaction
+that had entered her, and all its other rows left the target. Keeping back a replaced value is safe only if the target will not hold its replacement, which the source cannot know. An entered value comes before a leak.
+
+**Test.** `UnselectedValuesTest.norWhenAFilterIsWidened`, expected to fail. `WidenedFilterTest` has the tester's case.

@@ -16,13 +16,13 @@ This changes the meaning: a new target that holds an old transaction does not sh
 - Leaving out all that has ended, in every repair: 6 of 121 seeds went wrong. A sweep then takes back a row whose delete the target holds, and the target's own children of that row are held in its place.
 - Leaving out what an unstable transaction has ended. A new peer then had no excuse for that transaction's stuck part, and showed nothing until the absent peer was back.
 - Leaving out the past that a repair from further up brings anew, or takes back. The same happened, to all edits that came after the repair. `ChangesUnderLoadTest` found it, and `NewPeerInAnOutageTest` shows it too.
+  Claims could mark such rows as needing no excuse, which was not built.
 - A copy of the start that the target did not move back. A held delete lost its row once the source had lost its disk.
 - Having the target ask for the past when it holds something was weighed and dropped. In a mesh somebody always does, and any laptop could ask.
 
 **Cost.** One more errand on a link with such a mapping, and a counter for each.
 
-**Still open.** During an outage, what has been deleted since it began is sent. No rule of the source's can end that. Say that one transaction deletes Ada and enters Bo, and a part of it is stuck
-on its way to the new target. Promise 2 has the target show the state before it, with Ada, and promise 5 has it show something. The source cannot tell whether the target will have an excuse.
-If both ends lose their disks together, the start is lost. [A changed mapping](a-changed-mapping-sent-the-past.md) and [a change further up](a-change-further-up-sent-the-past.md) have their own files.
+**Still open.** A mapping that is changed, renamed or put back keeps its start, for the first reason above. So a wider filter sends the past of the rows that it now selects, and a change further up that of the rows which it derives anew. During an
+outage, what has been deleted since it began is sent. If both ends lose their disks together, the start is lost.
 
-**Test.** `UnselectedValuesTest`, `UnselectedSeedsTest`, `RandomChangesTest.mappingsThatAreSparedThePastGiveTheSameWhereNothingOfItIsHeld`.
+**Test.** `UnselectedValuesTest`, `UnselectedSeedsTest`, `RandomChangesTest.mappingsThatAreSparedThePastGiveTheSameWhereNothingIsHeld`.

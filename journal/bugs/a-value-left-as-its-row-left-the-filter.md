@@ -13,7 +13,6 @@ decides which verdicts stand. So cells that can sway such a verdict, or a placeh
 
 **Cost.** A peer works out those cells once, at the first such fact.
 
-**Still open.** Those cells: on a two-way link, keys and the columns that a filter or join on the cycle reads; and the keys of rows that lead to placeholders. The seeded test found a second way to such a passing fact:
-a row reuses the key of one that another origin had moved into a laptop's filter, and that correction wins for one phase.
+**Still open.** Those cells: on a two-way link, keys and the columns that a filter or join on the cycle reads; and the keys of rows that lead to placeholders.
 
 **Test.** `UnselectedValuesTest.aValueThatIsEnteredAsItsRowLeavesTheFilterStays`, `UnselectedSeedsTest`.

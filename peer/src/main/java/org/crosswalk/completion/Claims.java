@@ -1,12 +1,10 @@
 package org.crosswalk.completion;
 
-import com.google.common.collect.Lists;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.crosswalk.exchange.Delivery;
 import org.crosswalk.exchange.Sightings;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
@@ -54,8 +52,7 @@ final class Claims implements Board.Listener {
             if (link.isLaptop) {
                 link.earlierMarks.count(message);
             } else if (!board.marks.isStable(message.carrier())) {
-                List<Part> parts =
-                        Part.of(message.carrier(), Lists.transform(message.deliveries(), Delivery::withoutPast), tags);
+                List<Part> parts = Part.of(message.carrier(), message.deliveries(), tags);
                 // A message of scouts alone is stuck too, but concerns nobody. An errand may do anything.
                 parts = parts.isEmpty() && !message.isErrand()
                         ? List.of(new Part(0, List.of(), true, List.of()))

@@ -2,7 +2,6 @@ package org.crosswalk.exchange;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Premises that a step reads together, and what is due of their conclusion: its derivation, or only some ends. */
@@ -71,42 +70,9 @@ final class Combination {
         return work.marks.isStable(end.time.stamp());
     }
 
-    /** Whether it only brings, or takes back, what a stable transaction has ended by an end that fits. Repairs may still be under way. */
-    boolean isHistory(Predicate<End> fits) {
-        if (!ends().stream().allMatch(end -> end.isWithdrawal)) {
-            return false;
-        }
-        Predicate<@Nullable End> isOld = end -> end != null
-                && !end.isWithdrawal
-                && work.marks.isStable(end.time.stamp())
-                && areRepairs(end.needs)
-                && fits.test(end);
-        for (int i = 0; i < count; i++) {
-            if (derives()
-                    ? isOld.test(premises[i].killer)
-                    : leads[i].members.stream().allMatch(member -> isOld.test(member.oldKiller))) {
-                return members().stream().allMatch(member -> areRepairs(member.derivation.needs));
-            }
-        }
-        return false;
-    }
-
-    private boolean areRepairs(Stamp[] needs) {
-        return Arrays.stream(needs).allMatch(need -> need.isRepair() || work.marks.isStable(need));
-    }
-
     /** The array may be longer than {@link #count}. */
     Premise[] premises() {
         return premises;
-    }
-
-    /** The premises, with all that they stand for. */
-    List<Premise> members() {
-        return ends == null
-                ? List.of(Arrays.copyOf(premises, count))
-                : Arrays.stream(leads, 0, count)
-                        .flatMap(lead -> lead.members.stream())
-                        .toList();
     }
 
     int count() {
@@ -178,15 +144,14 @@ final class Combination {
     }
 
     void sendEnds(Delivery delivery, @Nullable RowId parent) {
-        boolean isPast = work.carrier.isRepair() && isHistory(_ -> true);
         for (int i = 0; ends != null && i < ends.size(); i++) {
             End end = ends.get(i);
-            delivery.add(end, work.with(end.needs), end.time.stamp().max(lastBirth), parent, isPast);
+            delivery.add(end, work.with(end.needs), end.time.stamp().max(lastBirth), parent);
         }
         for (int i = 0; ends == null && i < count; i++) {
             for (End end : premises[i].ends) {
                 if (!premises[i].ends.supersede(end, work)) {
-                    delivery.add(end, work.with(end.needs), end.time.stamp(), parent, isPast);
+                    delivery.add(end, work.with(end.needs), end.time.stamp(), parent);
                 }
             }
         }

@@ -99,29 +99,11 @@ public final class Delivery {
         }
     }
 
-    /** The same without the history that a repair brings or takes back. That changes no table unless a hold reaches back to it. */
-    public Delivery withoutPast() {
-        List<End> past = ends.stream().filter(End::isOfPast).toList();
-        if (past.isEmpty()) {
-            return this;
-        }
-        Delivery copy = onlyEnds();
-        copy.ends = ends.stream().filter(end -> !end.isOfPast()).toList();
-        derivations.stream()
-                .filter(next -> past.stream().noneMatch(end -> next.restsOn(end.token)))
-                .forEach(copy.derivations::add);
-        return copy;
-    }
-
     void add(End end, Stamp[] needs, Stamp lastBirth, @Nullable RowId parent) {
-        add(end, needs, lastBirth, parent, false);
-    }
-
-    void add(End end, Stamp[] needs, Stamp lastBirth, @Nullable RowId parent, boolean isOfPast) {
         if (parent != null && !parents.contains(parent)) {
             parents = Row.plus(parents, parent);
         }
-        int state = (parent == null ? 0 : End.OF_PARENTS) | (isOfPast ? End.OF_PAST : 0);
+        int state = parent == null ? 0 : End.OF_PARENTS;
         for (int i = 0; i < ends.size(); i++) {
             if (ends.get(i).saysSame(end) && Arrays.equals(ends.get(i).needs, needs)) {
                 ends.get(i).state &= state;

@@ -21,9 +21,6 @@ public final class End {
     /** In a delivery: of what the sender has sent to the row, only derivations of its parents rest on the token. */
     static final int OF_PARENTS = 8;
 
-    /** In a delivery of a repair: all that the sender means it for had ended by a stable transaction. */
-    static final int OF_PAST = 16;
-
     final long token;
     final Time time;
 
@@ -91,11 +88,7 @@ public final class End {
     }
 
     public boolean isOfParentsOnly() {
-        return (state & OF_PARENTS) != 0;
-    }
-
-    boolean isOfPast() {
-        return (state & OF_PAST) != 0;
+        return state == OF_PARENTS;
     }
 
     public List<Stamp> needs() {

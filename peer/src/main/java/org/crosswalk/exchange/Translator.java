@@ -76,9 +76,8 @@ public final class Translator {
             }
             for (End end : all.ends) {
                 if (stamps.contains(end.from) || witnesses.contains(end.token)) {
-                    boolean isOfPast = carrier.isRepair() && end.isOfPast();
-                    next.add(end, end.needs, end.lastBirth, null, isOfPast);
-                    all.parents.forEach(parent -> next.add(end, end.needs, end.lastBirth, parent, isOfPast));
+                    next.add(end, end.needs, end.lastBirth, null);
+                    all.parents.forEach(parent -> next.add(end, end.needs, end.lastBirth, parent));
                 }
             }
         }

@@ -5,14 +5,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.crosswalk.exchange.Derivation;
 import org.crosswalk.exchange.Inventory;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.RowWalk;
-import org.crosswalk.exchange.SentEntries;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -27,9 +25,6 @@ final class Errands {
     private static final int REVISED = 5;
     private static final int STARTS = 8;
     private static final int RELAYED = 9;
-    private static final int ASK_FOR_LIST = 12;
-    private static final int ENTRIES = 13;
-    private static final int LISTED = 14;
 
     private final Recovery.Parts parts;
     private final Pages pages;
@@ -106,22 +101,6 @@ final class Errands {
                 start -> out.fixed32(start.getKey()).number(start.getValue()));
     }
 
-    /** Asks for an {@link EntryList}, for a change of the mappings at this clock. */
-    static Encoder askForList(long change) {
-        return new Encoder().octet(ASK_FOR_LIST).number(change);
-    }
-
-    /** A page of that list. */
-    static Encoder entries(Set<Long> tokens) {
-        Encoder out = new Encoder().octet(ENTRIES);
-        return out.list(tokens, out::fixed64);
-    }
-
-    /** Ends it. */
-    static Encoder listed(long change) {
-        return new Encoder().octet(LISTED).number(change);
-    }
-
     BooleanSupplier read(Neighbour sender, Stamp carrier, int depth, Decoder in) {
         int kind = in.octet();
         checkArgument(carrier.isRepair() && carrier.origin() == sender.id);
@@ -156,24 +135,8 @@ final class Errands {
                 Map<Integer, Long> starts = ImmutableMap.copyOf(in.list(() -> Map.entry(in.fixed32(), in.number())));
                 yield atOnce(() -> new Starts(parts).hear(sender, starts, rebuild.stage() == Stage.GATHERING));
             }
-            case ASK_FOR_LIST -> {
-                long change = in.number();
-                yield atOnce(() -> revision.askedForList(sender, change));
-            }
-            case ENTRIES -> {
-                List<Long> tokens = in.list(in::fixed64);
-                yield atOnce(() -> sentTo(sender).add(tokens));
-            }
-            case LISTED -> {
-                long change = in.number();
-                yield atOnce(() -> sentTo(sender).completeList(change, rebuild.stage() == Stage.GATHERING));
-            }
             default -> throw new IllegalArgumentException("there is no errand of kind " + kind);
         };
-    }
-
-    private SentEntries sentTo(Neighbour neighbour) {
-        return new SentEntries(parts.shared().batch(), neighbour.id);
     }
 
     private Runnable adoption(Neighbour keeper, byte[] sealed) {

@@ -7,7 +7,6 @@ import org.crosswalk.completion.Link;
 import org.crosswalk.exchange.Inventory;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowWalk;
-import org.crosswalk.exchange.SentEntries;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.Relation;
@@ -16,12 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings one link into line with a new definition, by an {@link Inventory} in each direction that needs one. This peer gives one if
- * its rules for the neighbour have changed, or if the neighbour wishes for one. After a changed mapping it first asks for an {@link EntryList}.
- * It sweeps when it has been given one.
+ * its rules for the neighbour have changed, or if the neighbour wishes for one. It sweeps when it has been given one.
  */
 final class LinkRevision {
-    final EntryList list;
-
     private final Recovery.Parts parts;
     private final Neighbour neighbour;
     private final Link link;
@@ -30,18 +26,12 @@ final class LinkRevision {
     private final RowQueue queue;
     private final Instalments instalments;
     private final Sweep sweep;
-    private final SentEntries sent;
-
-    /** It asks on each connection, since the neighbour drops what it has queued if it has ceased to be one meanwhile. */
-    private boolean hasAskedForList;
 
     LinkRevision(Recovery.Parts parts, Neighbour neighbour, long definition) {
         this.parts = parts;
         this.neighbour = neighbour;
         this.definition = definition;
         link = neighbour.link;
-        list = new EntryList(parts, neighbour);
-        sent = new SentEntries(parts.shared().batch(), neighbour.id);
         self = parts.shared().policy().self();
         queue = new RowQueue(parts.shared(), "giving " + neighbour.id, RowQueue.Order.OLDEST_FIRST);
         instalments = new Instalments(parts, "giving " + neighbour.id);
@@ -58,7 +48,6 @@ final class LinkRevision {
 
     /** Takes note of what the neighbour's hello wishes for, and returns whether that is news. */
     boolean hear(Hello hello) {
-        hasAskedForList = false;
         if (hello.inventorySeen() > link.inventory()) {
             // This peer has lost its disk while they were no neighbours.
             link.setInventory(hello.inventorySeen());
@@ -89,7 +78,7 @@ final class LinkRevision {
     }
 
     boolean isDone() {
-        return !isGiving() && sweep.isDone() && !list.isOwed();
+        return !isGiving() && sweep.isDone();
     }
 
     /** What waits for a neighbour that is away does not count. */
@@ -97,24 +86,16 @@ final class LinkRevision {
         return !sweep.isDone()
                 || !sweep.hasLanded()
                 || (neighbour.open() != null
-                        && (isGiving()
-                                || list.isOwed()
-                                || !hasTaken()
-                                || link.isQueued(self, neighbour.get(Fact.LAST_ERRAND))));
+                        && (isGiving() || !hasTaken() || link.isQueued(self, neighbour.get(Fact.LAST_ERRAND))));
     }
 
     boolean isDue(boolean mayGive) {
-        return sweep.isDue() || isListDue() || isAskingDue() || (mayGive && isGiveDue());
+        return sweep.isDue() || (mayGive && isGiveDue());
     }
 
     void work(long wallMs) {
         if (sweep.isDue()) {
             sweep.next(wallMs);
-        } else if (isListDue()) {
-            list.next();
-        } else if (isAskingDue()) {
-            hasAskedForList = true;
-            parts.completion().post(link, Stamp.sealedRepair(self), Errands.askForList(sent.change()));
         } else if (neighbour.is(Fact.IS_OWED_INVENTORY)) {
             neighbour.set(Fact.IS_OWED_INVENTORY, 0);
             neighbour.set(Fact.IS_GIVING, 1);
@@ -137,19 +118,11 @@ final class LinkRevision {
     }
 
     private boolean isGiveDue() {
-        return isGiving() && !sent.lacksList() && maySend() && instalments.hasLanded();
-    }
-
-    private boolean isListDue() {
-        return list.isOwed() && maySend();
-    }
-
-    private boolean isAskingDue() {
-        return sent.lacksList() && !hasAskedForList && maySend();
-    }
-
-    private boolean maySend() {
-        return neighbour.open() != null && link.isReady() && !neighbour.is(Fact.IS_OWED_SUPPLY);
+        return isGiving()
+                && neighbour.open() != null
+                && link.isReady()
+                && !neighbour.is(Fact.IS_OWED_SUPPLY)
+                && instalments.hasLanded();
     }
 
     /** Under which transaction to list a row. Placeholders come first, so each is forgotten before any row introduces it again. */

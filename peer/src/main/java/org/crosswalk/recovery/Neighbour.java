@@ -56,10 +56,6 @@ final class Neighbour {
         WISH_HEARD(""),
         /** Its latest inventory that is complete. */
         SWEEP_BEFORE(""),
-        /** Its clock when it last changed its mappings to this peer, which it needs back if it loses its disk. */
-        MAPPINGS_CHANGED(""),
-        /** It has asked for an {@link EntryList}. */
-        IS_OWED_LIST(""),
 
         // The rest is about this peer's own recovery.
         HAS_GREETED(""),

@@ -52,7 +52,6 @@ final class Revision {
                 planTables(old, parts.shared().catalogue().relationsOf(self), wish);
                 planRules(old, now);
                 planLinks(old, now, wish);
-                new Starts(parts).expectLists(old, now);
             }
             now.store(batch);
         }
@@ -68,11 +67,6 @@ final class Revision {
     void given(Neighbour neighbour, long definition, int inventory, long wish) {
         isOver = false;
         requireNonNull(links.get(neighbour)).given(definition, inventory, wish);
-    }
-
-    void askedForList(Neighbour neighbour, long change) {
-        isOver = false;
-        requireNonNull(links.get(neighbour)).list.owe(change);
     }
 
     boolean isUnderWay() {

@@ -60,9 +60,7 @@ record Rulebook(SortedMap<Topic, SortedSet<Long>> hashes) {
         WRITTEN,
         TRUST,
         /** All else that the verdicts and the steps at this peer go by. */
-        STEPS,
-        /** Its id is the {@link #MEANING}. The books of the first releases lack it. */
-        MEANING
+        STEPS
     }
 
     record Topic(Kind kind, int id) implements Comparable<Topic> {
@@ -119,7 +117,6 @@ record Rulebook(SortedMap<Topic, SortedSet<Long>> hashes) {
                 List.of(
                         MEANING,
                         Definition.meaning(catalogue.network().peer(self).trust())));
-        book.add(Kind.MEANING, MEANING, MEANING);
         book.add(Kind.STEPS, 0, plan.distinctions().outline());
         plan.identifiers().forEach(identifier -> book.add(Kind.STEPS, 0, identifier));
         return book;

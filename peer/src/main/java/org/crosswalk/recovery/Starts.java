@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.crosswalk.exchange.MappingStarts;
-import org.crosswalk.exchange.SentEntries;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.plan.Ids;
@@ -46,20 +45,6 @@ final class Starts {
             int id = Ids.of(mapping);
             if (mapping.source().equals(self) && !old.has(Kind.MAPPING, id) && starts.of(id) == 0) {
                 starts.set(id, losers.contains(Ids.of(mapping.target())) ? replaced : clock);
-            }
-        }
-    }
-
-    /** Where a mapping has kept an earlier start, it may select more of the past than it did. An upgrade selects nothing else. */
-    void expectLists(Rulebook old, Rulebook now) {
-        long clock = parts.log().clock();
-        Set<Integer> changed = old.differs(now, Kind.MEANING) ? Set.of() : now.beyond(old, Kind.MAPPING);
-        for (Mapping mapping : mappings) {
-            int id = Ids.of(mapping);
-            if (mapping.source().equals(self) && changed.contains(id) && starts.of(id) < clock) {
-                new SentEntries(starts.batch(), Ids.of(mapping.target())).expectList(clock);
-                // What is queued may arrive after the list is made. It is noted as it is made anew.
-                parts.completion().outdate(Ids.of(mapping.target()));
             }
         }
     }

@@ -6,9 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.crosswalk.completion.Completion;
-import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowWalk;
-import org.crosswalk.exchange.SentEntries;
 import org.crosswalk.exchange.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +52,6 @@ final class Supply {
         neighbour.set(Neighbour.Fact.IS_OWED_SUPPLY, 1);
         neighbour.set(Neighbour.Fact.GIVEN, 0);
         neighbour.link.supersede();
-        sentTo(neighbour).forgoList();
         jobs.remove(neighbour);
     }
 
@@ -62,10 +59,6 @@ final class Supply {
     void beginLate(Neighbour neighbour) {
         neighbour.set(Neighbour.Fact.IS_OWED_DEPOSITS, 1);
         jobs.remove(neighbour);
-    }
-
-    private SentEntries sentTo(Neighbour neighbour) {
-        return new SentEntries(parts.shared().batch(), neighbour.id);
     }
 
     boolean isDue(Neighbour neighbour) {
@@ -90,25 +83,17 @@ final class Supply {
                 Lists.partition(memory.keptFor(neighbour.id), SHOWINGS_AT_A_TIME)
                         .forEach(some -> completion.post(neighbour.link, carrier, Errands.remind(some)));
                 new Starts(parts).tell(neighbour);
-                long change = sentTo(neighbour).change();
-                if (change != 0) {
-                    // It has lost its copy of that clock.
-                    completion.post(neighbour.link, carrier, Errands.askForList(change));
-                }
                 job.walk = new RowWalk(parts.shared());
             } else {
                 job.returnedUpTo = deposits.getLast().clock();
                 completion.post(neighbour.link, carrier, Errands.giveBack(deposits));
             }
         } else if (!walk.isDone() && !isGathering.getAsBoolean()) {
-            List<Row> rows = walk.next();
-            new EntryList(parts, neighbour).send(rows);
             completion.spread(
-                    carrier, 1, parts.exchange().inventory().supply(rows, neighbour.id, completion.ownReliances()));
+                    carrier,
+                    1,
+                    parts.exchange().inventory().supply(walk.next(), neighbour.id, completion.ownReliances()));
         } else {
-            if (walk.isDone()) {
-                new EntryList(parts, neighbour).complete();
-            }
             completion.spread(carrier, 1, parts.exchange().inventory().renamed(neighbour.id));
             completion.post(
                     neighbour.link,

@@ -17,7 +17,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.crosswalk.definition.DefinitionException;
-import org.crosswalk.exchange.Stamp;
+import org.crosswalk.exchange.MappingStarts;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.reference.Meaning;
 import org.crosswalk.lab.reference.Reference;
@@ -34,18 +34,17 @@ import org.crosswalk.lab.simulation.script.Dice;
 import org.crosswalk.lab.simulation.script.Feature;
 import org.crosswalk.lab.simulation.script.Menu;
 import org.crosswalk.lab.simulation.script.RandomEdits;
-import org.crosswalk.log.Log;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.network.Trust;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.recovery.Change;
-import org.crosswalk.recovery.WholePast;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
@@ -54,7 +53,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random networks whose peers start over in the midst of edits and power cuts must end as the reference says. That runs each mapping
- * on the whole past, so they are made to send that, unless a test says otherwise.
+ * on the whole past, so they come as mappings do that are put back, unless a test says otherwise.
  */
 class RandomChangesTest {
     private static final int SEEDS = Integer.getInteger("crosswalk.seeds", 20);
@@ -75,18 +74,8 @@ class RandomChangesTest {
     }
 
     @Test
-    void mappingsThatAreSparedThePastGiveTheSameWhereNothingOfItIsHeld() {
-        plays().map(Play::sparingThePast).forEach(Play::addMappings);
-    }
-
-    @Test
-    void soDoMappingsThatAreChanged() {
-        plays().map(Play::sparingThePast).forEach(Play::changeDefinitions);
-    }
-
-    @Test
-    void aChangeThatSparesThePastAndIsTakenBackLeavesEveryHoldAsItWas() {
-        plays().map(Play::sparingThePast).forEach(Play::changeAndChangeBack);
+    void mappingsThatAreSparedThePastGiveTheSameWhereNothingIsHeld() {
+        plays().forEach(Play::addNewMappings);
     }
 
     @Test
@@ -107,12 +96,6 @@ class RandomChangesTest {
     @Test
     void aDiskIsLostBetweenAChangeAndItsUndoingWhileAPeerIsAway() {
         plays().forEach(Play::changeBackInAnOutage);
-    }
-
-    @Test
-    void bothAlsoWhereTheChangeSparesThePast() {
-        plays().map(Play::sparingThePast).forEach(Play::changeAndWipe);
-        plays().map(Play::sparingThePast).forEach(Play::changeBackInAnOutage);
     }
 
     @Test
@@ -148,10 +131,7 @@ class RandomChangesTest {
         private final Network whole;
         private final Cluster cluster;
         private final List<Host> hosts;
-        private boolean isPastSpared;
-
-        /** The clock of the latest change that has spared the past. */
-        private long sparedUpTo;
+        private boolean areMappingsNew;
 
         Play(long seed) {
             this.seed = seed;
@@ -231,31 +211,9 @@ class RandomChangesTest {
             }
         }
 
-        Play sparingThePast() {
-            isPastSpared = true;
-            return this;
-        }
-
-        /** Nothing is edited under the other definition, so each target has had all of the past that it needs. */
-        void changeAndChangeBack() {
-            cluster.startAll();
-            for (int round = 0; round < 2; round++) {
-                edit(10);
-                settle(whole);
-                Network other = variant();
-                for (Network next : List.of(other, whole)) {
-                    for (Host host : hosts) {
-                        if (next.peers().containsKey(host.name())) {
-                            host.redefine(next);
-                            host.start();
-                        }
-                    }
-                    cluster.runFor(1L << random.nextInt(15));
-                }
-                settle(whole);
-                wipeOne();
-                settle(whole);
-            }
+        void addNewMappings() {
+            areMappingsNew = true;
+            addMappings();
         }
 
         void addMappings() {
@@ -392,16 +350,22 @@ class RandomChangesTest {
         private void redefine(Host host, Network network) {
             if (network.peers().containsKey(host.name())) {
                 host.redefine(network);
-                if (!isPastSpared) {
-                    WholePast.send(network, host.name(), new Batch(host.disk()));
-                } else {
-                    sparedUpTo = Math.max(sparedUpTo, Log.clockIn(new Batch(host.disk())));
+                if (!areMappingsNew) {
+                    putBack(network, host);
                 }
                 host.start();
             } else {
                 host.kill();
             }
             edit(2);
+        }
+
+        private static void putBack(Network network, Host host) {
+            MappingStarts starts = new MappingStarts(new Batch(host.disk()));
+            network.mappings().stream()
+                    .filter(mapping -> mapping.source().equals(host.name()))
+                    .forEach(mapping -> starts.set(Ids.of(mapping), MappingStarts.ALWAYS));
+            starts.batch().commit();
         }
 
         /** The network without some of its mappings and trust policies, some parts of those and some constraints, and perhaps a peer. */
@@ -485,9 +449,7 @@ class RandomChangesTest {
                 String where = "seed " + seed + " at " + host.name();
                 assertThat(status.state()).as(where).isEqualTo("ready");
                 assertThat(status.behind()).as(where).isEmpty();
-                if (meaning.held().stream()
-                        .anyMatch(id ->
-                                Objects.requireNonNull(Stamp.named(id, whole)).clock() <= sparedUpTo)) {
+                if (areMappingsNew && !meaning.held().isEmpty()) {
                     // A hold keeps old values, and this peer may never have been sent those.
                     continue;
                 }

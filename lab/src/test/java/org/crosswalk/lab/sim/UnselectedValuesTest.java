@@ -49,6 +49,7 @@ class UnselectedValuesTest {
     }
 
     @Test
+    @ExpectedToFail("a repair's past goes to every neighbour, since each may need it as an excuse for a stuck copy")
     void norWhenAMappingFurtherUpIsReplaced() {
         String first =
                 "mapping up: west.student(id: s, note: n, faculty: f) -> north.student(id: s, note: n, faculty: f).\n";
@@ -59,6 +60,7 @@ class UnselectedValuesTest {
     }
 
     @Test
+    @ExpectedToFail("a changed mapping gives its whole past again, since the target may hold a delete of it")
     void norWhenAFilterIsWidened() {
         Wiretap net = withAPast("north", LAW.replace("'Law'", "'Arts'"), LAW);
         net.define(LAW);
@@ -140,18 +142,6 @@ class UnselectedValuesTest {
     }
 
     @Test
-    @ExpectedToFail("the correction of the row before wins for one phase, so the new row passes through the filter")
-    void andThatOfARowWhosePredecessorWasMovedIntoIt() {
-        Wiretap net = new Wiretap("", LAPTOP, 1);
-        net.insert("office", "student", "<<key>>", "first", "Arts");
-        net.commit("north", net.update("north", "<<key>>", FACULTY, "Law"));
-        net.commit("office", net.delete("office", "student", "<<key>>"));
-        net.define(LAPTOP);
-        net.insert("office", "student", "<<key>>", "second", "Arts");
-        assertThat(net.sentTo("laptop")).isEmpty();
-    }
-
-    @Test
     void itComesIfALateTransactionShowsThatTheRowNeverLeft() {
         Wiretap net = new Wiretap(LAW + LAPTOP);
         net.insert("north", "student", "ada", "first", "Law");
@@ -202,7 +192,7 @@ class UnselectedValuesTest {
         assertThat(filterOpensOnAValueReplacedAt("office")).containsExactly("<<public>>");
     }
 
-    static Wiretap withAPast(String origin, String mappings, String later) {
+    private static Wiretap withAPast(String origin, String mappings, String later) {
         Wiretap net = new Wiretap(mappings, later, 1);
         net.insert(origin, "student", "<<deleted>>", "<<a>>", "Law");
         net.insert(origin, "student", "<<corrected>>", "<<b>>", "Law");
@@ -237,7 +227,7 @@ class UnselectedValuesTest {
         return net.sentTo("south");
     }
 
-    static List<String> notesAt(String peer, Wiretap net) {
+    private static List<String> notesAt(String peer, Wiretap net) {
         return net.host(peer).tables().rows("student").values().stream()
                 .map(row -> ((Value.Text) row.get(NOTE)).value())
                 .toList();

@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
@@ -76,14 +74,6 @@ final class Wiretap implements Observer {
         cluster.runUntilQuiet();
     }
 
-    /** Each peer commits before it has heard of another's edits. */
-    void commitAtOnce(Map<String, List<Edit>> edits) {
-        List<Outcome> outcomes = new ArrayList<>();
-        edits.forEach((peer, own) -> cluster.submit(peer, null, own, outcomes::add));
-        cluster.runUntilQuiet();
-        assertThat(outcomes).hasSize(edits.size()).allMatch(Outcome.Committed.class::isInstance);
-    }
-
     void define(String mappings) {
         for (Host host : cluster.hosts()) {
             host.redefine(network(mappings));
@@ -95,10 +85,6 @@ final class Wiretap implements Observer {
     void setOffline(String peer, boolean isOffline) {
         host(peer).setOffline(isOffline);
         cluster.runUntilQuiet();
-    }
-
-    void runUntil(BooleanSupplier condition) {
-        cluster.runUntil(condition, Cluster.QUIET_MS);
     }
 
     void loseDisk(String peer) {
@@ -113,7 +99,7 @@ final class Wiretap implements Observer {
     }
 
     /** A card keeps its student at the peer that has it, since no mapping reads it. */
-    static Network network(String mappings) {
+    private static Network network(String mappings) {
         return Networks.of("""
             CREATE TABLE student (id TEXT PRIMARY KEY, note TEXT, faculty TEXT);
             CREATE TABLE visit (student TEXT PRIMARY KEY);
