@@ -2,6 +2,7 @@ package org.crosswalk.process;
 
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.io.BufferedReader;
@@ -34,8 +35,11 @@ import org.jspecify.annotations.Nullable;
  * neither a running one nor one that starts again ever sees an edit that is half made, or only previewed.
  */
 public record Applied(Path folder) {
-    /** {@code problem} is why the peer has not taken up the definition with this digest; empty if it has. */
-    public record Receipt(String process, String digest, String problem) {
+    /**
+     * @param problem why the peer has not taken up the definition with this digest; empty if it has
+     * @param folder the one that it runs from, since several may share their secrets
+     */
+    public record Receipt(String process, String digest, String problem, String folder) {
         public boolean isOfLiveProcess() {
             Long pid = Longs.tryParse(process.substring(0, Math.max(0, process.indexOf(' '))));
             return pid != null
@@ -143,6 +147,7 @@ public record Applied(Path folder) {
             Receipt receipt = receipt(peer);
             if (receipt != null
                     && receipt.isOfLiveProcess()
+                    && receipt.folder().equals(folder.toRealPath().toString())
                     && !receipt.digest().equals(sources.digest())) {
                 throw new IOException(
                         ("%s has lost its .applied, and %s runs another definition than the folder's, so nothing was changed."
@@ -251,7 +256,9 @@ public record Applied(Path folder) {
     /** What a peer that was started from this folder has last reported, or null if none has been. */
     public @Nullable Receipt receipt(String peer) throws IOException {
         List<String> lines = Files.exists(receiptFile(peer)) ? Files.readAllLines(receiptFile(peer)) : List.of();
-        return lines.size() == 3 ? new Receipt(lines.get(0), lines.get(1), lines.get(2)) : null;
+        return lines.size() < 3
+                ? null
+                : new Receipt(lines.get(0), lines.get(1), lines.get(2), Iterables.get(lines, 3, ""));
     }
 
     /** A full disk must not stop the peer, and costs only that {@code apply} waits for it in vain. */
@@ -259,7 +266,13 @@ public record Applied(Path folder) {
         try {
             PrivateFiles.write(
                     receiptFile(peer),
-                    String.join("\n", nameOf(ProcessHandle.current()), digest, problem.replaceAll("\\s", " "), ""));
+                    String.join(
+                            "\n",
+                            nameOf(ProcessHandle.current()),
+                            digest,
+                            problem.replaceAll("\\s", " "),
+                            folder.toRealPath().toString(),
+                            ""));
         } catch (IOException e) {
             Logger.getLogger("peer").warning("cannot note which definition runs: " + e);
         }

@@ -110,6 +110,15 @@ class StartsTest {
     }
 
     @Test
+    void butAPeerStartsFromAFolderOfItsOwnThatSharesTheSecrets() throws Exception {
+        site.kill("south");
+        Path own = folder.resolve("own");
+        new TestNetwork(own).campus("north").campus("south").students("north", "south");
+        Files.createSymbolicLink(own.resolve("secrets"), site.net().resolve("secrets"));
+        assertThat(run(0, "up", own, "--data", site.data(), "--only", "south")).contains("1 started");
+    }
+
+    @Test
     void aBundleStartsItsPeerAfterItsSecretsAreCopiedAgain() throws Exception {
         Path bundle = folder.resolve("ada");
         run(0, "laptop", site.net(), "north", "ada", "--api", "127.0.0.1:" + freePort(), "--bundle", bundle);
