@@ -2,7 +2,6 @@ package org.crosswalk.process;
 
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.io.BufferedReader;
@@ -258,7 +257,7 @@ public record Applied(Path folder) {
         List<String> lines = Files.exists(receiptFile(peer)) ? Files.readAllLines(receiptFile(peer)) : List.of();
         return lines.size() < 3
                 ? null
-                : new Receipt(lines.get(0), lines.get(1), lines.get(2), Iterables.get(lines, 3, ""));
+                : new Receipt(lines.get(0), lines.get(1), lines.get(2), lines.size() > 3 ? lines.get(3) : "");
     }
 
     /** A full disk must not stop the peer, and costs only that {@code apply} waits for it in vain. */
