@@ -1,7 +1,6 @@
 package org.crosswalk.exchange;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +35,7 @@ public final class Exchange {
      * @param outgoing by the id of the neighbour
      * @param arrivals the rows that have something new for the reader
      * @param earlier the earlier transactions of the carrier's origin that those need
-     * @param unfinished what has more matches to fire, through {@link #goOn}
+     * @param unfinished what has more for the neighbours, through {@link #goOn}
      */
     public record Result(
             Map<Integer, List<Delivery>> outgoing,
@@ -64,10 +63,6 @@ public final class Exchange {
     private final Scouts scouts;
     private final List<Program> programs;
     private final List<Firing> firings;
-
-    /** The rules that only compare names. */
-    private final Triggers offers;
-
     private final Triggers local;
     private final Triggers remote;
     private final int rowsPerSlice;
@@ -101,8 +96,7 @@ public final class Exchange {
         firings = programs.stream()
                 .map(program -> new Firing(program, rows, parts.index(), starts, context))
                 .toList();
-        offers = triggersOf(program -> program.target == self && !writesTable(program));
-        local = triggersOf(program -> program.target == self && writesTable(program));
+        local = triggers(target -> target == self);
         remote = triggers(target -> target != self);
     }
 
@@ -224,23 +218,13 @@ public final class Exchange {
                 firings.get(programs.indexOf(rest.program())).goOn(rest, run);
             } else {
                 FanOut.Changed next = fanOut.unbegun.remove();
-                (fanOut.isLocal ? local : remote).fire(rows.get(next.row()), next.columns(), next.since(), run);
+                remote.fire(rows.get(next.row()), next.columns(), next.since(), run);
             }
         }
         work.quota.rests.reversed().forEach(fanOut.rests::addFirst);
         work.quota.rests.clear();
         work.fanOut = null;
-        if (!fanOut.isLocal) {
-            return finish(work);
-        }
-        // What the slice has made fresh again must be old to the steps that follow from it.
-        List<Delivery> made = work.mail.take(self);
-        Set<Reliance> relied = finish(work).reliances();
-        Work taking = begin(carrier, false);
-        taking.isReturn = parts.policy().isOwn(carrier);
-        taking.reliances.addAll(relied);
-        deliverLocal(made, taking);
-        return finish(taking);
+        return finish(work);
     }
 
     public Inventory inventory() {
@@ -252,16 +236,11 @@ public final class Exchange {
     }
 
     Triggers triggers(IntPredicate isTarget) {
-        return triggersOf(program -> isTarget.test(program.target));
-    }
-
-    private Triggers triggersOf(Predicate<Program> isChosen) {
         return new Triggers(
-                firings.stream().filter(firing -> isChosen.test(firing.program)).toList(), rows);
-    }
-
-    private static boolean writesTable(Program program) {
-        return Arrays.stream(program.heads).anyMatch(head -> head.rule.target() != null);
+                firings.stream()
+                        .filter(firing -> isTarget.test(firing.program.target))
+                        .toList(),
+                rows);
     }
 
     Work begin(Stamp carrier, boolean avoidsReliance) {
@@ -302,7 +281,8 @@ public final class Exchange {
         } while (verdicts.reviseEarliest(work));
         Firing.Run run = new Firing.Run(work, work.startedAt, false);
         List<RowId> arrivals = new ArrayList<>(work.changes.size());
-        for (int i = 0; work.isAwaited() && i < work.changes.size(); i++) {
+        // Only a wave that is awaited can be kept open for the rest of a fan-out.
+        for (int i = 0; work.needs.length > 0 && !work.carrier.isRepair() && i < work.changes.size(); i++) {
             work.changes.get(i).mayWait = FanOut.canWait(work.changes.get(i).row, work.startedAt);
         }
         for (Change change : work.changes) {
@@ -310,7 +290,7 @@ public final class Exchange {
             if (change.forRemote != 0 && row.id.isOfTable()) {
                 scouts.follow(row, work.startedAt, work.mail);
                 if (!isMuted) {
-                    fire(remote, change, change.forRemote, run);
+                    fireRemote(change, run);
                 }
             } else if (change.forRemote != 0 && !isMuted) {
                 following.send(row, run, _ -> true);
@@ -323,7 +303,7 @@ public final class Exchange {
                 arrivals.add(row.id);
             }
         }
-        leaveRest(run, work.changes);
+        List<FanOut> unfinished = work.quota.rests.isEmpty() ? List.of() : List.of(FanOut.of(work));
         following.introduce(work);
         work.close();
         count = work.count();
@@ -331,22 +311,15 @@ public final class Exchange {
             new Arrears(parts.batch()).keep(work.reliances);
         }
         Map<Integer, List<Delivery>> outgoing = lives.sign(work.mail.takeAll());
-        return new Result(isMuted ? Map.of() : outgoing, work.reliances, arrivals, work.earlier, work.unfinished);
+        return new Result(isMuted ? Map.of() : outgoing, work.reliances, arrivals, work.earlier, unfinished);
     }
 
-    private static void fire(Triggers triggers, Change change, long columns, Firing.Run run) {
+    private void fireRemote(Change change, Firing.Run run) {
         Quota quota = run.work().quota;
         int before = quota.rests.size();
         quota.beginRow(change.mayWait);
-        triggers.fire(change.row, columns, change.since, run);
+        remote.fire(change.row, change.forRemote, change.since, run);
         change.isCutOff = quota.rests.size() > before;
-        quota.endRow();
-    }
-
-    private static void leaveRest(Firing.Run run, List<Change> changes) {
-        if (!run.work().quota.rests.isEmpty()) {
-            run.work().unfinished.add(FanOut.of(run, changes));
-        }
     }
 
     private void commit(Transaction transaction, int position, Work work) {
@@ -400,14 +373,7 @@ public final class Exchange {
         Work work = run.work();
         List<Change> round = new ArrayList<>(work.stirred);
         work.stirred.clear();
-        // An own edit shows at once, with all that follows from it here.
-        boolean mayWait = !local.isEmpty()
-                && work.isAwaited()
-                && !work.avoidsReliance
-                && round.stream()
-                        .allMatch(change -> !change.row.id.isOfTable() || FanOut.canWait(change.row, run.since()));
         for (Change change : round) {
-            change.mayWait = mayWait;
             change.inRound = change.forLocal;
             change.forLocal = 0;
         }
@@ -416,15 +382,12 @@ public final class Exchange {
             bindings.follow(change, run);
             if (change.row.id.kind() == RowId.Kind.ALIAS) {
                 following.accept(change.row, run);
-            } else if (change.row.id.isOfTable()) {
-                offers.fire(change.row, change.inRound, change.since, run);
-                fire(local, change, change.inRound, run);
+            } else if (change.row.id.isOfTable() && !local.isEmpty()) {
+                local.fire(change.row, change.inRound, change.since, run);
             }
         }
-        leaveRest(run, round);
         for (Change change : round) {
             change.inRound = 0;
-            change.isCutOff = false;
         }
         deliverLocal(work);
     }
@@ -438,17 +401,12 @@ public final class Exchange {
         if (row.id.kind() == RowId.Kind.ALIAS) {
             following.accept(row, run);
         } else if (row.id.isOfTable()) {
-            offers.fireDrivers(row, run);
             local.fireDrivers(row, run);
         }
     }
 
     void deliverLocal(Work work) {
-        deliverLocal(work.mail.take(self), work);
-    }
-
-    private void deliverLocal(List<Delivery> made, Work work) {
-        for (Delivery delivery : made) {
+        for (Delivery delivery : work.mail.take(self)) {
             for (Derivation next : delivery.derivations) {
                 next.state |= Derivation.LOCAL;
                 next.inventory = (int) parts.batch().counter(Inventory.HERE);

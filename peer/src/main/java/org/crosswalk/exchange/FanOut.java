@@ -15,9 +15,6 @@ import org.crosswalk.store.Encoder;
  * A piece of work with too many matches for one turn. The rest are fired in slices, under the same carrier, with the same items
  * counted as fresh, so each match is still found by one of its rows alone. How far it has come is not stored: items may be sent
  * twice, so after a restart it begins again.
- *
- * <p>It is either what the work has for the neighbours, or one round of the mappings within this peer. A slice of that is taken in
- * as a neighbour's message is.
  */
 public final class FanOut {
     /**
@@ -28,14 +25,14 @@ public final class FanOut {
      */
     record Changed(
             RowId row, long columns, Stamp since, boolean mayWait, boolean isCutOff, Set<Long> fresh, Set<Long> old) {
-        static Changed of(Change change, long columns, long startedAt) {
+        static Changed of(Change change, long startedAt) {
             Row row = change.row;
             Set<Long> fresh = new HashSet<>();
             Set<Long> old = new HashSet<>();
             row.derivations.stream().filter(next -> next.pickedAt > startedAt).forEach(next -> fresh.add(name(next)));
             row.passes.stream().filter(pass -> pass.addedAt > startedAt).forEach(pass -> fresh.add(pass.token));
             row.ends.forEach(end -> (end.addedAt > startedAt ? fresh : old).add(name(end)));
-            return new Changed(row.id, columns, change.since, change.mayWait, change.isCutOff, fresh, old);
+            return new Changed(row.id, change.forRemote, change.since, change.mayWait, change.isCutOff, fresh, old);
         }
 
         static Changed read(Decoder in) {
@@ -62,36 +59,30 @@ public final class FanOut {
     /** The rows whose searches are all to be made. */
     final Deque<Changed> unbegun = new ArrayDeque<>();
 
-    /** Whether it is of the mappings within this peer. */
-    final boolean isLocal;
-
     private final Map<RowId, Changed> rows = new LinkedHashMap<>();
     private final boolean hasEnds;
 
     /** The count when its work began, or 0 if that was another exchange's. */
     private long startedAt;
 
-    private FanOut(List<Changed> changed, boolean hasEnds, boolean isLocal) {
-        this.isLocal = isLocal;
+    private FanOut(List<Changed> changed, boolean hasEnds) {
         changed.forEach(each -> rows.put(each.row(), each));
         this.hasEnds = hasEnds;
     }
 
-    /** Takes over the searches that a pass over these changes has cut off. */
-    static FanOut of(Firing.Run run, List<Change> changes) {
+    /** What is left of a piece of work. */
+    static FanOut of(Work work) {
         List<Changed> changed = new ArrayList<>();
         boolean hasEnds = false;
-        for (Change change : changes) {
-            long columns = run.isLocal() ? change.inRound : change.forRemote;
-            if (columns != 0 && change.row.id.isOfTable()) {
-                changed.add(Changed.of(change, columns, run.since()));
-                hasEnds |= !change.row.endsSince(run.since()).isEmpty();
+        for (Change change : work.changes) {
+            if (change.forRemote != 0 && change.row.id.isOfTable()) {
+                changed.add(Changed.of(change, work.startedAt));
+                hasEnds |= !change.row.endsSince(work.startedAt).isEmpty();
             }
         }
-        FanOut fanOut = new FanOut(changed, hasEnds, run.isLocal());
-        fanOut.rests.addAll(run.work().quota.rests);
-        run.work().quota.rests.clear();
-        fanOut.startedAt = run.since();
+        FanOut fanOut = new FanOut(changed, hasEnds);
+        fanOut.rests.addAll(work.quota.rests);
+        fanOut.startedAt = work.startedAt;
         return fanOut;
     }
 
@@ -107,15 +98,13 @@ public final class FanOut {
     }
 
     public static FanOut read(Decoder in) {
-        FanOut fanOut = new FanOut(in.list(() -> Changed.read(in)), in.flag(), in.hasMore() && in.flag());
+        FanOut fanOut = new FanOut(in.list(() -> Changed.read(in)), in.flag());
         fanOut.rewind();
         return fanOut;
     }
 
     public Encoder write(Encoder out) {
-        return out.list(List.copyOf(rows.values()), each -> each.write(out))
-                .flag(hasEnds)
-                .flag(isLocal);
+        return out.list(List.copyOf(rows.values()), each -> each.write(out)).flag(hasEnds);
     }
 
     /** Lets another exchange than the one that has cut it off make it. */

@@ -8,8 +8,7 @@ import java.util.List;
  * is counted in looks, since a row that matches nothing costs far less, and a hub with many mappings looks at each row once for each.
  */
 final class Quota {
-    /** Less in a tiny slice, which is meant to cut off even the search of a few rows. */
-    private static final int MOST_LOOKS_PER_MATCH = 16;
+    private static final int LOOKS_PER_MATCH = 16;
 
     /** So much of a record costs as much as a further look. */
     private static final int BYTES_PER_LOOK = 16_384;
@@ -25,7 +24,6 @@ final class Quota {
 
     final List<Matcher.Rest> rests = new ArrayList<>(0);
     private final int slice;
-    private final long looksPerMatch;
     private long left;
     private long spentOnTexts;
     private boolean isBinding;
@@ -33,17 +31,12 @@ final class Quota {
     /** It does not bind until it is told to. */
     Quota(int slice) {
         this.slice = slice;
-        looksPerMatch = Math.clamp(slice / MOST_LOOKS_PER_MATCH, 1, MOST_LOOKS_PER_MATCH);
-        left = looksPerMatch * slice;
+        left = (long) LOOKS_PER_MATCH * slice;
     }
 
     void beginRow(boolean mayCut) {
         isBinding = mayCut;
-        left = Math.max(left, looksPerMatch * (slice / SHARE_OF_A_ROW));
-    }
-
-    void endRow() {
-        isBinding = false;
+        left = Math.max(left, (long) LOOKS_PER_MATCH * (slice / SHARE_OF_A_ROW));
     }
 
     boolean isSpent() {
@@ -63,7 +56,7 @@ final class Quota {
 
     /** The row that was taken has led to a match. */
     void spendOnMatch() {
-        spend(looksPerMatch - 1);
+        spend(LOOKS_PER_MATCH - 1);
     }
 
     /** It stays in the heap until the turn ends. */
@@ -75,7 +68,7 @@ final class Quota {
     void spendOn(Row row) {
         long cost = isBinding ? row.textChars() / CHARS_PER_ROW : 0;
         spentOnTexts += cost;
-        spend(looksPerMatch * cost);
+        spend(LOOKS_PER_MATCH * cost);
     }
 
     private void spend(long looks) {

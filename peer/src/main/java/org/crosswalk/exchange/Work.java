@@ -54,9 +54,6 @@ final class Work {
     @Nullable
     FanOut fanOut;
 
-    /** What it has left for later. */
-    final List<FanOut> unfinished = new ArrayList<>(0);
-
     final Mail mail = new Mail();
     final List<Change> changes = new ArrayList<>();
     final Queue<Change> unsettled = new ArrayDeque<>();
@@ -131,11 +128,6 @@ final class Work {
     /** Whether it has no carrier that could rely on anything, and so gives whatever some reader may show. */
     boolean isSupply() {
         return isExhaustive && needs.length == 0;
-    }
-
-    /** Whether its wave is awaited, and so can be kept open for the rest of a fan-out. */
-    boolean isAwaited() {
-        return needs.length > 0 && !carrier.isRepair();
     }
 
     /** Whether a supply may leave out what has these needs for an end that kills it at birth. */

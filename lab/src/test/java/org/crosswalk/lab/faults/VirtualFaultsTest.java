@@ -9,10 +9,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class VirtualFaultsTest {
     private static final String NEEDLESS_WAIT = "seed 4: ConnectedPeersGoOn c1: Ack[entry=Entry[number=64000,";
 
-    /** Played once for two tests. */
+    /** One line for each complaint, played once for two tests. */
     private static final class SteadyLoad {
-        static final List<String> COMPLAINTS =
-                VirtualFaults.complaints(new Trial(new Ring(5), 40, 4, Harm.PLAIN, 2, 12_000, 1), 8, Checker.all(10_000));
+        static final List<String> COMPLAINTS = VirtualFaults.complaints(
+                        new Trial(new Ring(5), 40, 4, Harm.PLAIN, 2, 12_000, 1), 8, Checker.all(10_000))
+                .flatMap(String::lines)
+                .filter(line -> !line.startsWith("  [Fault["))
+                .toList();
     }
 
     @Test

@@ -1,7 +1,6 @@
 package org.crosswalk.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.crosswalk.lab.sim.Networks.delete;
 import static org.crosswalk.lab.sim.Networks.insert;
 import static org.crosswalk.lab.sim.Networks.update;
 import static org.crosswalk.lab.sim.Networks.value;
@@ -62,42 +61,7 @@ class OwnFanOutsTest {
     }
 
     @Test
-    void aTextThatHasComeToBeRepeatedBeyondTheLimitCanBeShortened() {
-        setSyllabus("north", "y".repeat(750_000));
-
-        assertThat(setSyllabus("south", "short")).isInstanceOf(Outcome.Committed.class);
-        assertThatHandoutsHave("short");
-    }
-
-    @Test
-    void aNeighboursEditShowsWholeThroughCrashesAndOwnEditsMeanwhile() {
-        Host south = cluster.host("south");
-        cluster.commit("north", null, List.of(update(at("north", "course"), 1, 1, "y".repeat(100_000))));
-        String last = "z".repeat(100_000);
-        cluster.commit("north", null, List.of(update(at("north", "course"), 1, 1, last)));
-        for (int crash = 0; crash < 3; crash++) {
-            long bytes = south.disk().bytes();
-            assertThat(cluster.runUntil(() -> south.disk().bytes() > bytes + 5_000_000, 60_000))
-                    .isTrue();
-            south.cutPower();
-            south.start();
-            south.setOffline(true);
-            cluster.commit(
-                    "south",
-                    null,
-                    List.of(delete(at("south", "exam"), crash), insert(at("south", "exam"), EXAMS + crash, 1)));
-            assertThat(south.read().rows("handout").values())
-                    .filteredOn(row -> row.get(1).equals(value("x")))
-                    .hasSizeGreaterThanOrEqualTo(EXAMS - 1 - crash);
-            south.setOffline(false);
-        }
-        cluster.runUntilQuiet();
-
-        assertThatHandoutsHave(last);
-        assertThat(south.read().rows("handout")).doesNotContainKey(List.of(value(0)));
-    }
-
-    @Test
+    @ExpectedToFail("what a mapping within a peer makes of a neighbour's message is one write, whatever its size")
     void aNeighboursEditIsTakenInPieces() {
         String syllabus = "y".repeat(50_000);
         setSyllabus("north", syllabus);
