@@ -13,10 +13,10 @@ Keeping the note would need the history of overlapping supports at every peer do
 
 **Test.** `4-what-a-row-leaves-behind-is-listed`. Open: `4-an-edit-stays-while-its-row-changes-its-support`.
 
-**Later.** Within one origin a gathered row now [keeps its age](a-gathered-row-has-one-date-for-all-its-groups.md). Between origins these were weighed, and none was built:
+**Later.** Within one origin a gathered row now [keeps its age](a-gathered-row-has-one-date-for-all-its-groups.md). Between origins these were weighed:
 
 | option | |
 |---|---|
 | A patch belongs to every other origin's gathered support | A note passes to the next student with that number, and in silence |
 | The author's peer logs the patch again when a new support comes | If that comes together with the old one's end, the result depends on the order of arrival |
-| An own child's group takes the age of the derived parent that its author sees | It would mend only the case in which the new support is the editor's own child. The properties found that one: `4-a-gathered-parent-keeps-its-edit-under-an-own-child` |
+| An own child's group takes the age of the derived parent that its author sees | [Taken](a-parents-edit-went-under-an-own-child.md). It mends only the case in which the new support is entered at a peer that shows the parent |

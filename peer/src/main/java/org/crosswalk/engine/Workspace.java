@@ -97,7 +97,7 @@ final class Workspace {
         holds = new Holds(catalogue, batch);
         tables = new Tables(parts, self);
         admission = new Admission(parts, tables, holds, setup.limits().rowsLifted());
-        Runs runs = new Runs(batch, admission, setup.flows(), self);
+        Runs runs = new Runs(batch, tables, admission, setup.flows(), self);
         runSweep = new RunSweep(runs, parts, self);
         lateRecollections = new LateRecollections(setup.plan(), parts, tables, admission);
         admission.watch(lateRecollections::note);

@@ -165,12 +165,17 @@ public record Fact(
                 && !(is(INVENTED) && Policy.isLinked(value));
     }
 
+    /** For an existence: since when its row has been there, as far as it says. */
+    public Stamp age() {
+        return source.min(ages.ofRow());
+    }
+
     /** Whether this patch or own update can have been made in the row that has this existence. */
     public boolean belongsTo(Fact existence) {
         if (is(OWN_UPDATE)) {
             return row == existence.row;
         }
-        return !reference.isBefore(existence.source.min(existence.ages.ofRow()))
+        return !reference.isBefore(existence.age())
                 && !OriginRow.areRivals(row, existence.row)
                 && !(OriginRow.isKnown(row) && (existence.row == OriginRow.MENTIONED || existence.is(RESTATED)));
     }

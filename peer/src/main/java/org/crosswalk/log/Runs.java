@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Inspection;
 import org.crosswalk.admission.Spell;
+import org.crosswalk.admission.Tables;
 import org.crosswalk.exchange.Ages;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Fact;
@@ -103,6 +104,7 @@ public final class Runs {
 
     private final Batch batch;
     private final Admission admission;
+    private final GatheredParents parents;
     private final Supplier<Map<CellFlows.Cell, Gatherings>> gatherings;
     private final Map<Group, Run> stated = new LinkedHashMap<>();
     private final List<Member> joined = new ArrayList<>();
@@ -111,9 +113,10 @@ public final class Runs {
     /** The groups for which this transaction states several values. None of those runs goes on, so a later one settles it. */
     private final Set<Group> contradicted = new HashSet<>();
 
-    public Runs(Batch batch, Admission admission, Supplier<CellFlows> flows, String self) {
+    public Runs(Batch batch, Tables tables, Admission admission, Supplier<CellFlows> flows, String self) {
         this.batch = batch;
         this.admission = admission;
+        parents = new GatheredParents(tables, admission, flows);
         gatherings = Suppliers.memoize(() -> Map.copyOf(Maps.filterKeys(
                 flows.get().gatherings(), cell -> cell.table().peer().equals(self))));
     }
@@ -241,7 +244,7 @@ public final class Runs {
                 boolean isFirst = known == null && !isNew && !columns.equals(ways.common());
                 common = isFirst && common == null ? common(statement) : common;
                 Stamp since = isFirst && common != null ? common : statement.transaction();
-                run = statement.begin(since, run == null ? since : run.age());
+                run = statement.begin(since, run == null ? ageOfNew(statement, columns, since) : run.age());
                 if (!isExistence) {
                     renewed.add(columns);
                 }
@@ -254,6 +257,12 @@ public final class Runs {
             latest = latest.max(run.since());
         }
         return latest;
+    }
+
+    private Stamp ageOfNew(Statement statement, List<Integer> columns, Stamp since) {
+        return statement.column() == Relation.EXISTS
+                ? since.min(parents.ageOf(statement.row(), statement.values(), columns))
+                : since;
     }
 
     /** The date for a group that is stated for the first time. */

@@ -16,8 +16,7 @@ class PropertiesTest {
     private static final int SEEDS = 30;
 
     /** The properties that open bugs break in these seeds. Each has a scenario that is a known gap, and none can go stale. */
-    private static final Map<String, Set<String>> EXPECTED_TO_FAIL =
-            Map.of("flat", Set.of("an entered value stays"), "surrogates", Set.of("a row has support"));
+    private static final Map<String, Set<String>> EXPECTED_TO_FAIL = Map.of("surrogates", Set.of("a row has support"));
 
     static List<Path> networks() throws IOException {
         return Scenario.filesIn(Path.of("networks"));
