@@ -8,7 +8,10 @@
 
 **Fix.** Both ask `Policy.mayErase`, which goes by the table in which the origin entered the row.
 
-**Still open.** A delete that was logged as an erasure is judged by the origin's list of today. So withdrawing a grant brings its rows back, and giving it again erases them,
-also if the delete was undone in between. Deletes of earlier releases, and those of a gathered row, are erasures under a grant for any table. A cure would have to pass over erasures that an undo has ended, in the engine and the reference. It has not been tried.
+**A regression of that fix**, found by the next tester. A value that south typed into a row from north names north's row, so the name of north's table was looked up in south's trust. A grant for the right table
+erased nothing, and one for a namesake did. Where the row names no table of the value's origin, `mayErase` now goes by those of its tables that reach the deleter's.
 
-**Test.** `DeletesBeforeAGrantTest`, whose case of two grants is expected to fail.
+**Still open.** A delete that was logged as an erasure is judged by the origin's list of today. So withdrawing a grant brings its rows back, and giving it again erases them,
+[unless the delete was undone](a-second-grant-erased-what-an-undo-had-brought-back.md). Deletes of earlier releases are erasures under a grant for any table.
+
+**Test.** `DeletesBeforeAGrantTest`.

@@ -40,7 +40,24 @@ record Erasures(Exchange.Parts parts) {
             }
             amend(row, erased, stop, work, amendments);
         }
+        for (Derivation erasure : row.derivations) {
+            if (isUndone(row, erasure)) {
+                row.endsOf(erasure.token).forEach(undo -> work.rely(undo.needs, row.id));
+                amend(row, erasure, erasure.born, work, amendments);
+            }
+        }
         return amendments;
+    }
+
+    /**
+     * Whether it is an own erasure that an undo has cut. That is then ended at its birth, or an origin that lists this peer later would
+     * find that it had once been there.
+     */
+    static boolean isUndone(Row row, Derivation derivation) {
+        return derivation.isLogged()
+                && derivation.fact.is(Fact.ERASURE)
+                && !derivation.fact.is(Fact.RECALLED)
+                && row.endsOf(derivation.token).stream().anyMatch(end -> end.cutBy() != null);
     }
 
     /** Whether it is an id that was filled in here for one row of an origin, and not for whatever has that row's key. */

@@ -1,14 +1,17 @@
 package org.crosswalk.exchange;
 
+import com.google.common.base.Suppliers;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosswalk.network.Trust;
 import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.CellFlows;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Offer;
@@ -39,9 +42,11 @@ public final class Policy {
     private final Map<Integer, Boolean> outranking = new HashMap<>();
     private final boolean isRanked;
     private final Set<Integer> acceptingOwnDeletes = new TreeSet<>();
+    private final Supplier<CellFlows> flows;
 
     public Policy(Catalogue catalogue, String peer) {
         this.catalogue = catalogue;
+        flows = Suppliers.memoize(() -> new CellFlows(catalogue));
         self = Ids.of(peer);
         trust = catalogue.network().peer(peer).trust();
         List<Trust.Rules> all = catalogue.network().peers().values().stream()
@@ -65,20 +70,30 @@ public final class Policy {
     }
 
     /** Whether the origin of a value lists this peer's deletes now. Otherwise a delete only hides it, whatever is granted later. */
-    public boolean mayErase(Fact fact) {
-        return mayErase(fact.source(), fact.row());
+    public boolean mayErase(Relation table, Fact fact) {
+        return mayErase(table, fact.source(), fact.row());
     }
 
-    /** It goes by the table of the {@link OriginRow}, or by any of the origin's if that is not known. */
-    public boolean mayErase(Stamp source, long row) {
+    /**
+     * It goes by the table of the {@link OriginRow}. If that is not known, or is another peer's, as for a value that was typed into a
+     * derived row, it goes by each of the origin's tables that reaches this one.
+     */
+    public boolean mayErase(Relation table, Stamp source, long row) {
         if (isOwn(source) || !acceptingOwnDeletes.contains(source.origin())) {
             return false;
         }
         Trust theirs = catalogue.network().peer(origin(source)).trust();
-        return !OriginRow.isKnown(row)
-                || !catalogue.hasRelation(OriginRow.table(row))
-                || theirs.acceptsDeletes(
-                        catalogue.relation(OriginRow.table(row)).table().name(), catalogue.peer(self));
+        String name = catalogue.peer(self);
+        if (theirs.general().acceptDeletes().contains(name)) {
+            return true;
+        }
+        List<Relation> all = catalogue.relationsOf(origin(source));
+        boolean isNamed = all.stream().anyMatch(next -> next.id() == OriginRow.table(row));
+        return all.stream()
+                .filter(next -> theirs.acceptsDeletes(next.table().name(), name))
+                .anyMatch(next -> isNamed
+                        ? next.id() == OriginRow.table(row)
+                        : CellFlows.cellsOf(next).anyMatch(cell -> flows.get().reaches(cell, table)));
     }
 
     public int rank(Stamp stamp) {

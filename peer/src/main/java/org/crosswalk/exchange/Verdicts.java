@@ -78,7 +78,8 @@ public final class Verdicts {
                 dirty.merge(new Cell(row.id, ERASURES), since, Stamp::min);
             }
         } else if (derivation.fact.is(Fact.ERASURE)) {
-            if (parts.policy().acceptsDeletes(row.id.owner(), derivation.fact.source())) {
+            if (parts.policy().acceptsDeletes(row.id.owner(), derivation.fact.source())
+                    || Erasures.isUndone(row, derivation)) {
                 dirty.merge(new Cell(row.id, ERASURES), since, Stamp::min);
             }
         } else {

@@ -123,7 +123,7 @@ final class Draft {
                 && seen.stream()
                         .filter(spell -> spell.column() == Relation.EXISTS)
                         .map(Spell::fact)
-                        .allMatch(fact -> fact.is(Fact.RESTATED) && !policy.mayErase(fact));
+                        .allMatch(fact -> fact.is(Fact.RESTATED) && !policy.mayErase(relation, fact));
         BitSet overridden = new BitSet();
         BitSet withLosers = new BitSet();
         List<Fact> kept = seen.stream()
@@ -154,7 +154,7 @@ final class Draft {
                 if (isOnlyBeaten) {
                     withLosers.set(spell.column());
                 } else {
-                    add(entries, spell.spelt(), Entry.ending(spell.fact(), erases && policy.mayErase(spell.fact())));
+                    add(entries, spell.spelt(), Entry.ending(spell.fact(), erases && policy.mayErase(relation, spell.fact())));
                 }
                 overridden.set(spell.column() + 1, overridden.get(spell.column() + 1) || isRemote);
             }
@@ -201,7 +201,7 @@ final class Draft {
             if (before != null && !(before.get(column) instanceof Value.Null)) {
                 // Their origins still have the values that an earlier edit has replaced only here.
                 visible.forEachOverridden(column, stamp, (spelt, fact) -> {
-                    if (policy.mayErase(fact)) {
+                    if (policy.mayErase(relation, fact)) {
                         add(entries, spelt, Entry.ending(fact, true));
                     }
                 });

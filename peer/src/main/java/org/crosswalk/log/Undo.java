@@ -44,7 +44,7 @@ record Undo(String self, Exchange.Parts parts, Tables tables, Admission admissio
                     && !write.entries().isEmpty()
                     && !write.isRecollection()
                     && !isUndone(write.row(), undone.stamp())) {
-                write.entries().forEach(entry -> requireUndoable(entry, edit.transaction()));
+                write.entries().forEach(entry -> requireUndoable(write.row(), entry, edit.transaction()));
                 requireNoLaterEdit(write, undone.stamp(), stamp);
                 writes.add(new Transaction.Write(
                         write.row(),
@@ -175,11 +175,11 @@ record Undo(String self, Exchange.Parts parts, Tables tables, Admission admissio
                 .anyMatch(marker -> marker.isUndo() && marker.target().equals(transaction));
     }
 
-    private void requireUndoable(Entry entry, String id) {
+    private void requireUndoable(RowId row, Entry entry, String id) {
         if (entry.kind() == Entry.Kind.UNDO) {
             throw refusal(id + " is an undo itself; make the edit again instead");
         }
-        if (entry.kind() == Entry.Kind.ERASE && parts.policy().mayErase(entry.reference(), entry.row())) {
+        if (entry.kind() == Entry.Kind.ERASE && parts.policy().mayErase(tables.relation(row), entry.reference(), entry.row())) {
             throw refusal(
                     "%s accepts the deletes of %s, so %s deletes at the origin too; enter the values again instead"
                             .formatted(parts.catalogue().peer(entry.reference().origin()), self, id));

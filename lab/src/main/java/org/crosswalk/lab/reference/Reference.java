@@ -54,7 +54,7 @@ public final class Reference {
     }
 
     private Chase chase(Collection<Transaction> transactions, @Nullable Absence absence) {
-        List<Transaction> inOrder = new ArrayList<>(transactions);
+        List<Transaction> inOrder = new ArrayList<>(UndoneErasures.leftOut(transactions));
         inOrder.sort(Comparator.comparing(Transaction::stamp));
         Chase chase = beginning;
         for (Transaction transaction : inOrder) {
