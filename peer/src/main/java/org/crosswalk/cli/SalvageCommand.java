@@ -43,6 +43,12 @@ final class SalvageCommand implements Callable<Integer> {
                     .println("Some of its own transactions are held, and so in none of those. What they entered is in "
                             + folder.resolve(Salvage.HELD_FILE) + ".");
         }
+        if (outcome.wasRecovering()) {
+            spec.commandLine()
+                    .getOut()
+                    .println("This folder was recovering. Those are only the rows that were entered at " + peer.name()
+                            + ", as far as it had its log back, and none of its edits of other peers' rows.");
+        }
         return 0;
     }
 }

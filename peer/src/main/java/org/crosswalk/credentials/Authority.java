@@ -170,8 +170,8 @@ final class Authority {
         X509Certificate issued = signer.certificate(peer.name(), keys.getPublic(), line, Hosts.nameOf(Hosts.of(peer)));
         register.add(issued);
         return Map.of(
-                Credentials.TOKEN, newSecret().strip(),
-                Credentials.READ_TOKEN, newSecret().strip(),
+                Credentials.TOKEN, TokenKeys.newToken(line),
+                Credentials.READ_TOKEN, TokenKeys.newToken(line),
                 Credentials.TLS_KEY, Pem.of(keys.getPrivate()),
                 Credentials.TLS_CERTIFICATE, Pem.of(issued));
     }
@@ -187,7 +187,7 @@ final class Authority {
         if (last != null && !revoked.contains(last)) {
             Set<String> hosts = new LinkedHashSet<>(List.of(Hosts.of(peer)));
             for (X509Certificate earlier : register.all(peer.name())) {
-                if (mayListenStill && Term.PEER.isWithin(earlier, signer.now()) && !revoked.contains(earlier)) {
+                if (mayListenStill && Term.PEER.isWithin(earlier, signer.now())) {
                     Hosts.namedIn(earlier).stream().findFirst().ifPresent(hosts::add);
                 }
             }

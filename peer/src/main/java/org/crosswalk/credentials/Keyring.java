@@ -134,7 +134,7 @@ public final class Keyring {
 
     /** How long this takes does not depend on how much of the token is right. */
     public Access access(String token) {
-        if (isReplaced || tokenKeys.isOfReplacedKey(token)) {
+        if (isReplaced || tokenKeys.isOfReplacedKey(token, certificate(), revoked)) {
             return Access.NONE;
         }
         Tokens now = tokens;

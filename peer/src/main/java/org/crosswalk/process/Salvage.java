@@ -6,7 +6,9 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -15,6 +17,7 @@ import org.crosswalk.client.PeerClient;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.engine.Engine;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.rocks.DataFolder;
@@ -27,10 +30,15 @@ public final class Salvage {
     /** Without it, Excel does not read UTF-8. */
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
+    private static final Duration POLL = Duration.ofMillis(100);
+
     private Salvage() {}
 
-    /** {@code held} counts the lines of {@link #HELD_FILE}, which is written only if there are any. */
-    public record Outcome(SortedMap<String, Long> rows, int held) {}
+    /**
+     * @param held the lines of {@link #HELD_FILE}, which is written only if there are any
+     * @param wasRecovering whether it had no tables, so that these come from its own log alone
+     */
+    public record Outcome(SortedMap<String, Long> rows, int held, boolean wasRecovering) {}
 
     public static final String HELD_FILE = "held/edits.csv";
 
@@ -53,13 +61,36 @@ public final class Salvage {
             new Issuer(work, alone).ensure(List.of(name));
             original.copyTo(work.resolve("data"), Credentials.of(work, name));
             try (RunningPeer peer = RunningPeer.start(work, alone, name, work.resolve("data"))) {
+                boolean isRecovering = isRecovering(peer);
+                Network running = isRecovering ? withoutOthers(alone, name) : alone;
+                if (isRecovering) {
+                    peer.pause();
+                    peer.resume(running);
+                    while (isRecovering(peer)) {
+                        Thread.sleep(POLL);
+                    }
+                }
                 return new Outcome(
                         export(PeerClient.of(work, alone.peer(name)), alone.peer(name), to),
-                        exportHeld(peer.read(engine -> HeldEdits.of(engine, alone, name)), to));
+                        exportHeld(peer.read(engine -> HeldEdits.of(engine, running, name)), to),
+                        isRecovering);
             }
         } finally {
             PrivateFiles.deleteAll(work);
         }
+    }
+
+    private static boolean isRecovering(RunningPeer peer) {
+        return peer.read(Engine::status).state().equals("recovering");
+    }
+
+    /** A recovery waits for every neighbour, so it ends once there is none. */
+    private static Network withoutOthers(Network network, String name) {
+        return new Network(
+                new TreeMap<>(Map.of(name, network.peer(name))),
+                network.mappings().stream()
+                        .filter(mapping -> mapping.source().equals(name) && mapping.target().equals(name))
+                        .toList());
     }
 
     private static SortedMap<String, Long> export(PeerClient client, Peer peer, Path to) throws IOException {

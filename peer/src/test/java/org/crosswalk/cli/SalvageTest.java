@@ -106,6 +106,31 @@ class SalvageTest {
         assertThat(site.rows("south2", "SELECT count(*) FROM course")).isEqualTo("[[40]]");
     }
 
+    @Test
+    void aFolderThatWasRecoveringGivesWhatWasEnteredThere() throws Exception {
+        run(0, "sql", site.net(), "north", "INSERT INTO course VALUES (1, 'L101')");
+        site.settle();
+        run(0, "sql", site.net(), "south", "INSERT INTO exam (id, grade) VALUES (4711, 8)");
+        run(0, "sql", site.net(), "south", "INSERT INTO exam SELECT 4712, id, 9 FROM course");
+        network.campus("west").mapping("exams", "south.course(code: k) -> west.course(id: c, code: k)");
+        define("west", "");
+        run(0, "apply", site.net());
+        site.up();
+        site.settle();
+        run(0, "backup", site.net(), "south", folder.resolve("south.zip"));
+        site.kill("west");
+        site.kill("south");
+        PrivateFiles.deleteAll(site.data().resolve("south"));
+        run(0, "restore", folder.resolve("south.zip"), "--data", site.data());
+        site.up("south");
+        TestNetwork.await(
+                "south recovers", () -> site.client("south").status().state().equals("recovering"));
+
+        assertThat(salvage()).contains("was recovering");
+        assertThat(folder.resolve("out/exam.csv")).content().contains("4711,,8");
+        assertThat(folder.resolve("out/held/edits.csv")).content().containsPattern("4712.*grade,9");
+    }
+
     private String salvage() throws Exception {
         site.kill("south");
         return run(

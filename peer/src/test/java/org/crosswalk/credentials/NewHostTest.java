@@ -45,6 +45,15 @@ class NewHostTest {
     }
 
     @Test
+    void alsoOnceItsKeyHasBeenReplaced() throws Exception {
+        moveTo("new.test:7001", 0);
+        new Issuer(network.folder(), network.read()).replace("north");
+        bundled = Credentials.of(network.folder(), "north");
+        running = new Keyring(bundled);
+        assertVouchedFor("new.test", "old.test");
+    }
+
+    @Test
     void andAllThreeAfterASecond() throws Exception {
         moveTo("new.test:7001", 0);
         moveTo("192.0.2.1:7001", 1);

@@ -3,6 +3,7 @@ package org.crosswalk.credentials;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Collections2;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -71,6 +72,27 @@ class ReplacedTokensTest {
         assertThat(keyring.access(old.token())).isEqualTo(Access.NONE);
         copy(fresh, "token");
         assertThat(keyring.access(fresh.token())).isEqualTo(Access.WRITE);
+    }
+
+    @Test
+    void itRestartsAtAnyPointOfACopyInAnyOrder() throws Exception {
+        for (List<String> order : Collections2.permutations(List.of("roster", "token", "tls.crt"))) {
+            for (String last : order) {
+                Path folder = this.folder.resolve(String.join("-", order) + "-" + last);
+                Bundle.write(this.folder.resolve("old"), "north", folder);
+                running = Credentials.of(folder, "north");
+                keyring = new Keyring(running);
+                for (String file : order) {
+                    copy(fresh, file.equals("tls.crt") ? new String[] {"tls.key", file} : new String[] {file});
+                    keyring = file.equals(last) ? new Keyring(running) : keyring;
+                }
+
+                assertThat(keyring.access(fresh.token())).as("%s", folder).isEqualTo(Access.WRITE);
+                assertThat(keyring.access(old.readToken())).as("%s", folder).isEqualTo(Access.NONE);
+                copy(fresh, "read-token");
+                assertThat(keyring.access(fresh.readToken())).as("%s", folder).isEqualTo(Access.READ);
+            }
+        }
     }
 
     private void copy(Credentials from, String... files) throws Exception {
