@@ -43,7 +43,10 @@ final class UpCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Launch launch = Launch.of(network.folder, this::wanted);
+        Launch launch = Launch.of(
+                network.folder,
+                this::wanted,
+                inForce -> Starter.requireCredentials(network.folder, inForce, data, wanted(inForce)));
         List<String> peers =
                 wanted(launch.network()).stream().map(launch::require).toList();
         PrintWriter err = spec.commandLine().getErr();

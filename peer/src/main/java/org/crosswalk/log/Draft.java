@@ -154,7 +154,10 @@ final class Draft {
                 if (isOnlyBeaten) {
                     withLosers.set(spell.column());
                 } else {
-                    add(entries, spell.spelt(), Entry.ending(spell.fact(), erases && policy.mayErase(relation, spell.fact())));
+                    add(
+                            entries,
+                            spell.spelt(),
+                            Entry.ending(spell.fact(), erases && policy.mayErase(relation, spell.fact())));
                 }
                 overridden.set(spell.column() + 1, overridden.get(spell.column() + 1) || isRemote);
             }

@@ -179,7 +179,8 @@ record Undo(String self, Exchange.Parts parts, Tables tables, Admission admissio
         if (entry.kind() == Entry.Kind.UNDO) {
             throw refusal(id + " is an undo itself; make the edit again instead");
         }
-        if (entry.kind() == Entry.Kind.ERASE && parts.policy().mayErase(tables.relation(row), entry.reference(), entry.row())) {
+        if (entry.kind() == Entry.Kind.ERASE
+                && parts.policy().mayErase(tables.relation(row), entry.reference(), entry.row())) {
             throw refusal(
                     "%s accepts the deletes of %s, so %s deletes at the origin too; enter the values again instead"
                             .formatted(parts.catalogue().peer(entry.reference().origin()), self, id));

@@ -126,6 +126,15 @@ public record Applied(Path folder) {
 
     /** Puts the folder's files into force, unless they are already. They are synced first, lest a power cut leave them as an edit. */
     public void update(Sources sources) throws IOException {
+        update(sources, hasAnyRun() || lacksSecrets());
+    }
+
+    /** The same for a network that is about to run for the first time, or afresh, and so has no past. */
+    void begin(Sources sources) throws IOException {
+        update(sources, false);
+    }
+
+    private void update(Sources sources, boolean keepsPast) throws IOException {
         if (digest().equals(sources.digest())) {
             return;
         }
@@ -134,7 +143,7 @@ public record Applied(Path folder) {
         }
         PrivateFiles.syncAll(folder, sources.files().keySet());
         Map<String, String> entries = new HashMap<>(sources.files());
-        if (hasAnyRun()) {
+        if (keepsPast) {
             entries.putAll(past().after(sources(), sources).entries());
         }
         write(entries, sources.digest());
@@ -158,10 +167,20 @@ public record Applied(Path folder) {
 
     /** Whether a peer has been started from this folder, or given a bundle. */
     boolean hasAnyRun() throws IOException {
+        return credentials().stream().anyMatch(Credentials::hasRunBefore);
+    }
+
+    /** They may only be away, and then nothing says whether a peer has run. */
+    private boolean lacksSecrets() throws IOException {
+        return !digest().isEmpty() && credentials().stream().noneMatch(Credentials::exist);
+    }
+
+    private List<Credentials> credentials() throws IOException {
         return entries().keySet().stream()
                 .map(SCHEMA::matcher)
                 .filter(Matcher::matches)
-                .anyMatch(schema -> Credentials.of(folder, schema.group(1)).hasRunBefore());
+                .map(schema -> Credentials.of(folder, schema.group(1)))
+                .toList();
     }
 
     /** The same for the peers of a definition that is not on record here. */

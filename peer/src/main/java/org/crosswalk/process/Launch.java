@@ -20,8 +20,19 @@ import org.crosswalk.recovery.Change;
  * @param isRefused whether {@code apply} would not take those either
  */
 public record Launch(Sources sources, Network network, String warning, boolean isRefused) {
+    /** Fails if the start will, so that it does not replace the definition in force first. */
+    public interface Precondition {
+        void require(Network inForce) throws IOException;
+    }
+
     /** {@code wanted} gives the peers that are to run under a definition. A read-only folder prevents no start. */
     public static Launch of(Path folder, Function<Network, Collection<String>> wanted) throws IOException {
+        return of(folder, wanted, _ -> {});
+    }
+
+    /** Only the secrets say whether a peer has run, so a caller that knows of data has to look whether they are missing. */
+    public static Launch of(Path folder, Function<Network, Collection<String>> wanted, Precondition precondition)
+            throws IOException {
         Applied applied = new Applied(folder);
         String digest = applied.digest();
         Launch launch = choose(applied, wanted);
@@ -31,7 +42,14 @@ public record Launch(Sources sources, Network network, String warning, boolean i
         return applied.exclusively(() -> {
             // Another command may have put something into force meanwhile.
             Launch current = applied.digest().equals(digest) ? launch : choose(applied, wanted);
-            applied.update(current.sources());
+            if (!applied.digest().isEmpty()) {
+                precondition.require(applied.sources().read());
+            }
+            if (applied.hasAnyRun()) {
+                applied.update(current.sources());
+            } else {
+                applied.begin(current.sources());
+            }
             return current;
         });
     }

@@ -89,7 +89,8 @@ public final class Salvage {
         return new Network(
                 new TreeMap<>(Map.of(name, network.peer(name))),
                 network.mappings().stream()
-                        .filter(mapping -> mapping.source().equals(name) && mapping.target().equals(name))
+                        .filter(mapping -> mapping.source().equals(name)
+                                && mapping.target().equals(name))
                         .toList());
     }
 

@@ -81,15 +81,19 @@ public final class Starter {
         return isOfUp && !DataFolder.isOne(folder) ? folder.resolve(peer) : folder;
     }
 
-    public SortedMap<String, Result> start(Collection<String> peers) throws IOException, InterruptedException {
-        Issuer issuer = new Issuer(networkFolder, network);
-        if (!issuer.issued().containsAll(peers)) {
+    /** Fails if starting these peers would make credentials, while some peer's data needs the ones that it has had. */
+    public static void requireCredentials(Path networkFolder, Network network, Path data, Collection<String> peers)
+            throws IOException {
+        if (!new Issuer(networkFolder, network).issued().containsAll(peers)) {
             for (String name : network.peers().keySet()) {
-                DataFolder.requireCredentials(folder.resolve(name), Credentials.of(networkFolder, name));
+                DataFolder.requireCredentials(data.resolve(name), Credentials.of(networkFolder, name));
             }
         }
+    }
 
-        issuer.ensure(peers);
+    public SortedMap<String, Result> start(Collection<String> peers) throws IOException, InterruptedException {
+        requireCredentials(networkFolder, network, folder, peers);
+        new Issuer(networkFolder, network).ensure(peers);
         List<String> shared = ClassCache.addTo(Installation.peerOptions(), peers.size());
         List<String> plain = new ArrayList<>(FIRST_COMPILER_EARLY);
         plain.addAll(shared);

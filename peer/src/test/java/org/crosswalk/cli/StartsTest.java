@@ -8,6 +8,7 @@ import static org.crosswalk.process.TestNetwork.insertStudents;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
@@ -73,6 +74,43 @@ class StartsTest {
         network.campus("east");
         assertThat(run(1, "peer", site.net(), "east", "--data", folder.resolve("empty")))
                 .contains("--drop-rows");
+    }
+
+    @Test
+    void aStartThatFailsForWantOfSecretsChangesNothing() throws Exception {
+        site.down();
+        Path applied = site.net().resolve(".applied");
+        String inForce = Files.readString(applied);
+        network.campus("west").mapping("north_students_south", DRAFT);
+        for (String missing : List.of("secrets", "secrets/north")) {
+            Path away = Files.move(site.net().resolve(missing), folder.resolve("away"));
+            assertThat(run(1, "up", site.net(), "--data", site.data(), "--only", "north,west"))
+                    .contains("Put back the secrets/");
+            assertThat(run(1, "up", site.net(), "--data", site.data())).contains("Put back the secrets/");
+            assertThat(applied).hasContent(inForce);
+            Files.move(away, site.net().resolve(missing));
+        }
+    }
+
+    @Test
+    void aChangeWhileTheSecretsAreAwayForgetsNoRetiredPeer() throws Exception {
+        PrivateFiles.deleteAll(site.net().resolve("peers/north"));
+        PrivateFiles.deleteAll(site.net().resolve("mappings"));
+        run(0, "apply", site.net(), "--drop-rows");
+        site.down();
+        Files.move(site.net().resolve("secrets"), folder.resolve("away"));
+        network.campus("west");
+        run(0, "apply", site.net());
+
+        network.campus("north");
+        Files.writeString(
+                site.net().resolve("peers/north/schema.sql"), TestNetwork.SCHEMA.replace("weight REAL", "weight TEXT"));
+        assertThat(run(1, "apply", site.net())).contains("unsafe", "retired");
+
+        // Without its data too, the network starts afresh.
+        PrivateFiles.deleteAll(site.data());
+        site.up();
+        assertThat(site.net().resolve(".applied")).content().doesNotContain("retired");
     }
 
     @Test

@@ -94,7 +94,8 @@ class DeletesBeforeAGrantTest {
         for (int grade = 20; grade >= 5; grade--) {
             commit(net, "north", new Edit.Update(net.table("north", "exam"), key(1), Map.of(1, new Value.Int(grade))));
         }
-        String cleared = commit(net, "south", new Edit.Update(net.table("south", "exam"), key(1), Map.of(1, Value.NULL)));
+        String cleared =
+                commit(net, "south", new Edit.Update(net.table("south", "exam"), key(1), Map.of(1, Value.NULL)));
         assertEverywhere(net, Value.NULL);
         unlistSouth(net, ARROWS);
         commit(net, "south", new Edit.Undo(cleared, null, List.of()));
@@ -131,7 +132,8 @@ class DeletesBeforeAGrantTest {
     void aValueInADerivedRowGoesByTheTableThatItWasTypedIn(String granted) {
         String arrows = "north>south south>west west>south";
         Exams net = new Exams(arrows);
-        net.rewrite("peers/south/schema.sql", sql -> sql + "CREATE TABLE result (id INTEGER PRIMARY KEY, grade INTEGER);");
+        net.rewrite(
+                "peers/south/schema.sql", sql -> sql + "CREATE TABLE result (id INTEGER PRIMARY KEY, grade INTEGER);");
         for (String arrow : List.of("north_south", "south_west", "west_south")) {
             net.rewrite("mappings/" + arrow + ".map", map -> map.replace("south.exam", "south.result"));
         }

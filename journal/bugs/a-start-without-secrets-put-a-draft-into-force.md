@@ -1,0 +1,16 @@
+# A start without secrets put a draft into force
+
+**Found by.** The tester of the operator's tools.
+
+**Symptom.** A retirement was previewed, and the machine restarted. `up` ran before `secrets/` was mounted, and failed. The next `up` retired the peer, and its rows went. With a mere comment as the draft,
+`.applied` forgot its retired schemas, former neighbours and first defaults.
+
+**Invariant.** No start changes the definition of a network that has run.
+
+**Cause.** Only `secrets/p/has-run` said whether it had. `up` wrote `.applied` before it looked at the data folders.
+
+**Fix.** `up` makes that check before it replaces anything (`Launch.Precondition`). `apply` and `laptop` keep the past while there are no secrets at all: only a start drops it.
+
+**Left.** With neither secrets nor data in sight, as for `bundle`, or for `peer` on an empty disk, a network still starts afresh, as the manual says.
+
+**Test.** `StartsTest.aStartThatFailsForWantOfSecretsChangesNothing` and `aChangeWhileTheSecretsAreAwayForgetsNoRetiredPeer`.
