@@ -280,6 +280,7 @@ final class Conclusions {
         int flags = (carrier.flags() & ~(Fact.STOPGAP | Fact.FAILED | Fact.OWN_UPDATE | Fact.UNDER_DERIVED_PARENT))
                 | cell.flags
                 | (isGuess ? Fact.DEFAULT : 0)
+                | (cell.asksParent && carrier.isUpdate() ? Fact.LOOKED_UP : 0)
                 | (failure != null ? Fact.FAILED : 0);
         // The head's existence says nothing of a joined row, so the firing has seen to it that the patch is not stale.
         boolean isVouchedFor = carrier.is(Fact.PATCH) && !isErasure && rule.isJoinedIn(cell.rule);
@@ -409,6 +410,8 @@ final class Conclusions {
         }
         int place = cell.reads[cell.carrier].input();
         long own = place > 0 ? Tokens.mix(hash, place) : hash;
+        // Format 8 has the same fact without that flag, and a token is never given to another fact.
+        own = cell.asksParent && fact.is(Fact.LOOKED_UP) ? Tokens.mix(own, Fact.LOOKED_UP) : own;
         long existence = 0;
         combination.add(carrier.derivation.root());
         for (int i = 0; i < count; i++) {

@@ -59,6 +59,9 @@ public record Fact(
     /** It takes the place of a linked placeholder that is known to be something else, and so is no evidence of what that is. */
     public static final int MOVED = 1 << 20;
 
+    /** It was looked up in the parent to which an update has moved its row, and has that update's source. So it corrects nothing. */
+    public static final int LOOKED_UP = 1 << 21;
+
     /** The kinds that count only with an existence that they {@linkplain #belongsTo belong to}. */
     public static final int TIED = PATCH | OWN_UPDATE;
 
@@ -152,6 +155,11 @@ public record Fact(
         return is(RECALLED) ? reference : source;
     }
 
+    /** Whether it comes of an update that has put a value in place of another. */
+    public boolean isUpdate() {
+        return is(REPLACING | PATCH) && !is(ERASURE);
+    }
+
     /** Whether it is a real value that somebody has entered in a column. */
     public boolean statesValue() {
         return column != Relation.EXISTS && value.isReal() && !is(DEFAULT | STOPGAP);
@@ -231,6 +239,7 @@ public record Fact(
         // Evidence binds a linked placeholder even in a worse copy, and a failed copy meets fewer reads.
         return speaksFor(other)
                 && is(COMBINED) == other.is(COMBINED)
+                && (other.is(LOOKED_UP) || !is(LOOKED_UP))
                 && ages.cover(other.ages)
                 && (others.isEmpty() || other.others.suspects().containsAll(others.suspects()))
                 && (!Policy.isLinked(other.value) || value.equals(other.value))

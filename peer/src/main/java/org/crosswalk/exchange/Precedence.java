@@ -17,9 +17,9 @@ final class Precedence {
     /** Whether either would give way to the same inputs. */
     static boolean areLevel(Fact one, Fact other) {
         return LATEST_LAST.compare(one, other) == 0
-                && isUpdate(one) == isUpdate(other)
-                && ((one.flags() ^ other.flags()) & (Fact.INVENTED | Fact.RECALLED | Fact.RESTATED)) == 0
-                && (!isUpdate(one) || OriginRow.table(one.row()) == OriginRow.table(other.row()));
+                && one.isUpdate() == other.isUpdate()
+                && ((one.flags() ^ other.flags()) & (Fact.INVENTED | Fact.RECALLED | Fact.RESTATED | Fact.LOOKED_UP)) == 0
+                && (!one.isUpdate() || OriginRow.table(one.row()) == OriginRow.table(other.row()));
     }
 
     /** The place among the cell's inputs of the one that carries these premises. */
@@ -46,17 +46,17 @@ final class Precedence {
                     yield true;
                 }
                 case CHOOSER ->
-                    isUpdate(fact) && !cell.carriers().cycle().flat().contains(OriginRow.table(fact.row()));
+                    fact.isUpdate() && !cell.carriers().cycle().flat().contains(OriginRow.table(fact.row()));
                 case ADDED -> haveReturned;
-                case ANSWER -> isAskedByName && isUpdate(fact);
-                case NAME -> isAskedByName && isUpdate(fact) && !fact.is(Fact.RESTATED);
+                case ANSWER -> isAskedByName && isCorrection(fact);
+                case NAME -> isAskedByName && isCorrection(fact) && !fact.is(Fact.RESTATED);
             };
             first = counts && LATEST_LAST.compare(fact, facts[first]) > 0 ? place : first;
         }
         return first;
     }
 
-    private static boolean isUpdate(Fact fact) {
-        return fact.is(Fact.REPLACING | Fact.PATCH);
+    private static boolean isCorrection(Fact fact) {
+        return fact.isUpdate() && !fact.is(Fact.LOOKED_UP);
     }
 }

@@ -75,6 +75,7 @@ final class Program {
 
         final boolean copies;
         final boolean isCarriedByGuard;
+        final boolean asksParent;
 
         Cell(Rule.Cell rule, Read[] reads, int carrier, boolean isCarriedByGuard) {
             this.isCarriedByGuard = isCarriedByGuard;
@@ -82,6 +83,7 @@ final class Program {
             this.reads = reads;
             this.carrier = carrier;
             copies = !rule.term().converts();
+            asksParent = rule.asksParent();
             flags = (rule.isDefault() ? Fact.DEFAULT : 0)
                     | (rule.isStopgap() ? Fact.STOPGAP : 0)
                     | (rule.carriers().cycle().combines() ? Fact.COMBINED : 0)

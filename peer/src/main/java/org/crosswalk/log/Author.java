@@ -1,5 +1,6 @@
 package org.crosswalk.log;
 
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +33,7 @@ public record Author(
         Recollections recollections,
         List<Identifier> identifiers,
         List<Identifier> merging,
+        SetMultimap<Relation, Integer> naming,
         Set<Relation> sentWithoutParents,
         Names names) {
     public Author(
@@ -45,6 +47,7 @@ public record Author(
                 new Recollections(plan, parts, tables, admission),
                 plan.identifiers(),
                 plan.merging(),
+                plan.namingColumns(),
                 DerivedParents.childrenIn(plan),
                 names);
     }
@@ -81,6 +84,7 @@ public record Author(
         Map<RowId, List<Entry>> entries = new LinkedHashMap<>();
         DerivedParents parents = new DerivedParents(sentWithoutParents, tables, parts.rows(), editor);
         editor.drafts.values().forEach(draft -> draft.isUnderDerivedParent = parents.hasOne(draft));
+        editor.drafts.values().forEach(draft -> draft.naming = naming.get(draft.relation));
         editor.drafts.forEach(new Moves(tables, admission)::mark);
         editor.drafts.values().forEach(new Spellings(tables, admission)::respell);
         editor.drafts.values().forEach(recollections::markSentWithChildren);

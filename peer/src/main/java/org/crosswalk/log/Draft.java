@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.admission.Inspection;
@@ -58,6 +59,9 @@ final class Draft {
 
     /** The columns whose patches go home with the row's children. */
     final BitSet sentWithChildren = new BitSet();
+
+    /** The columns by which the row offers its id to a placeholder, whether or not they are {@code UNIQUE}. */
+    Set<Integer> naming = Set.of();
 
     Draft(Relation relation, @Nullable List<Value> before) {
         this.relation = relation;
@@ -117,7 +121,7 @@ final class Draft {
         boolean isOwnRow = existence != null && existence.isEnteredHere();
         boolean isPatch = !isInserted && !isOwnRow;
         long patched = isInserted || existence == null ? OriginRow.NONE : originRow(existence, seen, visible);
-        boolean unbinds = row == null ? !takesPlaceholder : changesUnique();
+        boolean unbinds = row == null ? !takesPlaceholder : changesName();
         // A gathered row that comes back may be as old as before, and this peer's patches would belong to it.
         boolean endsGatheredRow = row == null
                 && seen.stream()
@@ -132,7 +136,7 @@ final class Draft {
                 .toList();
         for (Spell spell : seen) {
             // The rows that an own id has drawn here go back to their placeholder when that id is deleted, or gets
-            // other UNIQUE values. Its own echo does not.
+            // another name. Its own echo does not.
             boolean leaves = unbinds
                     && existence != null
                     && isOwnRow
@@ -272,12 +276,11 @@ final class Draft {
                 || (spell.spelt().equals(id) && home.spelt().equals(id));
     }
 
-    private boolean changesUnique() {
+    private boolean changesName() {
         List<Value> row = after;
         return row != null
                 && before != null
-                && relation.table().uniques().stream()
-                        .flatMap(List::stream)
+                && Stream.concat(relation.table().uniques().stream().flatMap(List::stream), naming.stream())
                         .anyMatch(column -> !row.get(column).equals(before.get(column)));
     }
 

@@ -50,6 +50,10 @@ public record Carriers(List<Input> inputs, Cycle cycle) {
         return new Carriers(List.of(new Input(read, Role.ALWAYS)), Cycle.NONE);
     }
 
+    boolean hasAnswers() {
+        return inputs.stream().anyMatch(input -> input.role().isLookedUp());
+    }
+
     Role roleOf(Rule.Read read) {
         return inputs.get(placeOf(read)).role();
     }

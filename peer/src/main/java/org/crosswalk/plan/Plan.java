@@ -1,5 +1,7 @@
 package org.crosswalk.plan;
 
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -90,6 +92,15 @@ public record Plan(
                         .toList(),
                 nullable(rules),
                 new Distinctions(rules, catalogue.relationsOf(peer), flows));
+    }
+
+    /** For each table, the columns by whose values its rows offer their ids to placeholders. */
+    public SetMultimap<Relation, Integer> namingColumns() {
+        return rules.stream()
+                .filter(rule -> rule.target() == null)
+                .flatMap(offer -> offer.body().atoms().stream())
+                .collect(ImmutableSetMultimap.flatteningToImmutableSetMultimap(
+                        Body.Atom::relation, atom -> atom.cells().stream().map(Body.Use::column)));
     }
 
     private static List<Identifier> identifiers(List<Relation> relations, Flows flows, Echoes echoes) {

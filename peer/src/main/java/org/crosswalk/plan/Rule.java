@@ -157,6 +157,11 @@ public record Rule(
         public Read carrier() {
             return reads.getFirst();
         }
+
+        /** Whether its carrier only asks for the value, in a parent whose ids are invented. */
+        public boolean asksParent() {
+            return carrier().slot() >= 0 && !term.slots().contains(carrier().slot()) && carriers.hasAnswers();
+        }
     }
 
     /** One cell of one body atom, and the slot that it binds: -1 for the row's existence. */

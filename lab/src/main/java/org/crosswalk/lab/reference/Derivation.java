@@ -124,6 +124,7 @@ final class Derivation {
                     && depthOf(other) <= depth
                     && other.fact().ages().cover(fact.ages())
                     && fact.is(Fact.COMBINED) == other.fact().is(Fact.COMBINED)
+                    && (fact.is(Fact.LOOKED_UP) || !other.fact().is(Fact.LOOKED_UP))
                     && fact.others()
                             .suspects()
                             .containsAll(other.fact().others().suspects())

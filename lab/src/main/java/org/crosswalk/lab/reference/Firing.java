@@ -149,7 +149,8 @@ final class Firing {
                 | (cell.isStopgap() ? Fact.STOPGAP : 0)
                 | (cell.term() instanceof Term.Computed ? 0 : Fact.INVENTED)
                 | (hasFailed ? Fact.FAILED : 0)
-                | (carrier.flags() & (Fact.SHARED | Fact.RESTATED | Fact.RECALLED | Fact.MOVED))
+                | (carrier.flags() & (Fact.SHARED | Fact.RESTATED | Fact.RECALLED | Fact.MOVED | Fact.LOOKED_UP))
+                | (cell.asksParent() && carrier.isUpdate() ? Fact.LOOKED_UP : 0)
                 | (cell.sharing() == Rule.Sharing.NONE ? 0 : Fact.SHARED)
                 | (gathers ? Fact.RESTATED : 0);
         boolean converts = cell.converts() || Ids.of(target.peer()) == source.origin();

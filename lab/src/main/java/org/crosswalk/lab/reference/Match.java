@@ -235,10 +235,10 @@ record Match(
                                         .flat()
                                         .contains(ageOf(input).table());
                     case ADDED -> haveReturned;
-                    case ANSWER -> isAskedByName && ageOf(input).isUpdate();
+                    case ANSWER -> isAskedByName && ageOf(input).isCorrection();
                     case NAME ->
                         isAskedByName
-                                && ageOf(input).isUpdate()
+                                && ageOf(input).isCorrection()
                                 && !ageOf(input).isRestated();
                 })
                 .sorted(Comparator.comparing(this::ageOf, Reading.Age.LATEST_FIRST))

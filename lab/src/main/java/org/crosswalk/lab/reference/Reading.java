@@ -28,6 +28,7 @@ record Reading(Placement placement, int depth, boolean passes) {
             Stamp source,
             Stamp reference,
             boolean isUpdate,
+            boolean isCorrection,
             int table,
             boolean isByName,
             boolean isRestated) {
@@ -53,7 +54,8 @@ record Reading(Placement placement, int depth, boolean passes) {
                 !fact().is(Fact.DEFAULT | Fact.STOPGAP),
                 fact().source(),
                 fact().reference(),
-                fact().is(Fact.REPLACING | Fact.PATCH),
+                fact().isUpdate(),
+                fact().isUpdate() && !fact().is(Fact.LOOKED_UP),
                 OriginRow.table(fact().row()),
                 fact().is(Fact.INVENTED | Fact.RECALLED),
                 fact().is(Fact.RESTATED));
