@@ -26,9 +26,12 @@ record HeldParents(Admission admission, Tables tables, List<Rule> rules) {
     }
 
     private boolean isNeeded(Reference reference, RowId row, RowId parent) {
-        boolean mayGoAlone = admission.inspect(row).seen().stream()
-                .anyMatch(spell ->
-                        spell.column() == Relation.EXISTS && spell.fact().is(Fact.UNDER_DERIVED_PARENT));
+        Inspection child = admission.inspect(row);
+        boolean mayGoAlone = child.seen().stream()
+                        .anyMatch(spell ->
+                                spell.column() == Relation.EXISTS && spell.fact().is(Fact.UNDER_DERIVED_PARENT))
+                || (child.isEnteredHere()
+                        && child.isRecalled(reference.child().table().key().getFirst()));
         List<Rule> sending = rules.stream()
                 .filter(rule -> rule.target() != null && rule.group() == null && reads(rule, reference.child()))
                 .toList();

@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.crosswalk.admission.Admission;
 import org.crosswalk.admission.Tables;
 import org.crosswalk.exchange.Exchange;
@@ -14,6 +15,7 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.RowWalk;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.plan.Plan;
+import org.crosswalk.plan.Rule;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -35,6 +37,7 @@ public final class LateRecollections {
     private final Admission admission;
     private final MissingRecollections missing;
     private final StrayPatches strays;
+    private final UnflaggedRows unflagged;
     private final long digest;
     private @Nullable RowWalk walk;
 
@@ -47,9 +50,10 @@ public final class LateRecollections {
         batch = parts.batch();
         missing = new MissingRecollections(plan, parts, tables, admission);
         strays = new StrayPatches(plan, parts);
-        List<RecallingCell> ways =
-                RecallingCell.in(plan.rules(), _ -> true).values().stream().toList();
-        digest = ways.stream()
+        unflagged = new UnflaggedRows(plan, parts.rows(), tables, admission);
+        digest = Stream.concat(
+                                RecallingCell.in(plan.rules(), _ -> true).values().stream(),
+                                plan.rules().stream().filter(Rule::recallsOwnRow))
                         .mapToLong(way -> Hashing.sha256()
                                 .hashString(way.toString(), UTF_8)
                                 .asLong())
@@ -78,10 +82,10 @@ public final class LateRecollections {
 
     /** Does one slice, and returns what is to be logged in this turn. A restart begins the walk again. */
     public List<Transaction.Write> work() {
-        if (batch.counter(WALKED) != digest) {
-            walkOn();
-        }
         List<Transaction.Write> writes = new ArrayList<>();
+        if (batch.counter(WALKED) != digest) {
+            walkOn(writes);
+        }
         for (RowId row : take()) {
             writes.addAll(strays.writes(row));
             missing.look(row);
@@ -91,9 +95,9 @@ public final class LateRecollections {
         return writes;
     }
 
-    private void walkOn() {
+    private void walkOn(List<Transaction.Write> writes) {
         RowWalk rows = walk == null
-                ? new RowWalk(parts, table -> missing.concerns(table) || strays.tables.contains(table.id()))
+                ? new RowWalk(parts, table -> missing.concerns(table) || unflagged.concerns(table) || strays.tables.contains(table.id()))
                 : walk;
         walk = rows;
         List<RowId> next = digest == 0
@@ -102,6 +106,7 @@ public final class LateRecollections {
         next.stream().filter(missing::mayLack).map(admission::resolve).forEach(this::list);
         next.stream().filter(strays::hasAny).forEach(this::list);
         next.forEach(missing::lookAtParents);
+        next.forEach(row -> unflagged.write(row).ifPresent(writes::add));
         if (digest == 0 || rows.isDone()) {
             batch.setCounter(WALKED, digest);
         }

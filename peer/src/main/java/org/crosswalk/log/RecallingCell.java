@@ -31,6 +31,7 @@ record RecallingCell(Rule rule, Rule.Cell cell) {
             rule.cells().stream()
                     .filter(cell -> isWanted.test(rule.carries())
                             && rule.carries() != Rule.Carries.STRAY_PATCHES
+                            && !rule.recallsOwnRow()
                             && !cell.recalled().isEmpty()
                             && !cell.recalled().contains(cell.carrier()))
                     .forEach(cell -> found.put(

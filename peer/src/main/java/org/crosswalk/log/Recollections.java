@@ -36,6 +36,7 @@ public final class Recollections {
     private final Admission admission;
     private final ListMultimap<Relation, RecallingCell> ways;
     private final RecalledRelatives relatives;
+    private final UnflaggedRows unflagged;
 
     Recollections(Plan plan, Exchange.Parts parts, Tables tables, Admission admission) {
         this.parts = parts;
@@ -47,6 +48,7 @@ public final class Recollections {
                 .neighboursRules());
         ways = RecallingCell.in(rules, carries -> !carries.needsCurrentValues());
         relatives = new RecalledRelatives(plan, parts, tables, admission);
+        unflagged = new UnflaggedRows(plan, parts.rows(), tables, admission);
     }
 
     void markSentWithChildren(Draft draft) {
@@ -85,6 +87,7 @@ public final class Recollections {
         List<Transaction.Write> writes = new ArrayList<>();
         byRow.forEach((row, ofRow) -> writes.add(new Transaction.Write(row, ofRow)));
         writes.addAll(relatives.of(editor, stamp));
+        editor.drafts.forEach((id, draft) -> unflagged.write(id, draft).ifPresent(writes::add));
         return writes;
     }
 

@@ -111,6 +111,16 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
         return new Body(List.of(new Atom(relation, relation.table().key(), List.of())), List.of(), constants);
     }
 
+    /** The same with one more slot, for what is recalled in the first key column of an atom. */
+    Body withKeyCell(int index) {
+        List<@Nullable Value> slots = new ArrayList<>(constants);
+        Atom atom = atoms.get(index);
+        Use use = new Use(atom.relation().table().key().getFirst(), add(slots, null));
+        List<Atom> all = new ArrayList<>(atoms);
+        all.set(index, new Atom(atom.relation(), atom.key(), Stream.concat(atom.cells().stream(), Stream.of(use)).toList()));
+        return new Body(List.copyOf(all), conditions, slots);
+    }
+
     /** A slot has the type of the first column that binds it. Null for a variable that only the head has. */
     public @Nullable Type type(int slot) {
         for (Atom atom : atoms) {

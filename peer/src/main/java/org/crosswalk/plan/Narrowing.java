@@ -56,6 +56,13 @@ final class Narrowing {
         return atoms.size() < rule.body().atoms().size() ? rule(_ -> List.of(), _ -> true) : Stream.of();
     }
 
+    /** The same for the rows in which this slot has been recalled. */
+    Stream<Rule> withoutIdleParents(int recalled) {
+        return atoms.size() < rule.body().atoms().size()
+                ? rule(reads -> reads.stream().filter(read -> read.slot() == recalled).toList(), _ -> true)
+                : Stream.of();
+    }
+
     /** The rule for some of the cells that takes what they need of their row and its parents from what was logged with them. */
     Stream<Rule> recalling(Predicate<Rule.Cell> isWanted) {
         return rule(this::recalled, isWanted);

@@ -33,11 +33,21 @@ final class OwnRowRules {
         }
         boolean leaves =
                 !target.peer().equals(rule.body().atoms().getFirst().relation().peer());
-        return Narrowing.of(rule, Rule.Carries.OWN_ROWS, cells, required).stream()
+        Stream<Rule> flagged = Narrowing.of(rule, Rule.Carries.OWN_ROWS, cells, required).stream()
                 .flatMap(narrowing -> Stream.concat(
                         narrowing.withoutIdleParents(),
-                        narrowing.recalling(cell -> leaves && !cell.recalled().isEmpty())))
+                        narrowing.recalling(cell -> leaves && !cell.recalled().isEmpty())));
+        return Stream.concat(flagged, leaves ? ofUnflaggedRows(rule, cells, required) : Stream.of())
                 .toList();
+    }
+
+    /** Entries that were logged without the flag go in the same way once their row's first key column has been recalled. */
+    private static Stream<Rule> ofUnflaggedRows(Rule rule, List<Rule.Cell> cells, List<Integer> required) {
+        int slot = rule.body().constants().size();
+        Rule reading = rule.with(rule.body().withKeyCell(rule.driver()));
+        List<Integer> withKey = Stream.concat(required.stream(), Stream.of(slot)).toList();
+        return Narrowing.of(reading, Rule.Carries.OWN_ROWS, cells, withKey).stream()
+                .flatMap(narrowing -> narrowing.withoutIdleParents(slot));
     }
 
     /** A value that only parents give comes with the row's existence. It is a default, which any value that was entered beats. */

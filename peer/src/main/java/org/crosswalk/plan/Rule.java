@@ -67,6 +67,12 @@ public record Rule(
         return carries != Carries.ALL;
     }
 
+    /** Whether it carries those own rows for which a key column has been recalled, to say that they are under a derived parent. */
+    public boolean recallsOwnRow() {
+        return carries == Carries.OWN_ROWS
+                && cells.getFirst().recalled().stream().anyMatch(read -> read.atom() == driver());
+    }
+
     /**
      * Whether a cell's fact only stands in for the one that needs the parents. Nothing of it comes back, or it would keep
      * those parents alive.

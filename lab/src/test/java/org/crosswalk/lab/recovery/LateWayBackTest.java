@@ -71,21 +71,31 @@ class LateWayBackTest {
     @Test
     void anExamThatTheHostHasEnteredBeforeTheWayBack() {
         start(OUT, 1);
-        Value course = cluster.host("south")
-                .read()
-                .rows("course")
-                .keySet()
-                .iterator()
-                .next()
-                .getFirst();
         commit(
                 "south",
-                List.of(new Edit.Insert(table("south", "exam"), Map.of(0, number(5), 1, course, 2, number(9)))));
+                List.of(new Edit.Insert(table("south", "exam"), Map.of(0, number(5), 1, course(), 2, number(9)))));
         redefine(OUT + BACK);
 
         commit("north", List.of(new Edit.Delete(table("north", "enrolment"), List.of(number(0)))));
 
         assertThat(atHome(GRADE)).containsExactlyInAnyOrder(number(2), number(9));
+    }
+
+    @Test
+    void suchAnExamWhoseCourseIsNoPartOfItsKey() {
+        start(OUT, 1);
+        commit(
+                "south",
+                List.of(new Edit.Insert(table("south", "resit"), Map.of(0, number(5), 1, course(), 2, number(9)))));
+        redefine(OUT + """
+                mapping resits: south.course(id: c, code: k), south.resit(id: i, course: c, grade: g)
+                  -> north.resit(id: i, code: k, grade: g).
+                """);
+
+        commit("north", List.of(new Edit.Delete(table("north", "enrolment"), List.of(number(0)))));
+
+        assertThat(cluster.host("north").read().rows("resit").values())
+                .containsExactly(List.of(number(5), new Value.Text("L1"), number(9)));
     }
 
     @Test
@@ -115,13 +125,16 @@ class LateWayBackTest {
     }
 
     private void correctGradeAndTitle() {
-        List<Value> course =
-                cluster.host("south").read().rows("course").keySet().iterator().next();
+        List<Value> course = List.of(course());
         commit(
                 "south",
                 List.of(new Edit.Update(
                         table("south", "exam"), List.of(number(0), course.getFirst()), Map.of(2, number(8)))));
         commit("south", List.of(new Edit.Update(table("south", "course"), course, Map.of(TITLE, TORTS))));
+    }
+
+    private Value course() {
+        return cluster.host("south").read().rows("course").keySet().iterator().next().getFirst();
     }
 
     private void endEnrolments(int students) {
@@ -165,12 +178,14 @@ class LateWayBackTest {
                 "peers/north/schema.sql",
                 """
                 CREATE TABLE enrolment (student INTEGER PRIMARY KEY);
+                CREATE TABLE resit (id INTEGER PRIMARY KEY, code TEXT, grade INTEGER);
                 CREATE TABLE exam (student INTEGER, code TEXT, title TEXT, grade INTEGER, PRIMARY KEY (student, code));""",
                 "peers/north/peer.toml",
                 "api = 'north:1'\nlink = 'north:2'",
                 "peers/south/schema.sql",
                 """
                 CREATE TABLE course (id INTEGER PRIMARY KEY, code TEXT NOT NULL UNIQUE, title TEXT);
+                CREATE TABLE resit (id INTEGER PRIMARY KEY, course INTEGER NOT NULL REFERENCES course, grade INTEGER);
                 CREATE TABLE exam (student INTEGER, course INTEGER REFERENCES course, grade INTEGER, PRIMARY KEY (student, course));""",
                 "peers/south/peer.toml",
                 "api = 'south:1'\nlink = 'south:2'",
