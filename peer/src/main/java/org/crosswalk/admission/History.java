@@ -211,7 +211,11 @@ final class History {
             return;
         }
         Fact fact = derivation.fact();
-        Unit start = new Unit(from, derivation.isLogged() && from.equals(fact.source()));
+        // The transaction in which this peer has looked up a patch's row has no say in whether that is held.
+        boolean hasStrayed = fact.hasStrayedTo(row.id().owner()) && policy.isOwn(from) && !policy.isOwn(fact.source());
+        Unit start = hasStrayed
+                ? new Unit(fact.source(), false)
+                : new Unit(from, derivation.isLogged() && from.equals(fact.source()));
         Unit source = fact.is(Fact.RESTATED) ? null : new Unit(fact.source(), policy.isOwn(fact.source()));
         Unit end = until.equals(Stamp.LAST)
                 ? null

@@ -146,12 +146,11 @@ final class Core {
         return !recovery.isRecovering() && workspace.lateRecollections.isOwed();
     }
 
-    /** Logs and sends some of that, in a transaction that no client has asked for. */
+    /** Logs and sends some of that, in transactions that no client has asked for. */
     void recall(long nowMs, long wallMs) {
         // Like an edit, it takes what is stable for granted.
         show(nowMs);
-        List<Transaction.Write> writes = workspace.lateRecollections.work();
-        if (!writes.isEmpty()) {
+        for (List<Transaction.Write> writes : workspace.lateRecollections.work()) {
             Transaction own = new Transaction(log.draw(wallMs), writes);
             Exchange.Result exchanged = exchange.commit(own, own.stamp());
             Opening opening = workspace.opening(visibility);

@@ -101,6 +101,7 @@ final class Workspace {
         runSweep = new RunSweep(runs, parts, self);
         lateRecollections = new LateRecollections(setup.plan(), parts, tables, admission);
         admission.watch(lateRecollections::note);
+        exchange.watch(lateRecollections::noteArrival);
         author = new Author(self, parts, tables, admission, runs, setup.plan(), setup.names());
         ids = new IdMaker(setup.idBlocks(), peerKey, nonce);
     }

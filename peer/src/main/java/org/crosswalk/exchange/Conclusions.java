@@ -236,8 +236,11 @@ final class Conclusions {
                 && source.origin() == program.target
                 && program.target != context.policy().self();
         Contributors others = contributions.of(carrier, restates, rule.standsIn(cell.rule), chosen, reads, count);
+        // The peers between a row's origin and where its key was lost have had the patch under the wrong key only.
+        boolean retraces = source.origin() != program.target
+                && carrier.hasStrayedTo(rule.tableOf(cell.rule).id());
         if (returnsErasure
-                || cell.rule.carriers().cycle().stopped().contains(source.origin())
+                || (cell.rule.carriers().cycle().stopped().contains(source.origin()) && !retraces)
                 || context.policy().distrusts(table, source, others)
                 || contributions.hasDistrustedGuard(table, chosen, reads, count)
                 || !isWanted(spelt)) {
@@ -280,6 +283,7 @@ final class Conclusions {
         int flags = (carrier.flags() & ~(Fact.STOPGAP | Fact.FAILED | Fact.OWN_UPDATE | Fact.UNDER_DERIVED_PARENT))
                 | cell.flags
                 | (isGuess ? Fact.DEFAULT : 0)
+                | (rule.carries() == Rule.Carries.STRAY_PATCHES ? Fact.STRAYED : 0)
                 | (cell.asksParent && carrier.isUpdate() ? Fact.LOOKED_UP : 0)
                 | (failure != null ? Fact.FAILED : 0);
         // The head's existence says nothing of a joined row, so the firing has seen to it that the patch is not stale.

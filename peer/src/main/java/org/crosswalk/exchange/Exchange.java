@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.crosswalk.plan.Catalogue;
@@ -73,6 +74,7 @@ public final class Exchange {
     private long count;
     private boolean isMuted;
     private Predicate<Stamp> isAwaited = _ -> false;
+    private Consumer<RowId> watcher = _ -> {};
 
     public Exchange(String name, Parts parts, Plan plan, Names names, byte[] peerKey, int rowsPerSlice) {
         this.rowsPerSlice = rowsPerSlice;
@@ -98,6 +100,11 @@ public final class Exchange {
                 .toList();
         local = triggers(target -> target == self);
         remote = triggers(target -> target != self);
+    }
+
+    /** Tells it of each row in which something has arrived from a neighbour, hidden or not. */
+    public void watch(Consumer<RowId> arrivals) {
+        watcher = arrivals;
     }
 
     public Sightings sightings() {
@@ -202,7 +209,9 @@ public final class Exchange {
             parents.note(delivery);
             deliver(delivery, work);
         }
-        return finish(work);
+        Result result = finish(work);
+        result.arrivals().forEach(watcher);
+        return result;
     }
 
     /** Fires the next slice of matches. {@code horizon} is this peer's clock when that was cut off. */

@@ -62,6 +62,9 @@ public record Fact(
     /** It was looked up in the parent to which an update has moved its row, and has that update's source. So it corrects nothing. */
     public static final int LOOKED_UP = 1 << 21;
 
+    /** It came to its row's origin under another key, and has been taken to the row there. */
+    public static final int STRAYED = 1 << 22;
+
     /** The kinds that count only with an existence that they {@linkplain #belongsTo belong to}. */
     public static final int TIED = PATCH | OWN_UPDATE;
 
@@ -158,6 +161,11 @@ public record Fact(
     /** Whether it comes of an update that has put a value in place of another. */
     public boolean isUpdate() {
         return is(REPLACING | PATCH) && !is(ERASURE);
+    }
+
+    /** Whether it is a patch that has strayed, and this is the table in which it has found its row. */
+    public boolean hasStrayedTo(int table) {
+        return is(STRAYED) && !is(ERASURE) && OriginRow.table(row) == table;
     }
 
     /** Whether it is a real value that somebody has entered in a column. */

@@ -243,7 +243,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
                 candidates[count++] = only(read, recalled -> RecalledCells.isFor(recalled, patch));
             } else if (patch != null && mode == Mode.ERASURE && i != cell.carrier) {
                 if (read.slot() >= 0 || read.atom() != cell.reads[cell.carrier].atom()) {
-                    candidates[count++] = only(read, other -> !other.isLaterThan(patch.source()));
+                    candidates[count++] = only(read, other -> read.recalls() || !other.isLaterThan(patch.source()));
                 }
             } else if (mode == Mode.PLAIN
                     || i == cell.carrier
@@ -340,7 +340,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
                         // A parent's patch has become one of each child, and would go back to it once for each.
                         && (program.target == self || fact.source().origin() != program.target);
             case STRAY_PATCHES ->
-                modeOf(fact) == Mode.PATCH
+                fact.is(Fact.PATCH)
                         && OriginRow.table(fact.row())
                                 == program.body.atoms().getFirst().relation().id();
             case OWN_ROWS ->

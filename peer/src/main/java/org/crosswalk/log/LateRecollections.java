@@ -2,6 +2,8 @@ package org.crosswalk.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +15,7 @@ import org.crosswalk.exchange.Exchange;
 import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.RowWalk;
+import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Rule;
@@ -69,6 +72,13 @@ public final class LateRecollections {
         }
     }
 
+    /** Is told of each row that a neighbour has sent something for. A stray patch then has its key before its transaction shows. */
+    public void noteArrival(RowId row) {
+        if (row.isOfTable() && strays.hasAny(row)) {
+            list(row);
+        }
+    }
+
     /** Takes note of what another has listed, on a branch that is merged. */
     public void adopt(LateRecollections other) {
         if (other.first != null) {
@@ -80,19 +90,27 @@ public final class LateRecollections {
         return first != null || batch.counter(WALKED) != digest;
     }
 
-    /** Does one slice, and returns what is to be logged in this turn. A restart begins the walk again. */
-    public List<Transaction.Write> work() {
+    /**
+     * Does one slice, and returns the writes of each transaction that is to be logged in this turn. The stray patches of one source get
+     * their own, since a peer further on holds it with them. A restart begins the walk again.
+     */
+    public List<List<Transaction.Write>> work() {
+        SetMultimap<Stamp, Transaction.Write> ofStrays =
+                MultimapBuilder.treeKeys().linkedHashSetValues().build();
         List<Transaction.Write> writes = new ArrayList<>();
         if (batch.counter(WALKED) != digest) {
             walkOn(writes);
         }
         for (RowId row : take()) {
-            writes.addAll(strays.writes(row));
+            strays.addWrites(row, ofStrays);
             missing.look(row);
             listChildrenOnce(row);
         }
         writes.addAll(missing.take());
-        return writes;
+        return Stream.concat(ofStrays.asMap().values().stream(), Stream.of(writes))
+                .filter(each -> !each.isEmpty())
+                .map(List::copyOf)
+                .toList();
     }
 
     private void walkOn(List<Transaction.Write> writes) {

@@ -2,6 +2,7 @@ package org.crosswalk.log;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +26,7 @@ import org.crosswalk.store.Space;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the patches of own rows that have come home under a key which their row never had, as when the way out has shortened it. It
+ * Finds the patches and erasures of own rows that have come home under a key which their row never had, as when the way out has shortened it. It
  * recalls the row's key there, by which a rule takes them on.
  */
 final class StrayPatches {
@@ -46,9 +47,8 @@ final class StrayPatches {
         return tables.contains(id.owner()) && !in(parts.rows().get(id)).isEmpty();
     }
 
-    /** What is to be logged for those in a row. */
-    List<Transaction.Write> writes(RowId id) {
-        List<Transaction.Write> writes = new ArrayList<>();
+    /** Adds what is to be logged for those in a row, by their source. */
+    void addWrites(RowId id, SetMultimap<Stamp, Transaction.Write> writes) {
         if (hasAny(id)) {
             Row row = parts.rows().get(id);
             parts.rows().thaw(row);
@@ -57,7 +57,7 @@ final class StrayPatches {
             for (Fact patch : in(row)) {
                 RowId home = home(patch);
                 if (home != null && !home.equals(id)) {
-                    writes.add(new Transaction.Write(
+                    writes.put(patch.source(), new Transaction.Write(
                             id,
                             IntStream.range(0, columns.size())
                                     .mapToObj(i -> Entry.of(
@@ -69,7 +69,6 @@ final class StrayPatches {
                 }
             }
         }
-        return writes.stream().distinct().toList();
     }
 
     /** Those for which nothing has been recalled yet. */
@@ -80,13 +79,13 @@ final class StrayPatches {
         return row.derivations().stream()
                 .filter(next -> next.isAtHome() && !next.isLocal() && row.isLiving(next))
                 .map(Derivation::fact)
-                .filter(fact -> fact.is(Fact.PATCH) && !fact.is(Fact.ERASURE))
+                .filter(fact -> fact.is(Fact.PATCH) && (!fact.is(Fact.ERASURE) || parts.policy().isOwn(fact.reference())))
                 .filter(patch -> OriginRow.table(patch.row()) == row.id().owner())
                 .filter(patch -> facts.stream()
                         .noneMatch(other -> other.is(Fact.RECALLED)
                                 ? other.column() == keyColumn
                                         && other.reference().equals(patch.source())
-                                : other.column() == Relation.EXISTS && other.row() == patch.row()))
+                                : other.column() == Relation.EXISTS && !other.is(Fact.ERASURE) && other.row() == patch.row()))
                 .toList();
     }
 

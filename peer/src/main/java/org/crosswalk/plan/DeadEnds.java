@@ -27,7 +27,7 @@ public final class DeadEnds {
      * @param home the id of that table
      */
     public boolean needsRow(Rule rule, Rule.Cell cell, int home) {
-        Relation from = source(rule, cell);
+        Relation from = rule.tableOf(cell);
         Relation to = rule.target();
         if (to == null || to.peer().equals(from.peer()) || rule.carries().needsOwnRecollections()) {
             return false;
@@ -45,7 +45,7 @@ public final class DeadEnds {
 
     /** Whether the target has rows from no third peer, and what it makes of this cell stays there or goes back to the same table. */
     public boolean leadsIntoOne(Rule rule, Rule.Cell cell) {
-        Relation from = source(rule, cell);
+        Relation from = rule.tableOf(cell);
         Relation to = rule.target();
         return to != null
                 && !to.peer().equals(from.peer())
@@ -76,9 +76,5 @@ public final class DeadEnds {
 
     private Stream<Mapping> mappings() {
         return catalogue.network().mappings().stream();
-    }
-
-    private static Relation source(Rule rule, Rule.Cell cell) {
-        return rule.body().atoms().get(cell.carrier().atom()).relation();
     }
 }

@@ -62,6 +62,11 @@ public record Rule(
         return cells.getFirst().carrier().atom();
     }
 
+    /** The table of a cell's carrier. */
+    public Relation tableOf(Cell cell) {
+        return body.atoms().get(cell.carrier().atom()).relation();
+    }
+
     /** Whether it repeats another rule without what some facts may outlive, and carries only those. */
     public boolean isRepetition() {
         return carries != Carries.ALL;
@@ -184,7 +189,7 @@ public record Rule(
         PATCHES_WITH_CHILDREN,
         /** What was logged in an own row under a derived parent. */
         OWN_ROWS,
-        /** The patches of an own row that have come home under another key. */
+        /** The patches and erasures of an own row that have come home under another key. */
         STRAY_PATCHES,
         /** What was recalled with a patch, for the rules of a neighbour that has {@link Copies} of its tables. */
         RECOLLECTIONS;

@@ -11,7 +11,7 @@ import org.crosswalk.value.Expression;
 import org.crosswalk.value.Value;
 
 /**
- * Makes the rules that take a patch to its row at home, where a cycle brings it back under another key than the row has. The peer
+ * Makes the rules that take a patch or an erasure to its row at home, where a cycle brings it back under another key than the row has. The peer
  * recalls the row's key in the key columns of the row in which the patch has arrived.
  */
 final class StrayRules {
@@ -63,7 +63,7 @@ final class StrayRules {
                 Rules.structural(body, home),
                 List.of(),
                 null,
-                false,
+                true,
                 Rule.Carries.STRAY_PATCHES,
                 Toll.NONE,
                 Set.of());

@@ -149,7 +149,8 @@ final class Firing {
                 | (cell.isStopgap() ? Fact.STOPGAP : 0)
                 | (cell.term() instanceof Term.Computed ? 0 : Fact.INVENTED)
                 | (hasFailed ? Fact.FAILED : 0)
-                | (carrier.flags() & (Fact.SHARED | Fact.RESTATED | Fact.RECALLED | Fact.MOVED | Fact.LOOKED_UP))
+                | (carrier.flags() & (Fact.SHARED | Fact.RESTATED | Fact.RECALLED | Fact.MOVED | Fact.LOOKED_UP | Fact.STRAYED))
+                | (rule.carries() == Rule.Carries.STRAY_PATCHES ? Fact.STRAYED : 0)
                 | (cell.asksParent() && carrier.isUpdate() ? Fact.LOOKED_UP : 0)
                 | (cell.sharing() == Rule.Sharing.NONE ? 0 : Fact.SHARED)
                 | (gathers ? Fact.RESTATED : 0);
@@ -185,9 +186,11 @@ final class Firing {
         boolean returnsErasure = fact.is(Fact.ERASURE)
                 && Ids.of(target.peer()) == origin
                 && !rule.body().atoms().getFirst().relation().peer().equals(target.peer());
+        boolean retraces = Ids.of(target.peer()) != origin
+                && carrier.hasStrayedTo(rule.tableOf(cell).id());
         return isEcho
                 || returnsErasure
-                || cell.carriers().cycle().stopped().contains(origin)
+                || (cell.carriers().cycle().stopped().contains(origin) && !retraces)
                 || depth > Rule.MAX_DEPTH
                 || fact.conversions() > Fact.MAX_CONVERSIONS
                 || Streams.concat(Stream.of(origin), fact.others().suspects().stream(), match.suspectGuards())

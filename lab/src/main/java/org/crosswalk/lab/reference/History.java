@@ -83,8 +83,12 @@ final class History {
                 .collect(Collectors.toSet());
         for (Statement statement : standing) {
             Unit source = Unit.of(site, statement.fact().source(), true);
+            boolean hasStrayed = site.isOwn(now)
+                    && !site.isOwn(source.stamp())
+                    && statement.fact().hasStrayedTo(statement.row().owner());
+            Unit start = hasStrayed ? source : Unit.of(site, now, direct.contains(statement));
             next.computeIfAbsent(statement.row(), _ -> new ArrayList<>())
-                    .add(new Spell(statement, source, Unit.of(site, now, direct.contains(statement)), null));
+                    .add(new Spell(statement, source, start, null));
         }
         return new History(site, cutsNow, present, next);
     }

@@ -263,6 +263,7 @@ record Match(
             return false;
         } else if (!isCarrier
                 && carrier().is(Fact.ERASURE)
+                && !fact.is(Fact.RECALLED)
                 && fact.isLaterThan(carrier().source())) {
             return false;
         } else if (fact.is(Fact.ERASURE)) {
@@ -285,7 +286,7 @@ record Match(
             case PATCHES, PATCHES_WITH_CHILDREN -> isPatch;
             case PATCHES_OF_PARENTS -> isPatch && OriginRow.isKnown(fact.row()) && !returnsToOrigin(fact);
             case STRAY_PATCHES ->
-                isPatch
+                fact.is(Fact.PATCH)
                         && OriginRow.table(fact.row())
                                 == Objects.requireNonNull(rule.target()).id();
             case OWN_ROWS ->
