@@ -8,6 +8,6 @@
 
 **Fix.** After a change of rules the host recalls the derived parents of its own rows. A rule that reads those carries any entry of an own row, since it finds nothing under an own parent anyway.
 
-**Open.** If the mapping takes nothing from the parent, nothing is recalled, and the flag is still needed. Without it every own row would be sent twice. Such a row leaves while the hold lasts, and `arrived` says so.
+Where the mapping takes nothing from the parent, that [was not enough](an-exam-without-the-flag-left-home.md).
 
 **Test.** `LateWayBackTest.anExamThatTheHostHasEnteredBeforeTheWayBack`.

@@ -16,6 +16,6 @@
 
 **Cost.** The earlier title travels on as a loser.
 
-**Open.** The undo of a corrected code can be refused as `foreign_key`, depending on the names of the placeholders, while the course has no id. Typing the old code works. The known gap is `4-a-corrected-code-is-undone`.
+The undo of a corrected code [was refused at first](the-rename-of-a-gathered-key-cannot-be-undone.md).
 
 **Tests.** `4-a-title-that-is-corrected-again-stays-at-home`, `4-a-code-that-is-corrected-again-reaches-home`, and the same under a filled id.

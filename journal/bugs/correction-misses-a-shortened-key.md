@@ -14,8 +14,8 @@
 | Keep the way from every own row's shortened key to its own | On paper: a second record for each row |
 | Home enters the value itself | On paper: the author's undo and rank would no longer apply |
 
-**Cost.** The correction shows at home one step after the rest of its transaction. If the latest value that its author saw was not written with the row, home reads its log from the start to find it.
+**Cost.** If the latest value that its author saw was not written with the row, home reads its log from the start to find it.
 
-**Open.** If two rows of home come to one shortened key, a correction of that names neither, and stays where it was made: `4-a-correction-finds-one-of-two-rows-under-a-shortened-key`.
+What this left has [a page of its own](a-shortened-key-split-a-transaction.md).
 
 **Tests.** `4-a-correction-finds-a-row-whose-key-was-shortened`, `4-a-correction-finds-a-sitting-by-its-day`.

@@ -27,7 +27,7 @@ What is made of that is a stand-in, which its own origin distrusts. Otherwise it
 
 **Cost.** Those rows reach the first neighbour by two or three derivations, and a value that only the parent gives travels a second time, as a default. The first row under a parent logs its cells.
 
-**Still open.** The row is not sent while the hold lasts if an earlier release logged it and the mapping takes nothing from the parent, or if it is itself derived.
+**Still open.** The row is not sent while the hold lasts if it is itself derived.
 Its receipt names that hold, and `arrived` fails (`HeldParentsTest`).
 
 **Tests.** `4-a-hosts-exam-stays-at-home-under-a-held-parent`, `1-a-grade-stays-under-a-parent-whose-change-is-held`, `1-a-hosts-exam-stays-at-home-without-the-ids-that-named-it`, `4-a-hosts-exam-holds-no-delete-elsewhere`, `1-a-grade-stays-under-a-held-parent-that-was-renamed`.

@@ -28,8 +28,8 @@ record HeldParents(Admission admission, Tables tables, List<Rule> rules) {
     private boolean isNeeded(Reference reference, RowId row, RowId parent) {
         Inspection child = admission.inspect(row);
         boolean mayGoAlone = child.seen().stream()
-                        .anyMatch(spell ->
-                                spell.column() == Relation.EXISTS && spell.fact().is(Fact.UNDER_DERIVED_PARENT))
+                        .anyMatch(spell -> spell.column() == Relation.EXISTS
+                                && spell.fact().is(Fact.UNDER_DERIVED_PARENT))
                 || (child.isEnteredHere()
                         && child.isRecalled(reference.child().table().key().getFirst()));
         List<Rule> sending = rules.stream()

@@ -143,15 +143,16 @@ public final class Policy {
 
     /**
      * Whether an own patch of an origin row only beats a value, and logs no marker for it. That would end it also for the peers that
-     * distrust the patch. And a value from a joined row would be missing in the next row under the same key.
+     * distrust the patch. And a value from a joined row, or from a rival, would be missing in the next row under the same key.
      */
     public boolean leavesAsLoser(Fact fact, long patched) {
-        boolean isJoinedIn = OriginRow.isKnown(patched) && OriginRow.table(fact.row()) != OriginRow.table(patched);
+        boolean isOfAnotherRow = OriginRow.isKnown(patched) && fact.row() != patched;
         return fact.statesValue()
                 && !fact.is(Fact.FAILED)
                 && !isOwn(fact.source())
                 && (isDistrustedSomewhere(self)
-                        || (isJoinedIn && !outranksSelfAnywhere(fact.source().origin())));
+                        || (isOfAnotherRow
+                                && !outranksSelfAnywhere(fact.source().origin())));
     }
 
     /** Whether mappings can bring the values of a cell back into it. */

@@ -18,7 +18,8 @@ final class Precedence {
     static boolean areLevel(Fact one, Fact other) {
         return LATEST_LAST.compare(one, other) == 0
                 && one.isUpdate() == other.isUpdate()
-                && ((one.flags() ^ other.flags()) & (Fact.INVENTED | Fact.RECALLED | Fact.RESTATED | Fact.LOOKED_UP)) == 0
+                && ((one.flags() ^ other.flags()) & (Fact.INVENTED | Fact.RECALLED | Fact.RESTATED | Fact.LOOKED_UP))
+                        == 0
                 && (!one.isUpdate() || OriginRow.table(one.row()) == OriginRow.table(other.row()));
     }
 

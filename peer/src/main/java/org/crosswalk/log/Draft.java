@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.admission.Inspection;
@@ -120,7 +122,10 @@ final class Draft {
         existence = existence == null || existence.isEnteredHere() ? existence : visible.withoutOwnPatches(existence);
         boolean isOwnRow = existence != null && existence.isEnteredHere();
         boolean isPatch = !isInserted && !isOwnRow;
-        long patched = isInserted || existence == null ? OriginRow.NONE : originRow(existence, seen, visible);
+        long ofRow = isInserted || existence == null ? OriginRow.NONE : originRow(existence, seen, visible);
+        IntToLongFunction patched = column -> isPatch && ofRow == OriginRow.NONE && policy.isOnCycle(relation, column)
+                ? amongRivals(column, seen, visible)
+                : ofRow;
         boolean unbinds = row == null ? !takesPlaceholder : changesName();
         // A gathered row that comes back may be as old as before, and this peer's patches would belong to it.
         boolean endsGatheredRow = row == null
@@ -131,7 +136,8 @@ final class Draft {
         BitSet overridden = new BitSet();
         BitSet withLosers = new BitSet();
         List<Fact> kept = seen.stream()
-                .filter(spell -> isPatchOfAnotherRow(spell, visible, stamp) || (isPatch && staysInChildren(spell)))
+                .filter(spell -> isPatchOfAnotherRow(spell, visible, stamp)
+                        || (isPatch && (staysInChildren(spell) || staysInRival(spell, patched))))
                 .map(Spell::fact)
                 .toList();
         for (Spell spell : seen) {
@@ -153,7 +159,7 @@ final class Draft {
                         spell.column() == Relation.EXISTS ? row == null : !isInserted && clears(spell.column());
                 boolean isOnlyBeaten = isPatch
                         && row != null
-                        && policy.leavesAsLoser(spell.fact(), patched)
+                        && policy.leavesAsLoser(spell.fact(), patched.applyAsLong(spell.column()))
                         && row.get(spell.column()).isReal();
                 if (isOnlyBeaten) {
                     withLosers.set(spell.column());
@@ -193,7 +199,7 @@ final class Draft {
                     isPatch ? latest : dates.since().getOrDefault(column, stamp),
                     isPatch,
                     !isInserted && replaces(column, seen),
-                    patched,
+                    patched.applyAsLong(column),
                     isPatch ? withLosers.get(column) : isUnderDerivedParent,
                     isExistence ? dates.ages() : Ages.NONE);
             add(entries, home, entry);
@@ -204,7 +210,7 @@ final class Draft {
         }
         for (int column :
                 isInserted ? new int[0] : written.stream().filter(this::clears).toArray()) {
-            add(entries, home, Entry.clearing(column, patched, stamp));
+            add(entries, home, Entry.clearing(column, patched.applyAsLong(column), stamp));
             if (before != null && !(before.get(column) instanceof Value.Null)) {
                 // Their origins still have the values that an earlier edit has replaced only here.
                 visible.forEachOverridden(column, stamp, (spelt, fact) -> {
@@ -260,6 +266,29 @@ final class Draft {
     }
 
     /**
+     * Where a mapping has given two rows of one table the same key, a patch that can go home has to say which it means: that whose value
+     * it replaces, or else the one that shows.
+     */
+    private static long amongRivals(int column, List<Spell> seen, Inspection visible) {
+        List<Spell> named = seen.stream()
+                .filter(spell -> spell.column() == Relation.EXISTS
+                        && OriginRow.isKnown(spell.fact().row()))
+                .toList();
+        if (named.stream().map(Spell::spelt).distinct().count() != 1) {
+            return OriginRow.NONE;
+        }
+        return Stream.of(visible.shown(column), visible.shown(Relation.EXISTS))
+                .filter(Objects::nonNull)
+                .mapToLong(spell -> spell.fact().row())
+                .filter(row -> named.stream().anyMatch(spell -> spell.fact().row() == row)
+                        && named.stream()
+                                .anyMatch(spell ->
+                                        OriginRow.areRivals(spell.fact().row(), row)))
+                .findFirst()
+                .orElse(OriginRow.NONE);
+    }
+
+    /**
      * What is logged under a placeholder leaves the row if the edit takes away what binds that. Of several placeholders, the one that
      * came by the longer way may be an echo of an edit that is yet to be undone.
      */
@@ -299,6 +328,16 @@ final class Draft {
                 && sentWithChildren.get(spell.column())
                 && relation.table().uniques().stream().noneMatch(unique -> unique.contains(spell.column()))
                 && row.get(spell.column()).isReal();
+    }
+
+    /** An earlier patch of the other row that has this key is only beaten, since it still counts at that row's origin. */
+    private boolean staysInRival(Spell spell, IntToLongFunction patched) {
+        List<Value> row = after;
+        return row != null
+                && spell.isEnteredHere()
+                && spell.fact().is(Fact.PATCH)
+                && row.get(spell.column()).isReal()
+                && OriginRow.areRivals(spell.fact().row(), patched.applyAsLong(spell.column()));
     }
 
     /** A marker for the echo of a patch would cut the patch too. */

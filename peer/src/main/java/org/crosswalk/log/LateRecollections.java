@@ -115,7 +115,11 @@ public final class LateRecollections {
 
     private void walkOn(List<Transaction.Write> writes) {
         RowWalk rows = walk == null
-                ? new RowWalk(parts, table -> missing.concerns(table) || unflagged.concerns(table) || strays.tables.contains(table.id()))
+                ? new RowWalk(
+                        parts,
+                        table -> missing.concerns(table)
+                                || unflagged.concerns(table)
+                                || strays.tables.contains(table.id()))
                 : walk;
         walk = rows;
         List<RowId> next = digest == 0

@@ -57,15 +57,17 @@ final class StrayPatches {
             for (Fact patch : in(row)) {
                 RowId home = home(patch);
                 if (home != null && !home.equals(id)) {
-                    writes.put(patch.source(), new Transaction.Write(
-                            id,
-                            IntStream.range(0, columns.size())
-                                    .mapToObj(i -> Entry.of(
-                                            columns.get(i),
-                                            Entry.Kind.RECALLED,
-                                            home.key().get(i),
-                                            patch.source()))
-                                    .toList()));
+                    writes.put(
+                            patch.source(),
+                            new Transaction.Write(
+                                    id,
+                                    IntStream.range(0, columns.size())
+                                            .mapToObj(i -> Entry.of(
+                                                    columns.get(i),
+                                                    Entry.Kind.RECALLED,
+                                                    home.key().get(i),
+                                                    patch.source()))
+                                            .toList()));
                 }
             }
         }
@@ -79,13 +81,16 @@ final class StrayPatches {
         return row.derivations().stream()
                 .filter(next -> next.isAtHome() && !next.isLocal() && row.isLiving(next))
                 .map(Derivation::fact)
-                .filter(fact -> fact.is(Fact.PATCH) && (!fact.is(Fact.ERASURE) || parts.policy().isOwn(fact.reference())))
+                .filter(fact -> fact.is(Fact.PATCH)
+                        && (!fact.is(Fact.ERASURE) || parts.policy().isOwn(fact.reference())))
                 .filter(patch -> OriginRow.table(patch.row()) == row.id().owner())
                 .filter(patch -> facts.stream()
                         .noneMatch(other -> other.is(Fact.RECALLED)
                                 ? other.column() == keyColumn
                                         && other.reference().equals(patch.source())
-                                : other.column() == Relation.EXISTS && !other.is(Fact.ERASURE) && other.row() == patch.row()))
+                                : other.column() == Relation.EXISTS
+                                        && !other.is(Fact.ERASURE)
+                                        && other.row() == patch.row()))
                 .toList();
     }
 

@@ -83,6 +83,7 @@ final class UnflaggedRows {
 
     private boolean isRecalled(Spell spell, int column) {
         return rows.get(spell.spelt()).derivations().stream()
-                .anyMatch(next -> next.fact().isRecalledWhileCurrent() && next.fact().column() == column);
+                .anyMatch(next ->
+                        next.fact().isRecalledWhileCurrent() && next.fact().column() == column);
     }
 }

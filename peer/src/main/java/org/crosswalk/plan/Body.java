@@ -117,7 +117,12 @@ public record Body(List<Atom> atoms, List<Expression> conditions, List<@Nullable
         Atom atom = atoms.get(index);
         Use use = new Use(atom.relation().table().key().getFirst(), add(slots, null));
         List<Atom> all = new ArrayList<>(atoms);
-        all.set(index, new Atom(atom.relation(), atom.key(), Stream.concat(atom.cells().stream(), Stream.of(use)).toList()));
+        all.set(
+                index,
+                new Atom(
+                        atom.relation(),
+                        atom.key(),
+                        Stream.concat(atom.cells().stream(), Stream.of(use)).toList()));
         return new Body(List.copyOf(all), conditions, slots);
     }
 

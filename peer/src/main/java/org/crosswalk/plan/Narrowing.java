@@ -59,7 +59,11 @@ final class Narrowing {
     /** The same for the rows in which this slot has been recalled. */
     Stream<Rule> withoutIdleParents(int recalled) {
         return atoms.size() < rule.body().atoms().size()
-                ? rule(reads -> reads.stream().filter(read -> read.slot() == recalled).toList(), _ -> true)
+                ? rule(
+                        reads -> reads.stream()
+                                .filter(read -> read.slot() == recalled)
+                                .toList(),
+                        _ -> true)
                 : Stream.of();
     }
 

@@ -45,7 +45,8 @@ final class OwnRowRules {
     private static Stream<Rule> ofUnflaggedRows(Rule rule, List<Rule.Cell> cells, List<Integer> required) {
         int slot = rule.body().constants().size();
         Rule reading = rule.with(rule.body().withKeyCell(rule.driver()));
-        List<Integer> withKey = Stream.concat(required.stream(), Stream.of(slot)).toList();
+        List<Integer> withKey =
+                Stream.concat(required.stream(), Stream.of(slot)).toList();
         return Narrowing.of(reading, Rule.Carries.OWN_ROWS, cells, withKey).stream()
                 .flatMap(narrowing -> narrowing.withoutIdleParents(slot));
     }

@@ -134,7 +134,13 @@ class LateWayBackTest {
     }
 
     private Value course() {
-        return cluster.host("south").read().rows("course").keySet().iterator().next().getFirst();
+        return cluster.host("south")
+                .read()
+                .rows("course")
+                .keySet()
+                .iterator()
+                .next()
+                .getFirst();
     }
 
     private void endEnrolments(int students) {
