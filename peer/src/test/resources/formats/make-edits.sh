@@ -82,7 +82,9 @@ sql laptop "INSERT INTO grade VALUES (5, 'LAW2', 5)"
 sql north "UPDATE exam SET grade = 9 WHERE student = 1 AND course = 'LAW1'"
 note before
 stop
-cp -a data kept
+# The secrets go back with the data, since they tell an old copy of it.
+mkdir kept
+cp -a data network kept
 
 cat >later.sql <<'SQL'
 laptop UPDATE grade SET grade = 3 WHERE student = 3 AND course = 'LAW1'
@@ -99,6 +101,7 @@ crosswalk online laptop
 crosswalk wait
 note after
 stop
-rm -r data
-mv kept data
+rm -r data network
+mv kept/* .
+rmdir kept
 pack

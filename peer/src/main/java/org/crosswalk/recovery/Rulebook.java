@@ -38,7 +38,7 @@ record Rulebook(SortedMap<Topic, SortedSet<Long>> hashes) {
      * The data format in which docs/semantics.md last changed. All rules and verdicts count as changed with it, so a peer follows
      * an upgrade as it does a change of definition.
      */
-    static final int MEANING = 8;
+    static final int MEANING = 9;
 
     /** Stored by position. */
     enum Kind {

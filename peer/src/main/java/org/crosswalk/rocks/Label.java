@@ -15,7 +15,7 @@ import org.crosswalk.credentials.PrivateFiles;
  */
 record Label(int format, String peer, String keys) {
     static final String FILE = "crosswalk-data";
-    static final int FORMAT = 8;
+    static final int FORMAT = 9;
 
     /** The store of this format, or of one in between, is converted when an engine opens it. */
     private static final int EARLIEST_FORMAT = 4;

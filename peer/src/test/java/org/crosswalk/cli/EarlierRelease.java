@@ -12,7 +12,8 @@ import org.crosswalk.process.TestNetwork;
 enum EarlierRelease {
     FORMAT_4("8910e27"),
     FORMAT_6("d496f29"),
-    FORMAT_7("fc44f179");
+    FORMAT_7("fc44f179"),
+    FORMAT_8("6bd11ff6");
 
     private final String commit;
 
