@@ -51,6 +51,12 @@ public final class Issuer {
     public void ensure(Collection<String> needed) throws IOException {
         if (needed.stream().allMatch(this::hasCredentials)) {
             renewIfDue(needed);
+            if (Files.isWritable(authorityFolder) && !Files.exists(networkFolder.resolve(RegisterCopy.FILE))) {
+                withAuthority(() -> {
+                    authority().updateCopy();
+                    return true;
+                });
+            }
             return;
         }
         PrivateFiles.underLock(PrivateFiles.createFolder(secrets), () -> {

@@ -274,6 +274,15 @@ class IssuerTest {
     }
 
     @Test
+    void aStartMakesTheCopyOfTheRegisterThatAnEarlierReleaseDidNot() throws IOException {
+        Path copy = network.folder().resolve(RegisterCopy.FILE);
+        String expected = Files.readString(copy);
+        Files.delete(copy);
+        issuer(network).ensure(List.of("north"));
+        assertThat(Files.readAllLines(copy)).containsExactlyInAnyOrderElementsOf(expected.lines().toList());
+    }
+
+    @Test
     void norWhenAnotherPeerIsAdded() throws IOException {
         addALaptopAndPutTheCopyBack();
         issuer(network.laptop("bo")).ensure(List.of("bo"));
