@@ -1,9 +1,13 @@
 package org.crosswalk.sheet;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -11,7 +15,6 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +29,7 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.shell.Writes;
 import org.crosswalk.sql.syntax.SqlText;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The edits that make a table show a batch of rows. A value that is sent counts as entered, and would replace the one that it
@@ -43,7 +47,7 @@ final class Upserts {
     private final Table table;
 
     /** The old values of the UNIQUE columns that the batch changes. */
-    private final Set<Value> replaced = new HashSet<>();
+    private final SetMultimap<Integer, Value> replaced = HashMultimap.create();
 
     Upserts(RemoteTables remote, CheckedSheet sheet, Collection<Map<Integer, Value>> rows) throws IOException {
         this.remote = remote;
@@ -91,16 +95,33 @@ final class Upserts {
                 .flatMap(List::stream)
                 .filter(column ->
                         cells.containsKey(column) && !cells.get(column).equals(shown.get(column)))
-                .forEach(column -> replaced.add(shown.getOrDefault(column, Value.NULL)));
-        replaced.remove(Value.NULL);
+                .filter(column -> !shown.getOrDefault(column, Value.NULL).equals(Value.NULL))
+                .forEach(column -> replaced.put(column, shown.get(column)));
+    }
+
+    /** Whether the batch replaces this value of a column, by itself or through a chain of actions. */
+    private boolean isReplaced(Table in, int column, @Nullable Value value, Set<Table.ForeignKey> followed) {
+        return (in.name().equals(table.name()) && replaced.containsEntry(column, value))
+                || in.foreignKeys().stream().anyMatch(key -> acts(key, column, value, followed));
+    }
+
+    private boolean acts(Table.ForeignKey key, int column, @Nullable Value value, Set<Table.ForeignKey> followed) {
+        int place = key.columns().indexOf(column);
+        return place >= 0
+                && key.onUpdate() != Table.Action.NO_ACTION
+                && !followed.contains(key)
+                && isReplaced(
+                        requireNonNull(remote.peer().tables().get(key.parent())),
+                        key.parentColumns().get(place),
+                        value,
+                        Sets.union(followed, Set.of(key)));
     }
 
     private void add(Map<Integer, Value> cells, Map<Integer, Value> shown) {
         cells.forEach((column, value) -> requireNoLostDigits(column, value, shown));
         List<Integer> acted = table.foreignKeys().stream()
-                .filter(key -> key.onUpdate() != Table.Action.NO_ACTION)
+                .filter(key -> key.columns().stream().anyMatch(column -> acts(key, column, shown.get(column), Set.of())))
                 .map(Table.ForeignKey::columns)
-                .filter(columns -> columns.stream().anyMatch(column -> replaced.contains(shown.get(column))))
                 .flatMap(List::stream)
                 .toList();
         // An action may also move the row to another key.
