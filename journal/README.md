@@ -20,6 +20,7 @@ One page for each key decision: the problem, what was tried, what failed, and wh
 | [the-board](the-board.md) | what an outage costs the peers that only hear of it |
 | [sweeping-the-simulator](sweeping-the-simulator.md) | the wrong answers of random networks, and their causes |
 | [first-reads](first-reads.md) | when a peer that has lost its disk may serve again |
+| [leads-of-the-clients](leads-of-the-clients.md) | what became of the leads that the testers of SQL and the API left |
 | [baseline](baseline.md) | the commits that later ones are measured against |
 
 ## Around the core

@@ -1,0 +1,44 @@
+package org.crosswalk.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.lab.sim.Networks.delete;
+import static org.crosswalk.lab.sim.Networks.insert;
+import static org.crosswalk.lab.sim.Networks.update;
+
+import java.util.List;
+import org.crosswalk.completion.Limits;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Outcome;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A thesis of 2 MB is saved again and again. */
+class LongHistoryTest {
+    private final Network network = Networks.of("CREATE TABLE thesis (id INTEGER PRIMARY KEY, body TEXT);", "", "north");
+    private final Table thesis = Networks.table(network, "north", "thesis");
+    private final Cluster cluster = new Cluster(
+            network, 1, new Timing(2, 10, 40, 500, 80_000, new Limits(20, 100, 16_384, 64)), new Observer() {});
+
+    @Test
+    void aRowIsDeletedAfterTenVersions() {
+        assertThat(deleteAfter(10)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    @ExpectedToFail("a delete counts all former values of its row against the limit of a transaction")
+    void aRowIsDeletedAfter240MegabytesOfVersions() {
+        assertThat(deleteAfter(120)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    private Outcome deleteAfter(int versions) {
+        cluster.startAll();
+        cluster.runUntilQuiet();
+        cluster.commit("north", null, List.of(insert(thesis, 1, "x")));
+        for (int version = 0; version < versions; version++) {
+            cluster.commit("north", null, List.of(update(thesis, 1, 1, version + "x".repeat(2 << 20))));
+            cluster.runUntilQuiet();
+        }
+        return cluster.commit("north", null, List.of(delete(thesis, 1)));
+    }
+}
