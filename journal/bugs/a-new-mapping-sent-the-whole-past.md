@@ -10,6 +10,7 @@ transaction: the old values stay then.
 **Fix.** A mapping that is added gets a *start*, its source's clock (`recovery.Starts`). What had ended by then is left out of every inventory, supply and later firing (`Withholding`).
 The target keeps a copy of the start, and gives it back to a source that has lost its disk. If a late transaction ends something that was sent, both move the start back to before it.
 This changes the meaning: a new target that holds an old transaction does not show the values that it replaced.
+That [went too far](an-added-mapping-took-shown-rows-away.md), and was narrowed.
 
 **What failed.**
 

@@ -53,7 +53,7 @@ class CustomsTest {
         Marks marks = new Marks(catalogue.connectedWith("north"));
         Rows rows = new Rows(batch, marks);
         Index index = new Index(catalogue, "north", Plan.of(catalogue, "north"), batch, rows);
-        return new Exchange.Parts(catalogue, batch, rows, index, new Policy(catalogue, "north"), marks);
+        return new Exchange.Parts(catalogue, batch, rows, index, new Policy(catalogue, "north"), marks, _ -> false);
     }
 
     private static Catalogue catalogue() {

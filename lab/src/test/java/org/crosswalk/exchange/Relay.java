@@ -55,7 +55,8 @@ final class Relay {
             Rows rows = new Rows(batch, marks);
             Plan plan = Plan.of(CATALOGUE, name);
             Index index = new Index(CATALOGUE, name, plan, batch, rows);
-            var parts = new Exchange.Parts(CATALOGUE, batch, rows, index, new Policy(CATALOGUE, name), marks);
+            var parts =
+                    new Exchange.Parts(CATALOGUE, batch, rows, index, new Policy(CATALOGUE, name), marks, _ -> false);
             peers.put(
                     Ids.of(name),
                     new Peer(

@@ -86,6 +86,11 @@ public final class Holds {
                 HexFormat.of().formatHex(stamp.write(new Encoder()).toBytes()));
     }
 
+    /** Whether any of the transaction is held. */
+    public boolean has(Stamp stamp) {
+        return get(stamp) != null;
+    }
+
     boolean has(Unit unit) {
         Reason reason = get(unit.stamp());
         return reason != null && (unit.isDirect() ? reason.direct() : reason.derived());

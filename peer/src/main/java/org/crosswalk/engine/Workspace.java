@@ -80,13 +80,15 @@ final class Workspace {
         byte[] peerKey = setup.start().peerKey();
         self = setup.start().name();
         Rows rows = new Rows(batch, marks);
+        holds = new Holds(catalogue, batch);
         parts = new Exchange.Parts(
                 catalogue,
                 batch,
                 rows,
                 new Index(catalogue, self, setup.plan(), batch, rows),
                 new Policy(catalogue, self),
-                marks);
+                marks,
+                holds::has);
         exchange = new Exchange(
                 self,
                 parts,
@@ -94,7 +96,6 @@ final class Workspace {
                 setup.names(),
                 peerKey,
                 setup.limits().rowsPerSlice());
-        holds = new Holds(catalogue, batch);
         tables = new Tables(parts, self);
         admission = new Admission(parts, tables, holds, setup.limits().rowsLifted());
         Runs runs = new Runs(batch, tables, admission, setup.flows(), self);

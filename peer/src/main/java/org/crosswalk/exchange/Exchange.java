@@ -21,7 +21,14 @@ import org.crosswalk.store.Batch;
  */
 public final class Exchange {
     /** What a peer's core works with. */
-    public record Parts(Catalogue catalogue, Batch batch, Rows rows, Index index, Policy policy, Marks marks) {}
+    public record Parts(
+            Catalogue catalogue,
+            Batch batch,
+            Rows rows,
+            Index index,
+            Policy policy,
+            Marks marks,
+            Predicate<Stamp> isHeld) {}
 
     /**
      * The carrier may show only with this other transaction, because of what was done for that row.
@@ -96,7 +103,7 @@ public final class Exchange {
         Conclusions.Context context =
                 new Conclusions.Context(parts.catalogue(), names, parts.policy(), stops, following);
         firings = programs.stream()
-                .map(program -> new Firing(program, rows, parts.index(), starts, context))
+                .map(program -> new Firing(program, parts, starts, context))
                 .toList();
         local = triggers(target -> target == self);
         remote = triggers(target -> target != self);
@@ -443,7 +450,7 @@ public final class Exchange {
                 }
             }
         }
-        starts.reachBack(row, delivery.ends);
+        starts.reachBack(row, delivery.ends, parts.catalogue());
         lives.liftForgotten(row, delivery, before, work);
         for (int i = 0; i < delivery.derivations.size(); i++) {
             accept(row, delivery.derivations.get(i), work);

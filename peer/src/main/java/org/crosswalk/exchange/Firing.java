@@ -77,17 +77,17 @@ final class Firing implements Matcher.Sink, Choice.Step {
     }
 
     @SuppressWarnings("NullAway") // Each call begins by setting the run and the cell.
-    Firing(Program program, Rows store, Index index, MappingStarts starts, Conclusions.Context context) {
+    Firing(Program program, Exchange.Parts parts, MappingStarts starts, Conclusions.Context context) {
         this.program = program;
-        this.store = store;
+        store = parts.rows();
         self = context.policy().self();
         carries = program.heads[0].rule.carries();
-        matcher = new Matcher(program, store, index, this);
+        matcher = new Matcher(program, store, parts.index(), this);
         conclusions = new Conclusions(program, context);
         contributions = new Contributions(context.policy(), program);
         withholding = program.target == context.policy().self()
                 ? null
-                : new Withholding(context.catalogue(), starts, program.mapping);
+                : new Withholding(context.catalogue(), starts, parts.isHeld(), program.mapping);
         deadEnds = new DeadEnds(context.catalogue());
         isListed = new boolean[program.listCount()];
         for (int i = 0; i < isListed.length; i++) {
@@ -170,7 +170,7 @@ final class Firing implements Matcher.Sink, Choice.Step {
     public void draw(Combination combination) {
         if (withholding == null
                 || !withholding.applies(
-                        combination, rule, cell.rule, mode == Mode.ERASURE, rows[trigger].id, run.work())) {
+                        combination, reads, rule, cell.rule, mode == Mode.ERASURE, rows[trigger].id, run.work())) {
             conclusions.draw(cell, combination, reads, slots, run);
         }
     }

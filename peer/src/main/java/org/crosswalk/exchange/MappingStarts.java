@@ -1,11 +1,12 @@
 package org.crosswalk.exchange;
 
 import java.util.List;
+import org.crosswalk.plan.Catalogue;
 import org.crosswalk.store.Batch;
 
 /**
  * When each mapping was added to the running network, by its source's clock. Nothing that had ended by then has been sent for it,
- * and nothing will be. A mapping that has no start has always been there.
+ * and nothing will be, but for what {@link Withholding} lets through. A mapping that has no start has always been there.
  */
 public record MappingStarts(Batch batch) {
     /** The start of a mapping that is known to have sent its whole past. */
@@ -31,11 +32,16 @@ public record MappingStarts(Batch batch) {
         }
     }
 
-    /** The same for the target's copy, when a row has got these ends. */
-    void reachBack(Row row, List<End> ends) {
+    /** The same for the target's copy, when a row has got these ends. A value that the row needs is given again whatever the start. */
+    void reachBack(Row row, List<End> ends, Catalogue catalogue) {
         for (End end : ends) {
             for (Derivation ended : row.derivations) {
-                if (!ended.isLocal() && ended.restsOn(end.token)) {
+                if (!ended.isLocal()
+                        && ended.restsOn(end.token)
+                        && !(row.id.isOfTable()
+                                && catalogue
+                                        .relation(row.id.owner())
+                                        .needsValue(ended.fact().column()))) {
                     reachBack(ended.mapping(), end);
                 }
             }

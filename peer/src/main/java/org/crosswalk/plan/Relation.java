@@ -37,6 +37,11 @@ public final class Relation {
         return table.columns().get(column).type();
     }
 
+    /** Whether a row cannot show without a value in this column, which may be {@link #EXISTS}. */
+    public boolean needsValue(int column) {
+        return column != EXISTS && table.columns().get(column).notNull();
+    }
+
     /** Where the column is in the primary key, or -1. */
     public int keyPosition(int column) {
         return table.key().indexOf(column);

@@ -29,7 +29,7 @@ final class Starts {
 
     /**
      * A target may hold a delete, and so show a row that has ended. It must be given that again, so a mapping that is put back keeps its
-     * start, and one that may replace another has the start of that.
+     * start, and those that may stand in for one that goes have the start of that.
      */
     void plan(Rulebook old, Rulebook now) {
         long clock = parts.log().clock();
@@ -43,8 +43,10 @@ final class Starts {
         Set<Integer> losers = old.beyond(now, Kind.GIVES);
         for (Mapping mapping : mappings) {
             int id = Ids.of(mapping);
-            if (mapping.source().equals(self) && !old.has(Kind.MAPPING, id) && starts.of(id) == 0) {
-                starts.set(id, losers.contains(Ids.of(mapping.target())) ? replaced : clock);
+            boolean isNew = !old.has(Kind.MAPPING, id) && starts.of(id) == 0;
+            if (mapping.source().equals(self) && (isNew || starts.of(id) != 0)) {
+                long start = isNew ? clock : starts.of(id);
+                starts.set(id, losers.contains(Ids.of(mapping.target())) ? Math.min(start, replaced) : start);
             }
         }
     }

@@ -120,7 +120,8 @@ final class Upserts {
     private void add(Map<Integer, Value> cells, Map<Integer, Value> shown) {
         cells.forEach((column, value) -> requireNoLostDigits(column, value, shown));
         List<Integer> acted = table.foreignKeys().stream()
-                .filter(key -> key.columns().stream().anyMatch(column -> acts(key, column, shown.get(column), Set.of())))
+                .filter(key ->
+                        key.columns().stream().anyMatch(column -> acts(key, column, shown.get(column), Set.of())))
                 .map(Table.ForeignKey::columns)
                 .flatMap(List::stream)
                 .toList();

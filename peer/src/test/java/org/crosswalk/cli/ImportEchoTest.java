@@ -108,13 +108,15 @@ class ImportEchoTest extends WithRegistry {
 
     @Test
     void aReplacedValueThatOnlyLooksLikeAReferenceRoundsNoGrade() throws IOException {
-        registry.commit("north", "INSERT INTO score VALUES ('A', 50); INSERT INTO paper VALUES ('A', 1, 84), ('A', 2, 76)");
+        registry.commit(
+                "north", "INSERT INTO score VALUES ('A', 50); INSERT INTO paper VALUES ('A', 1, 84), ('A', 2, 76)");
         registry.commit("west", "UPDATE desk SET label = 'A' WHERE nr = 1");
         Path file = Files.writeString(scratch.resolve("desks.csv"), "module,nr,label,band\nA,1,Z,8\nA,2,,7\n");
         registry.ok("import", "west", "desk", file, "--upsert");
         registry.ok("wait");
         assertThat(registry.rows("west", "SELECT label FROM desk WHERE nr = 1")).containsExactly("Z");
-        assertThat(registry.rows("north", "SELECT points FROM paper ORDER BY nr")).containsExactly("84", "76");
+        assertThat(registry.rows("north", "SELECT points FROM paper ORDER BY nr"))
+                .containsExactly("84", "76");
     }
 
     @Test

@@ -279,7 +279,8 @@ class IssuerTest {
         String expected = Files.readString(copy);
         Files.delete(copy);
         issuer(network).ensure(List.of("north"));
-        assertThat(Files.readAllLines(copy)).containsExactlyInAnyOrderElementsOf(expected.lines().toList());
+        assertThat(Files.readAllLines(copy))
+                .containsExactlyInAnyOrderElementsOf(expected.lines().toList());
     }
 
     @Test

@@ -15,7 +15,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A thesis of 2 MB is saved again and again. */
 class LongHistoryTest {
-    private final Network network = Networks.of("CREATE TABLE thesis (id INTEGER PRIMARY KEY, body TEXT);", "", "north");
+    private final Network network =
+            Networks.of("CREATE TABLE thesis (id INTEGER PRIMARY KEY, body TEXT);", "", "north");
     private final Table thesis = Networks.table(network, "north", "thesis");
     private final Cluster cluster = new Cluster(
             network, 1, new Timing(2, 10, 40, 500, 80_000, new Limits(20, 100, 16_384, 64)), new Observer() {});
