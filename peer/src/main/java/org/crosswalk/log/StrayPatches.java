@@ -18,6 +18,7 @@ import org.crosswalk.exchange.Row;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
+import org.crosswalk.plan.Ids;
 import org.crosswalk.plan.Plan;
 import org.crosswalk.plan.Relation;
 import org.crosswalk.plan.Rule;
@@ -35,11 +36,21 @@ final class StrayPatches {
     /** The ids of the tables that have such a rule. */
     final Set<Integer> tables;
 
+    /** Those that another rule within this peer reads. */
+    private final Set<Integer> readHere;
+
     StrayPatches(Plan plan, Exchange.Parts parts) {
         this.parts = parts;
         tables = plan.rules().stream()
                 .filter(rule -> rule.carries() == Rule.Carries.STRAY_PATCHES)
                 .map(rule -> requireNonNull(rule.target()).id())
+                .collect(Collectors.toUnmodifiableSet());
+        readHere = plan.rules().stream()
+                .filter(rule -> rule.carries() != Rule.Carries.STRAY_PATCHES)
+                .filter(rule -> rule.target() == null
+                        || Ids.of(rule.target().peer()) == parts.policy().self())
+                .flatMap(rule -> rule.body().atoms().stream())
+                .map(atom -> atom.relation().id())
                 .collect(Collectors.toUnmodifiableSet());
     }
 
@@ -80,6 +91,7 @@ final class StrayPatches {
         List<Fact> facts = row.derivations().stream().map(Derivation::fact).toList();
         return row.derivations().stream()
                 .filter(next -> next.isAtHome() && !next.isLocal() && row.isLiving(next))
+                .filter(next -> next.isVisible() || mayBeLookedUpHidden(row, next.fact()))
                 .map(Derivation::fact)
                 .filter(fact -> fact.is(Fact.PATCH)
                         && (!fact.is(Fact.ERASURE) || parts.policy().isOwn(fact.reference())))
@@ -92,6 +104,11 @@ final class StrayPatches {
                                         && !other.is(Fact.ERASURE)
                                         && other.row() == patch.row()))
                 .toList();
+    }
+
+    /** The copy of a hidden patch stays hidden. But what it ends, as an erasure or by winning a cell, would go with this peer's transaction. */
+    private boolean mayBeLookedUpHidden(Row row, Fact patch) {
+        return !patch.is(Fact.ERASURE) && !readHere.contains(row.id().owner());
     }
 
     /** The latest transaction that the patch's author saw has mostly written its row. Otherwise the log is read up to the row's insert. */
