@@ -14,7 +14,8 @@ export function undoButton(what, seen, done) {
   const id = crypto.randomUUID();
   const outcome = html('span');
   const refuse = error => outcome.replaceChildren(problem(error.code === 'stale' ? CHANGED : inPlainWords(error.message)));
-  const undo = () => call('POST', '/v1/transactions', {id, edits: [{op: 'expect', ...seen}, {op: 'undo', ...what}]})
+  // The first click of two may have brought another row's button under the pointer.
+  const undo = event => event.detail < 2 && call('POST', '/v1/transactions', {id, edits: [{op: 'expect', ...seen}, {op: 'undo', ...what}]})
     .then(answer => done(answer.transaction), refuse);
   // A page that looks the same is kept, so what the button expects must be part of the page.
   return html('span', {'data-seen': JSON.stringify(seen)}, button('Undo', undo, {title: `Takes back ${what.transaction}`}), outcome);

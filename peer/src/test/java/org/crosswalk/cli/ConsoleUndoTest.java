@@ -40,6 +40,22 @@ class ConsoleUndoTest extends WithRegistry {
     }
 
     @Test
+    void aDoubleClickTakesBackOneEdit() {
+        registry.commit("north", "INSERT INTO exam VALUES (2, '2025-06-30', 71)");
+        registry.commit("west", "UPDATE result SET band = 8 WHERE id = 2");
+        browser.awaitText("td", "8");
+        browser.click("Undo");
+        browser.awaitMatch("tbody", "(?s)^(?:(?!Undo).)*Undo$");
+        browser.intercept("/v1/transactions", "window.undos++;");
+        Object undos = browser.driver.executeScript("""
+            window.undos = 0;
+            document.querySelector('td button').dispatchEvent(new MouseEvent('click', {detail: 2}));
+            return window.undos;""");
+        assertThat(undos).isEqualTo(0L);
+        assertThat(registry.rows("west", "SELECT band FROM result ORDER BY id")).containsExactly("7", "8");
+    }
+
+    @Test
     void itsRefusalStaysOnALivePage() {
         browser.clickOn("td a");
         browser.awaitText("th", "Entered in");
