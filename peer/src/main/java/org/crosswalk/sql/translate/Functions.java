@@ -74,7 +74,7 @@ record Functions(Program program) {
             case "sqrt/1" -> real(name, arguments, x -> Math.sqrt(x[0]));
             case "power/2" -> real(name, arguments, x -> Math.pow(x[0], x[1]));
             case "date/1" -> cast(arguments.getFirst(), Type.of(Kind.DATE));
-            case "year/1", "month/1", "day/1" -> extract(name, arguments.getFirst());
+            case "year/1", "month/1", "day/1" -> field(name, arguments.getFirst());
             case "ifnull/2", "nullif/2" -> builtIn(name, arguments);
             case String _ when name.equals("coalesce") && count > 1 -> builtIn(name, arguments);
             default ->
@@ -112,6 +112,10 @@ record Functions(Program program) {
                     x -> new Value.Decimal(
                             BigDecimal.valueOf(time(x[0]).getLong(ChronoField.MICRO_OF_DAY) % 60_000_000, 6)));
         }
+        return program.widen(field(part, time), SqlType.decimal(0));
+    }
+
+    private Term field(String part, Term time) {
         ChronoField field = switch (part.toLowerCase(Locale.ROOT)) {
             case "year" -> ChronoField.YEAR;
             case "month" -> ChronoField.MONTH_OF_YEAR;

@@ -78,6 +78,9 @@ public final class Literals {
         List<Integer> sizes = type.NUMBER().stream()
                 .map(size -> (int) Math.min(whole(number(size.getText()), "a size"), Integer.MAX_VALUE))
                 .toList();
+        if (sizes.isEmpty() && type.name().getText().matches("(?i)char(acter)?") && type.VARYING() == null) {
+            throw new StatementException("CHAR needs a length, as in CHAR(1); write TEXT for no limit");
+        }
         if (kind == Kind.TIMESTAMP && !sizes.isEmpty() && sizes.getFirst() < 6) {
             throw new StatementException("a TIMESTAMP keeps microseconds, and cannot be cast to fewer digits");
         }
