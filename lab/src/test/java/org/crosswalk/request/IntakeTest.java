@@ -58,7 +58,7 @@ class IntakeTest {
 
     @Test
     void aMemoIsStoredInTheSameBytesByEveryRelease() {
-        Intake intake = Intake.of("sheet", EDITS, NO_ROWS, maker(), new Batch(new MemoryStore()));
+        Intake intake = Intake.of("sheet", EDITS, NO_ROWS, NO_ROWS, maker(), new Batch(new MemoryStore()));
         Memo memo = new Memo(
                 "sheet",
                 requireNonNull(((Intake.Accepted) intake).memo()).fingerprint(),

@@ -112,7 +112,7 @@ final class Workspace {
         if (earlier != null) {
             return new Answered(earlier);
         }
-        return switch (Intake.of(id, edits, this::visible, ids, parts.batch())) {
+        return switch (Intake.of(id, edits, this::visible, this::heir, ids, parts.batch())) {
             case Intake.Refused(var refusal) -> new Answered(refusal);
             case Intake.Accepted request -> apply(request, stamp.get(), shown);
         };
@@ -163,6 +163,14 @@ final class Workspace {
     }
 
     private @Nullable List<Value> visible(Table table, List<Value> key) {
-        return tables.get(RowId.of(parts.catalogue().relation(self, table.name()), key));
+        return tables.get(row(table, key));
+    }
+
+    private @Nullable List<Value> heir(Table table, List<Value> key) {
+        return key.stream().allMatch(Value::isReal) ? null : tables.get(admission.resolve(row(table, key)));
+    }
+
+    private RowId row(Table table, List<Value> key) {
+        return RowId.of(parts.catalogue().relation(self, table.name()), key);
     }
 }

@@ -163,8 +163,12 @@ final class Editor {
         List<Value> old = get(owner);
         if (old == null) {
             // An own row that is held shows elsewhere, and the columns that are not named stay as they are.
-            Map<Integer, Value> all = new HashMap<>(drafts.containsKey(row) ? Map.of() : admission.heldEntries(row));
+            Map<Integer, Value> all =
+                    new HashMap<>(drafts.containsKey(owner) ? Map.of() : admission.heldEntries(owner));
             all.putAll(cells);
+            for (int column : relation.table().key()) {
+                all.computeIfPresent(column, (_, _) -> owner.key().get(relation.keyPosition(column)));
+            }
             insert(relation, all);
         } else {
             update(
@@ -172,7 +176,12 @@ final class Editor {
                     Maps.filterEntries(
                             cells,
                             cell -> relation.keyPosition(cell.getKey()) < 0
-                                    ? !isUnknownBeside(relation, cell.getKey(), cell.getValue(), old)
+                                    ? !isAsOnceRead(
+                                            relation,
+                                            cell.getKey(),
+                                            requireNonNull(given.get(cell.getKey())),
+                                            cell.getValue(),
+                                            old)
                                     : owner.equals(row)));
         }
     }
@@ -197,12 +206,11 @@ final class Editor {
         return cells;
     }
 
-    /** A row that is sent back as it was once read may not know a value that has come since. In a foreign key a placeholder names a row. */
-    private static boolean isUnknownBeside(Relation relation, int column, Value given, List<Value> old) {
+    /** A row that is sent back as it was once read may not know a value that has come since. In a foreign key a placeholder names a row, which may be another. */
+    private static boolean isAsOnceRead(Relation relation, int column, Value given, Value today, List<Value> old) {
         return given instanceof Value.Placeholder
                 && old.get(column).isReal()
-                && relation.table().foreignKeys().stream()
-                        .noneMatch(key -> key.columns().contains(column));
+                && (!Homes.refers(relation, column) || today.equals(old.get(column)));
     }
 
     /** The row that has this key, or has taken it over from a placeholder. What is entered under it would go there. */

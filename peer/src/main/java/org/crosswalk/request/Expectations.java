@@ -16,11 +16,16 @@ public final class Expectations {
 
     private Expectations() {}
 
-    /** The refusal for the first expectation that fails, if any does. */
-    static Outcome.@Nullable Refused check(List<Edit> edits, VisibleRows rows) {
+    /**
+     * The refusal for the first expectation that fails, if any does.
+     *
+     * @param heirs the rows under the keys that placeholders stand for by now, where an upsert would find them
+     */
+    static Outcome.@Nullable Refused check(List<Edit> edits, VisibleRows rows, VisibleRows heirs) {
         for (Edit edit : edits) {
             if (edit instanceof Edit.Expect(var table, var key, var cells)) {
-                String change = change(table, cells, rows.get(table, key));
+                List<Value> row = rows.get(table, key);
+                String change = change(table, cells, row == null && cells == null ? heirs.get(table, key) : row);
                 if (change != null) {
                     return new Outcome.Refused(STALE, table.describe(table.key(), key) + " " + change);
                 }

@@ -59,8 +59,9 @@ public sealed interface Intake {
         }
     }
 
-    static Intake of(@Nullable String id, List<Edit> edits, VisibleRows rows, IdMaker ids, Batch batch) {
-        Outcome.Refused stale = Expectations.check(edits, rows);
+    static Intake of(
+            @Nullable String id, List<Edit> edits, VisibleRows rows, VisibleRows heirs, IdMaker ids, Batch batch) {
+        Outcome.Refused stale = Expectations.check(edits, rows, heirs);
         return stale != null ? new Refused(stale) : new Accepted(id, edits, new IdFiller(ids, batch));
     }
 }

@@ -15,6 +15,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,6 +66,8 @@ final class Upserts {
                             ? cells
                             : followed(cells, shown));
         }
+        requireOneLineEach(
+                current.stream().map(sheet::key).filter(shown::containsKey).toList());
         current.forEach(cells -> noteReplaced(cells, shown.getOrDefault(sheet.key(cells), Map.of())));
         current.forEach(cells -> add(cells, shown.getOrDefault(sheet.key(cells), Map.of())));
     }
@@ -88,6 +91,16 @@ final class Upserts {
         Map<Integer, Value> moved = new HashMap<>(cells);
         table.key().forEach(column -> moved.put(column, there.get(column)));
         return moved;
+    }
+
+    private void requireOneLineEach(List<List<Value>> keys) {
+        Set<List<Value>> seen = new HashSet<>();
+        for (List<Value> key : keys) {
+            if (!seen.add(key)) {
+                throw new SheetException("two lines are for " + table.describe(table.key(), key)
+                        + ", since a placeholder in one has been replaced; take one out");
+            }
+        }
     }
 
     private void noteReplaced(Map<Integer, Value> cells, Map<Integer, Value> shown) {

@@ -1,0 +1,3 @@
+CREATE TABLE course (id INTEGER PRIMARY KEY, code TEXT NOT NULL UNIQUE);
+CREATE TABLE exam (student INTEGER, course INTEGER REFERENCES course, grade INTEGER, PRIMARY KEY (student, course));
+CREATE TABLE thesis (id INTEGER PRIMARY KEY, course INTEGER REFERENCES course, note TEXT);
