@@ -39,7 +39,7 @@ final class Identities {
                 relation,
                 _ -> relation.table().key().stream()
                         .flatMap(id -> identifiers(relation, id).stream())
-                        .filter(identifier -> namesIds(identifier, new HashSet<>()) && !isSecondary(identifier))
+                        .filter(identifier -> namesIds(identifier) && !isSecondary(identifier))
                         .flatMap(identifier -> identifier.columns().stream())
                         .filter(column -> relation.keyPosition(column) < 0)
                         .distinct()
@@ -60,23 +60,38 @@ final class Identities {
                 && all.contains(identifier)
                 && Stream.<Predicate<Identifier>>of(
                                 this::isInventedBy,
-                                each -> namesIds(each, new HashSet<>()),
-                                each -> comesWithAnother(each, all))
+                                this::namesIds,
+                                each -> comesWithAnother(each, all)
+                                        && !holdsAtSource(this::joinsInventedIds, identifier, new HashSet<>()))
                         .flatMap(test -> all.stream().filter(test))
                         .findFirst()
                         .filter(first -> !first.equals(identifier))
                         .isPresent();
     }
 
-    /** Whether ids are named by its columns here, or by those that they are made from where the ids are copied from. */
-    private boolean namesIds(Identifier identifier, Set<Identifier> seen) {
-        return isInventedBy(identifier)
+    private boolean namesIds(Identifier identifier) {
+        return holdsAtSource(this::isInventedBy, identifier, new HashSet<>());
+    }
+
+    /** Whether it is all that the mappings which invent the ids say of who a row is. A copy that brings the other columns adds nothing to that. */
+    private boolean joinsInventedIds(Identifier identifier) {
+        List<Identifier> all = identifiers(identifier.relation(), identifier.id());
+        List<Head> inventing = mappings.values().stream()
+                .flatMap(List::stream)
+                .filter(head -> gives(head, identifier) && !(head.terms().get(identifier.id()) instanceof Term.Computed))
+                .toList();
+        return !inventing.isEmpty() && inventing.stream().noneMatch(head -> givesSeveral(head, all));
+    }
+
+    /** Whether a test holds of its columns here, or of those that they are made from where the ids are copied from. */
+    private boolean holdsAtSource(Predicate<Identifier> test, Identifier identifier, Set<Identifier> seen) {
+        return test.test(identifier)
                 || (seen.add(identifier)
                         && mappings.entrySet().stream()
                                 .flatMap(mapping -> mapping.getValue().stream()
                                         .filter(head -> gives(head, identifier))
                                         .flatMap(head -> sources(identifier, mapping.getKey(), head)))
-                                .anyMatch(source -> namesIds(source, seen)));
+                                .anyMatch(source -> holdsAtSource(test, source, seen)));
     }
 
     private static Stream<Identifier> sources(Identifier identifier, Body body, Head head) {
@@ -93,8 +108,11 @@ final class Identities {
     private boolean comesWithAnother(Identifier identifier, List<Identifier> all) {
         return mappings.values().stream()
                 .flatMap(List::stream)
-                .anyMatch(head -> gives(head, identifier)
-                        && all.stream().filter(each -> gives(head, each)).count() > 1);
+                .anyMatch(head -> gives(head, identifier) && givesSeveral(head, all));
+    }
+
+    private static boolean givesSeveral(Head head, List<Identifier> all) {
+        return all.stream().filter(each -> gives(head, each)).count() > 1;
     }
 
     private static boolean gives(Head head, Identifier identifier) {
