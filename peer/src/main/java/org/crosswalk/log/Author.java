@@ -68,7 +68,8 @@ public record Author(
         if (edits.size() == 1 && edits.getFirst() instanceof Edit.Undo undo) {
             return new Undo(self, parts, tables, admission).apply(undo, stamp, rehearsal);
         }
-        Editor editor = new Editor(tables, admission, new Fills(parts, admission));
+        Spellings spellings = new Spellings(tables, admission, parts.catalogue(), merging, names);
+        Editor editor = new Editor(tables, admission, new Fills(parts, admission, spellings));
         request.forEachChange((table, key) -> editor.get(relation(table), key), edit -> {
             if (!(edit instanceof Edit.OfRow ofRow)) {
                 throw new RefusedException(Undo.REFUSED, "an undo must be the only edit of its transaction");
@@ -86,12 +87,13 @@ public record Author(
         editor.drafts.values().forEach(draft -> draft.isUnderDerivedParent = parents.hasOne(draft));
         editor.drafts.values().forEach(draft -> draft.naming = naming.get(draft.relation));
         editor.drafts.forEach(new Moves(tables, admission)::mark);
-        editor.drafts.values().forEach(new Spellings(tables, admission)::respell);
+        editor.drafts.values().forEach(spellings::respell);
         editor.drafts.values().forEach(recollections::markSentWithChildren);
         runs.begin();
         editor.drafts.forEach(
                 (row, draft) -> draft.addEntries(row, stamp, admission.inspect(row), parts.policy(), runs, entries));
         editor.drafts.values().forEach(draft -> editor.fills.supersede(draft, identifiers, names, editor));
+        editor.drafts.forEach(editor.fills::keepName);
         editor.fills.addEntries(stamp, entries);
         List<Transaction.Write> writes = new ArrayList<>(entries.size());
 

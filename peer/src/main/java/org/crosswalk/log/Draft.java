@@ -305,7 +305,7 @@ final class Draft {
                 || (spell.spelt().equals(id) && home.spelt().equals(id));
     }
 
-    private boolean changesName() {
+    boolean changesName() {
         List<Value> row = after;
         return row != null
                 && before != null

@@ -31,11 +31,13 @@ final class Fills {
 
     private final Exchange.Parts parts;
     private final Admission admission;
+    private final Spellings spellings;
     private final Map<Value, Fill> bindings = new LinkedHashMap<>();
     private final List<Spell> overridden = new ArrayList<>(0);
     private final Set<Value> corrected = new HashSet<>();
 
-    Fills(Exchange.Parts parts, Admission admission) {
+    Fills(Exchange.Parts parts, Admission admission, Spellings spellings) {
+        this.spellings = spellings;
         this.parts = parts;
         this.admission = admission;
     }
@@ -68,7 +70,7 @@ final class Fills {
     void fill(Relation relation, RowId row, int column, Value id) {
         Value old = row.key().get(relation.keyPosition(column));
         if (!old.isReal()) {
-            Spellings.of(row, relation.keyPosition(column), admission)
+            spellings.of(row, relation.keyPosition(column))
                     .forEach(
                             placeholder -> bindings.put(placeholder, new Fill(id, originRow(row, placeholder), false)));
             return;
@@ -78,6 +80,20 @@ final class Fills {
             overridden.add(wrong);
             Value placeholder = wrong.spelt().key().getFirst();
             bindings.put(placeholder, new Fill(id, originRow(row, placeholder), true));
+        }
+    }
+
+    /** A derived row that is given other UNIQUE values keeps its name, under which its id and its own children are logged. */
+    void keepName(RowId row, Draft draft) {
+        if (draft.isInserted || !draft.changesName() || admission.inspect(row).isEnteredHere()) {
+            return;
+        }
+        for (int position = 0; position < row.key().size(); position++) {
+            spellings.ofChildren(row, position).forEach((placeholder, name) -> {
+                if (admission.fillsOf(placeholder).isEmpty()) {
+                    bindings.putIfAbsent(placeholder, new Fill(name, originRow(row, placeholder), false));
+                }
+            });
         }
     }
 

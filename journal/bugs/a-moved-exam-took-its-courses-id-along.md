@@ -1,0 +1,19 @@
+# One moved exam moved all exams of its course
+
+**Found by** the tester of clients. d496f29 is right, so the cure for [a fill that was lost with an address](a-clash-of-unique-values-merged-two-rows.md) had caused it.
+
+**How it showed.** West filled in the id of a course whose code may be NULL. North moved one of its flat exams to another course. West's course was renamed, and all its exams with it, at north too.
+
+**Invariant.** A placeholder that a `UNIQUE` value names keeps its fill for that value.
+
+**Cause.** Such a course has a placeholder for each exam, and only the code makes them one. Fills and foreign keys were logged with the placeholders that a row came with, and those belong to the exams.
+
+**Fix.** Where a mapping invents a parent for each child (`InventedParents`), they are logged with the name that the parent's values give (`Spellings`). A placeholder that stands for a row of the source is spelt as before.
+
+**Wrong guess.** That this was all. A correction of the code then took the row from under its id, and was refused. That edit now also binds the exams' placeholders to the name.
+
+**Cost.** If the origin gives all exams another code, the id stays with the old one, as where the code is `NOT NULL`. After a correction of the code, a new exam under the old one joins that course.
+
+**Still open.** An id that 6bd11ff6 has logged, or a course whose code was corrected, still goes with a moved exam. So does an edit of another column, in all releases: `4-a-moved-exam-takes-no-edit-of-its-course-along`.
+
+**Tests.** `3-a-moved-exam-takes-no-filled-id-along`, `3-a-moved-exam-leaves-own-exams-and-a-laptops-fill`, `3-a-corrected-code-that-may-be-null-*` and `3-a-new-address-that-may-be-null-keeps-a-filled-id`.
