@@ -114,7 +114,8 @@ final class History {
             return false;
         }
         for (Stamp cutter : row.cutters(spell.fact(), false)) {
-            if (!isHeld.test(new Unit(cutter, true))) {
+            // An earlier marker has spared it.
+            if (!cutter.isBefore(spell.start().stamp()) && !isHeld.test(new Unit(cutter, true))) {
                 return false;
             }
         }

@@ -41,6 +41,7 @@ final class Program {
      * @param spellsValue whether that of its value does
      * @param namesHolder whether the entry that it starts from decides where a gathered head is kept
      * @param input its place among the inputs that may carry the value, or -1 unless it is one of several
+     * @param renews see {@link Rule#renews}
      */
     record Read(
             int atom,
@@ -54,7 +55,8 @@ final class Program {
             boolean namesHolder,
             int input,
             Rule.Part part,
-            boolean recalls) {}
+            boolean recalls,
+            boolean renews) {}
 
     /** What the conditions say of a match. */
     enum Outcome {
@@ -330,7 +332,8 @@ final class Program {
                                     && (i == 0 || reads[i - 1].atom() != read.atom())),
                     cell.carriers().inputs().size() > 1 ? cell.carriers().placeOf(read) : -1,
                     rule.partOf(cell, read),
-                    recalls);
+                    recalls,
+                    rule.renews(cell, read));
             columns[read.atom()] |= Change.bit(read.column());
         }
         return new Cell(cell, reads, ordered.indexOf(cell.carrier()), rule.isCarriedByGuard(cell));

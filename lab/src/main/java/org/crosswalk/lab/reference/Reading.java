@@ -20,7 +20,8 @@ record Reading(Placement placement, int depth, boolean passes) {
             boolean isFailed,
             int depth,
             @Nullable Age age,
-            Contributors adds) {}
+            Contributors adds,
+            Stamp insertedIn) {}
 
     /** What decides which of several inputs carries a value. */
     record Age(
@@ -38,7 +39,7 @@ record Reading(Placement placement, int depth, boolean passes) {
                 .reversed();
     }
 
-    Look look(boolean withAge, Contributors adds) {
+    Look look(boolean withAge, Contributors adds, boolean renews) {
         return new Look(
                 placement.statement().row(),
                 fact().value(),
@@ -46,7 +47,8 @@ record Reading(Placement placement, int depth, boolean passes) {
                 fact().is(Fact.FAILED),
                 depth,
                 withAge && fact().column() != Relation.EXISTS ? age() : null,
-                adds);
+                adds,
+                renews ? fact().insertedIn() : Stamp.FIRST);
     }
 
     Age age() {
