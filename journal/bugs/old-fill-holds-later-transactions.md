@@ -11,3 +11,6 @@
 **Cost.** One look-up for each `UNIQUE` value that an edit gives. The marker goes by source, so it does not help if one transaction both filled in the id and inserted the row that later takes the value.
 
 **Test.** `3-an-old-fill-yields-to-an-own-row`.
+
+**Still open.** The tester of the core found that another peer's row, such as a laptop's, does not override the fill: `3-an-old-fill-yields-to-a-laptops-row`. Undoing the fill cures it.
+That peer could log a correction of the id with its insert. But it cannot tell a row that has gone from one that has left its filter, and the correction would outlast a mistyped number. That is on paper.

@@ -63,7 +63,10 @@ record OrphanedFills(Trial.Court court, Listing listing, Orphans orphans) {
         for (Derivation next : List.copyOf(alias.derivations())) {
             Fact fill = next.fact();
             Stamp source = fill.source();
-            if (next.isLogged() && fill.value().isReal() && alias.cutters(fill, false).isEmpty() && isOrphan(placeholder, fill)) {
+            if (next.isLogged()
+                    && fill.value().isReal()
+                    && alias.cutters(fill, false).isEmpty()
+                    && isOrphan(placeholder, fill)) {
                 return "a key (%s filled in %s)"
                         .formatted(source.name(court.parts().catalogue()), Values.text(fill.value()));
             }

@@ -70,7 +70,8 @@ final class Fills {
     void fill(Relation relation, RowId row, int column, Value id) {
         Value old = row.key().get(relation.keyPosition(column));
         if (!old.isReal()) {
-            spellings.of(row, relation.keyPosition(column))
+            spellings
+                    .of(row, relation.keyPosition(column))
                     .forEach(
                             placeholder -> bindings.put(placeholder, new Fill(id, originRow(row, placeholder), false)));
             return;

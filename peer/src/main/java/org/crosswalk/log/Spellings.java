@@ -51,21 +51,29 @@ record Spellings(Tables tables, Admission admission, Catalogue catalogue, List<I
     Map<Value, Value> ofChildren(RowId row, int position) {
         Inspection inspection = admission.inspect(row);
         Map<Value, Value> named = new LinkedHashMap<>();
-        name(tables.relation(row), position, inspection).ifPresent(name -> inspection.seen().stream()
-                .filter(spell -> spell.column() == Relation.EXISTS && Policy.isLinked(spell.spelt().key().get(position)))
-                .filter(spell -> spell.derivation().route().stream().map(catalogue::mapping).anyMatch(InventedParents::areIn))
-                .forEach(spell -> named.put(spell.spelt().key().get(position), name)));
+        name(tables.relation(row), position, inspection)
+                .ifPresent(name -> inspection.seen().stream()
+                        .filter(spell -> spell.column() == Relation.EXISTS
+                                && Policy.isLinked(spell.spelt().key().get(position)))
+                        .filter(spell -> spell.derivation().route().stream()
+                                .map(catalogue::mapping)
+                                .anyMatch(InventedParents::areIn))
+                        .forEach(spell -> named.put(spell.spelt().key().get(position), name)));
         return named;
     }
 
     /** The name that a row has by real values which it has come with. */
     private Optional<Value> name(Relation table, int position, Inspection row) {
         List<Value> values = row.values();
-        return values == null ? Optional.empty() : merging.stream()
-                .filter(rule -> rule.relation().equals(table) && table.keyPosition(rule.id()) == position)
-                .filter(rule -> rule.columns().stream().allMatch(column -> values.get(column).isReal() && !isPatchedHere(row.shown(column))))
-                .findFirst()
-                .map(rule -> names.name(Names.Sort.NAMED, rule.role(), Relation.project(values, rule.columns())));
+        return values == null
+                ? Optional.empty()
+                : merging.stream()
+                        .filter(rule -> rule.relation().equals(table) && table.keyPosition(rule.id()) == position)
+                        .filter(rule -> rule.columns().stream()
+                                .allMatch(column -> values.get(column).isReal() && !isPatchedHere(row.shown(column))))
+                        .findFirst()
+                        .map(rule ->
+                                names.name(Names.Sort.NAMED, rule.role(), Relation.project(values, rule.columns())));
     }
 
     private static boolean isPatchedHere(@Nullable Spell shown) {
@@ -79,8 +87,8 @@ record Spellings(Tables tables, Admission admission, Catalogue catalogue, List<I
             for (int i = 0;
                     parent != null && parent.isKey() && i < parent.values().size();
                     i++) {
-                Value spelt = of(RowId.of(parent.relation(), parent.values()), i)
-                        .getFirst();
+                Value spelt =
+                        of(RowId.of(parent.relation(), parent.values()), i).getFirst();
                 if (!spelt.equals(parent.values().get(i))) {
                     draft.spellings.put(parent.values().get(i), spelt);
                 }

@@ -78,7 +78,8 @@ final class Identities {
         List<Identifier> all = identifiers(identifier.relation(), identifier.id());
         List<Head> inventing = mappings.values().stream()
                 .flatMap(List::stream)
-                .filter(head -> gives(head, identifier) && !(head.terms().get(identifier.id()) instanceof Term.Computed))
+                .filter(head ->
+                        gives(head, identifier) && !(head.terms().get(identifier.id()) instanceof Term.Computed))
                 .toList();
         return !inventing.isEmpty() && inventing.stream().noneMatch(head -> givesSeveral(head, all));
     }

@@ -116,7 +116,8 @@ public record Rule(
         }
         // A row with parents stays away, since those may have been deleted with it and would not come back.
         return cell.column() == Relation.EXISTS
-                ? target.table().foreignKeys().isEmpty() && isOnlyGuard(body.atoms().get(read.atom()))
+                ? target.table().foreignKeys().isEmpty()
+                        && isOnlyGuard(body.atoms().get(read.atom()))
                 : read.atom() == driver();
     }
 
@@ -125,7 +126,9 @@ public record Rule(
         List<Integer> known = body.atoms().get(driver()).key();
         List<Integer> sent = Term.slotsOf(
                 Stream.concat(key.stream(), cells.stream().map(Cell::term)).toList());
-        return atom.key().stream().allMatch(slot -> known.contains(slot) || body.constants().get(slot) != null)
+        return atom.key().stream()
+                        .allMatch(
+                                slot -> known.contains(slot) || body.constants().get(slot) != null)
                 && atom.slots().allMatch(slot -> known.contains(slot) || !sent.contains(slot));
     }
 

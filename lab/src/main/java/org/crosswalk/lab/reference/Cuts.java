@@ -82,7 +82,11 @@ final class Cuts {
             append(
                     markers,
                     new Aim(row, marker.column(), marker.reference()),
-                    new Marker(transaction, marker.kind(), marker.row(), marker.reach() == Reach.OF_ROW || marker.row() == OriginRow.GATHERED));
+                    new Marker(
+                            transaction,
+                            marker.kind(),
+                            marker.row(),
+                            marker.reach() == Reach.OF_ROW || marker.row() == OriginRow.GATHERED));
         }
     }
 
@@ -139,8 +143,7 @@ final class Cuts {
             if ((marker.kind() == Entry.Kind.UNDO || !fact.is(Fact.ERASURE))
                     && !OriginRow.areRivals(marker.originRow(), fact.row())
                     && !fact.others().hasOneAfter(marker.transaction())
-                    && !(marker.sparesLaterInserts()
-                            && marker.transaction().isBefore(insertedIn))
+                    && !(marker.sparesLaterInserts() && marker.transaction().isBefore(insertedIn))
                     && !isUndone(new Aim(statement.row(), fact.column(), marker.transaction()))) {
                 cutting.add(marker.transaction());
             }

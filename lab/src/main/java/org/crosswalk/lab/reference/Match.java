@@ -84,7 +84,9 @@ record Match(
         return Streams.zip(
                         cell.reads().stream(),
                         met.stream(),
-                        (read, reading) -> reading != null && rule.renews(cell, read) ? reading.fact().insertedIn() : Stamp.FIRST)
+                        (read, reading) -> reading != null && rule.renews(cell, read)
+                                ? reading.fact().insertedIn()
+                                : Stamp.FIRST)
                 .reduce(Stamp.FIRST, Stamp::max);
     }
 
@@ -206,8 +208,10 @@ record Match(
             if (reading.fact().column() == read.column()
                     && mayMeet(read, reading)
                     && (met.isEmpty()
-                            || tried.add(
-                                    reading.look(cell.carriers().inputs().size() > 1, adds(read, reading.fact()), rule.renews(cell, read))))) {
+                            || tried.add(reading.look(
+                                    cell.carriers().inputs().size() > 1,
+                                    adds(read, reading.fact()),
+                                    rule.renews(cell, read))))) {
                 budget.spend(1);
                 List<@Nullable Value> bound = new ArrayList<>(slots);
                 if (read.column() == Relation.EXISTS || bind(read, reading.placement(), bound)) {
