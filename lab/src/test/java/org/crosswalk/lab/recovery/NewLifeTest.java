@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.protocol.Edit;
@@ -126,10 +129,18 @@ class NewLifeTest {
         MemoryStore backup = net.backUp("north");
 
         for (int times = 0; times < 2; times++) {
-            long replaced = net.host("north").engine().streamSeries().applyAsLong(0);
+            Set<Long> replaced = allSeries(net.host("north"));
             net.host("north").restore(backup);
             net.start("north");
-            assertThat(net.host("north").engine().streamSeries().applyAsLong(0)).isNotEqualTo(replaced);
+            assertThat(allSeries(net.host("north"))).doesNotContainAnyElementsOf(replaced);
         }
+    }
+
+    /** Those of all its steps, and of the next. */
+    private static Set<Long> allSeries(Host host) {
+        return LongStream.rangeClosed(0, host.engine().lastStep() + 1)
+                .map(host.engine().streamSeries())
+                .boxed()
+                .collect(Collectors.toSet());
     }
 }

@@ -4,6 +4,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.crosswalk.exchange.Transaction;
+import org.crosswalk.plan.Catalogue;
+import org.crosswalk.plan.Plan;
 
 /**
  * Promise 1: each origin's log has exactly the transactions that it acknowledged. Clients send again until they are
@@ -13,7 +15,7 @@ record AcknowledgedEditsAreKept(Scene scene) implements Checker {
     @Override
     public void settled(long workMs) {
         Set<String> logged = scene.logs().stream()
-                .filter(AcknowledgedEditsAreKept::isAskedFor)
+                .filter(this::isAskedFor)
                 .map(scene::id)
                 .collect(Collectors.toCollection(TreeSet::new));
         for (Attempt attempt : scene.attempts()) {
@@ -28,9 +30,17 @@ record AcknowledgedEditsAreKept(Scene scene) implements Checker {
         }
     }
 
-    /** A peer logs by itself only what edits have seen, which changes no row here. */
-    private static boolean isAskedFor(Transaction transaction) {
+    /** A peer whose rules recall cells logs by itself what edits have seen, which changes no row here. */
+    private boolean isAskedFor(Transaction transaction) {
         return transaction.writes().isEmpty()
-                || !transaction.writes().stream().allMatch(Transaction.Write::isRecollection);
+                || !transaction.writes().stream().allMatch(Transaction.Write::isRecollection)
+                || !hasRecallingRules(transaction.stamp().origin());
+    }
+
+    private boolean hasRecallingRules(int peer) {
+        Catalogue catalogue = new Catalogue(scene.network());
+        return Plan.of(catalogue, catalogue.peer(peer)).rules().stream()
+                .flatMap(rule -> rule.cells().stream())
+                .anyMatch(cell -> !cell.recalled().isEmpty());
     }
 }
