@@ -13,4 +13,6 @@
 
 **Left.** With neither secrets nor data in sight, as for `bundle`, or for `peer` on an empty disk, a network still starts afresh, as the manual says.
 
+**Without `.applied`** a start could retire a peer that was running, as the same tester found. The check for peers that run another definition looked only at those of the draft. It now looks at every folder under `secrets/` (`StartsTest.norRetiresOneOfThem`).
+
 **Test.** `StartsTest.aStartThatFailsForWantOfSecretsChangesNothing` and `aChangeWhileTheSecretsAreAwayForgetsNoRetiredPeer`.

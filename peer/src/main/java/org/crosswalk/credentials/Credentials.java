@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One peer's own folder under {@code NETWORK/secrets}. It holds all that the peer needs, and nothing of another's. */
@@ -41,6 +42,17 @@ public record Credentials(Path folder) {
 
     public static Credentials of(Path network, String peer) {
         return new Credentials(network.resolve("secrets").resolve(peer));
+    }
+
+    /** The names of all folders under {@code secrets/}, whether or not a definition has such a peer. */
+    public static List<String> holdersIn(Path network) throws IOException {
+        Path secrets = network.resolve("secrets");
+        if (!Files.isDirectory(secrets)) {
+            return List.of();
+        }
+        try (Stream<Path> folders = Files.list(secrets)) {
+            return folders.map(folder -> folder.getFileName().toString()).sorted().toList();
+        }
     }
 
     public boolean exist() {

@@ -151,7 +151,7 @@ public record Applied(Path folder) {
 
     /** With no record of what is in force, a change cannot be checked, so none must reach the peers that run. */
     private void requireNoneRunsAnother(Sources sources) throws IOException {
-        for (String peer : sources.read().peers().keySet()) {
+        for (String peer : Credentials.holdersIn(folder)) {
             Receipt receipt = receipt(peer);
             if (receipt != null
                     && receipt.isOfLiveProcess()

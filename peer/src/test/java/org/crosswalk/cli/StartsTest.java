@@ -148,6 +148,17 @@ class StartsTest {
     }
 
     @Test
+    void norRetiresOneOfThem() throws Exception {
+        PrivateFiles.deleteAll(site.net().resolve("peers/north"));
+        PrivateFiles.deleteAll(site.net().resolve("mappings"));
+        Files.delete(site.net().resolve(".applied"));
+        site.kill("south");
+
+        assertThat(run(1, "up", site.net(), "--data", site.data())).contains("north runs another definition");
+        assertThat(site.net().resolve(".applied")).doesNotExist();
+    }
+
+    @Test
     void butAPeerStartsFromAFolderOfItsOwnThatSharesTheSecrets() throws Exception {
         site.kill("south");
         Path own = folder.resolve("own");
