@@ -13,5 +13,8 @@
 **With not one block left** the query still failed, with "disk I/O error". After a failed write the copy closes all its connections, SQLite deletes the index of its log with the last, and a reader
 has to make that again. On a full disk one connection now stays open. Other failures still close all, so that the log is read afresh. Test: `aPeerAnswersQueriesWithNotOneBlockLeft`.
 
-**Still open.** The tester's own case, a disk of 24 MiB that a neighbour's rows fill, refused every query in one run of four, both before and after that last fix: "the tables cannot be brought up to date". So
-either more was unwritten than the overlay covers, or the copy was being made again. That was not traced, and has no test.
+**With room for a commit and none for its checkpoint** the copy was thrown away. The checkpoint was part of the commit, so the follower took a step for unwritten that the file showed, found the file at
+another step than it expected, and began to make it again, with no room and no engine. The checkpoint is now a call of its own. Test: `FollowerTest.itIsKeptIfTheDiskHasRoomForACommitAndNoneForItsCheckpoint`.
+
+That is the likely cause of the tester's own case, a disk of 24 MiB that a neighbour's rows fill, which had refused every query in one run of four with the same message. It needs 8 MiB of log within the ten seconds between
+two syncs. On a crowded machine the case passed 23 times in 23 before the fix, with disks of 22 to 40 MiB. A wrong guess: that a store which opens again leaves the copy without the steps to lay over it.

@@ -51,7 +51,9 @@ public record Credentials(Path folder) {
             return List.of();
         }
         try (Stream<Path> folders = Files.list(secrets)) {
-            return folders.map(folder -> folder.getFileName().toString()).sorted().toList();
+            return folders.map(folder -> folder.getFileName().toString())
+                    .sorted()
+                    .toList();
         }
     }
 

@@ -178,9 +178,13 @@ final class Copy implements AutoCloseable {
         }
     }
 
-    void commit(long step) throws SQLException, IOException {
+    void commit(long step) throws SQLException {
         Sqlite.execute(connection, "UPDATE progress SET step = " + step);
         connection.setAutoCommit(true);
+    }
+
+    /** It is no part of a commit, which stands even if this fails for want of room. */
+    void checkpointIfDue() throws SQLException, IOException {
         if (Files.size(log) > checkpointAtBytes) {
             checkpoint();
         }

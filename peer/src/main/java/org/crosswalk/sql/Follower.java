@@ -196,7 +196,12 @@ final class Follower implements Runnable {
         copy().commit(shown);
         applied = step;
         rebuildDue = shown == Copy.UNFINISHED ? rebuildDue : null;
-        backlog.reached(shown);
+        try {
+            // Before the waiting queries start, which would keep the log from being emptied.
+            copy().checkpointIfDue();
+        } finally {
+            backlog.reached(shown);
+        }
     }
 
     private void rebuild() throws SQLException, IOException, InterruptedException {
@@ -229,6 +234,7 @@ final class Follower implements Runnable {
             copy().begin();
             copy().write(page);
             copy().commit(Copy.UNFINISHED);
+            copy().checkpointIfDue();
             page = feed.rows(table, page.getLast().key(), PAGE_ROWS);
         }
     }

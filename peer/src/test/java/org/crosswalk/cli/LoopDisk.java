@@ -11,11 +11,11 @@ import java.nio.file.StandardCopyOption;
 import java.util.stream.Stream;
 
 /** A real ext4 file system in a file, which can be filled and can lose its power. Without root on Linux, the test is skipped. */
-record LoopDisk(Path image, Path folder) {
+public record LoopDisk(Path image, Path folder) {
     /** With no timer to commit the journal, nothing reaches the image unless it is synced. */
     private static final String OPTIONS = "loop,commit=3600";
 
-    static LoopDisk mount(Path image, Path folder) throws IOException, InterruptedException {
+    public static LoopDisk mount(Path image, Path folder) throws IOException, InterruptedException {
         assumeTrue(
                 succeeds("mkfs.ext4", "-q", "-m", 0, "-b", 4096, image, "64M")
                         && succeeds("mount", "-o", OPTIONS, image, Files.createDirectories(folder)),
@@ -31,7 +31,7 @@ record LoopDisk(Path image, Path folder) {
         system("mount", "-o", OPTIONS, image, folder);
     }
 
-    void fillUpTo(long freeBytes) throws IOException, InterruptedException {
+    public void fillUpTo(long freeBytes) throws IOException, InterruptedException {
         long bytes = Files.getFileStore(folder).getUsableSpace() - freeBytes;
         // It takes what there is, and fails if that is less.
         var _ = succeeds("fallocate", "-l", bytes, Files.createTempFile(folder, "filler", ""));
@@ -52,7 +52,7 @@ record LoopDisk(Path image, Path folder) {
         fillUpTo(0);
     }
 
-    void makeRoom() throws IOException {
+    public void makeRoom() throws IOException {
         try (var fillers = Files.newDirectoryStream(folder, "filler*")) {
             for (Path filler : fillers) {
                 Files.delete(filler);
@@ -60,7 +60,7 @@ record LoopDisk(Path image, Path folder) {
         }
     }
 
-    void unmount() throws InterruptedException {
+    public void unmount() throws InterruptedException {
         system("umount", folder);
     }
 }

@@ -25,6 +25,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.crosswalk.cli.LoopDisk;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
@@ -82,6 +83,33 @@ class FollowerTest {
             Files.write(image.resolve("tables.db-wal"), Arrays.copyOf(log, log.length * 2 / 3));
         }
         assertCount(engine.open(image), 1000);
+    }
+
+    @Test
+    void itIsKeptIfTheDiskHasRoomForACommitAndNoneForItsCheckpoint() throws Exception {
+        LoopDisk disk = LoopDisk.mount(folder.resolve("image"), folder.resolve("disk"));
+        try (Tables tables = engine.open(disk.folder())) {
+            tables.publish(engine.step(students(1, 3)));
+            assertThat(ask(tables, COUNT)).isEqualTo("[[3]]");
+            engine.betweenPages = () -> {
+                throw new IllegalStateException("the store has failed too");
+            };
+            disk.fillUpTo(14 << 20);
+
+            tables.publish(engine.step(IntStream.range(4, 54)
+                    .mapToObj(id -> put("student", id, "n".repeat(100_000)))
+                    .toArray(Step.Change[]::new)));
+            assertThat(ask(tables, COUNT)).isEqualTo("[[53]]");
+            tables.publish(engine.step(remove("student", 1)));
+            assertThat(ask(tables, COUNT)).isEqualTo("[[52]]");
+
+            disk.makeRoom();
+            tables.publish(engine.step(remove("student", 2)));
+            await("it is written", () -> tables.durableStep() == engine.lastStep());
+            assertThat(ask(tables, COUNT)).isEqualTo("[[51]]");
+        } finally {
+            disk.unmount();
+        }
     }
 
     @Test
