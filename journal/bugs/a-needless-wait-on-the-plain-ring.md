@@ -1,12 +1,17 @@
-# A needless wait on the plain ring (open)
+# A needless wait on the plain ring
 
 **Found by.** `VirtualFaultsTest`, in the fourth of its eight seeds.
 
-**Symptom.** Two connected campuses are unharmed, while the next is muted and the one after it dead. A sheet from the first shows at the second after 18 s, where 10 are promised. It is held meanwhile, and no read is wrong.
+**Symptom.** Two connected campuses were unharmed, while the next was muted and the one after it dead. A sheet from the first showed at the second after 18 s, where 10 are promised. No read was wrong.
 
-**Cause.** Not traced. The seed passed until greetings came to say whether a keeper has been refilled, which sends a few more of them. The hold names parts that are stuck further round the ring, as in the needless waits of tangled rings.
-So it is probably that fault, met under other timing. That is a guess.
+**Cause.** The sheet's grades came to the third campus by the longer of two routes first. Its filter passed that copy, and then stopped it for the better one. So the message that was stuck
+behind that campus had the end of a verdict. Such an end is named by its own token and not by an edit, so no live route could excuse it, and on a ring it may come to anybody.
 
-**Fix.** None has been tried. The greeting stays, since it makes a loss known.
+**Wrong guess.** The seed had passed until greetings came to say whether a keeper has been refilled. That only changed which copy came first. The race needs no fault, and five of twenty exams lost it in one run of the scenario.
 
-**Test.** The same seeds, load and limit are played. That one complaint is expected, and any other still fails.
+**Fix.** The end of a verdict is excused if the transaction itself inserts the stuck row, the row has come to the table by a live route, and nothing in the transaction's rows here rests on that verdict (`Excuses.isOfWorseCopy`).
+Leaving such ends out of the claim would be simpler, but one can also take away another origin's value that only the stuck route has brought. An update of a tested column can still wait in this way.
+
+**Cost.** None is known.
+
+**Tests.** `5-a-copy-that-came-the-long-way-first-holds-no-neighbour-up`, and `VirtualFaultsTest`, which again expects no complaint. `2-a-verdict-that-ends-anothers-value-is-waited-for` has the end that must be waited for.

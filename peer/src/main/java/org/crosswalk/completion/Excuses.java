@@ -132,7 +132,8 @@ final class Excuses {
         return Tokens.isOfPass(end.edit())
                 && !passes.contains(end.edit())
                 && !inserts.isEmpty()
-                && inserts.stream().allMatch(insert -> Tokens.isEditOf(carrier, insert.edit()) && hasAny(table, insert));
+                && inserts.stream()
+                        .allMatch(insert -> Tokens.isEditOf(carrier, insert.edit()) && hasAny(table, insert));
     }
 
     /** Whether a derivation that rests on the edit lives in this column. */
