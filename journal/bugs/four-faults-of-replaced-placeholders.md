@@ -13,6 +13,6 @@
 
 An `expect` of a row that is there does not follow the key. An update under that key would fail, and `stale` makes a client read again.
 
-**Left.** Two such lines still pass if their row is new, or if they are in two batches. The check of the whole file does not ask the peer.
+Two such lines still passed if their row was new, or in two batches, until [the whole file was checked with the peer](import-doubled-rows-whose-key-lost-its-zeros.md).
 
 **Test.** `ReplacedPlaceholderTest`.

@@ -5,20 +5,32 @@ import {pick} from './schema.js';
 import {inPlainWords} from './wording.js';
 
 const CHANGED = 'Nothing was undone, because the row has changed since. Edit it instead.';
+const LATER_EDIT = /(\S+) has edited .* since; undo that first$/s;
 
 /**
  * `what` has the transaction, and the table and key if only one row is meant. `seen` has a table, a key and the `row` that must
  * still be there, or null. `done` gets the undo's transaction.
  */
-export function undoButton(what, seen, done) {
+export function undoButton(what, seen, done, label = 'Undo') {
   const id = crypto.randomUUID();
   const outcome = html('span');
-  const refuse = error => outcome.replaceChildren(problem(error.code === 'stale' ? CHANGED : inPlainWords(error.message)));
+
+  /** Undo goes newest first, and a later edit has no button of its own unless it is offered here. */
+  function refuse({code, message}) {
+    outcome.replaceChildren(problem(code === 'stale' ? CHANGED : inPlainWords(message)));
+    const later = code === 'cannot_undo' && what.key && LATER_EDIT.exec(message)?.[1];
+    if (!later) return;
+    outcome.append(undoButton({...what, transaction: later}, seen, undo => {
+      outcome.replaceChildren();
+      done(undo);
+    }, `Undo ${later}`));
+  }
+
   // The first click of two may have brought another row's button under the pointer.
   const undo = event => event.detail < 2 && call('POST', '/v1/transactions', {id, edits: [{op: 'expect', ...seen}, {op: 'undo', ...what}]})
     .then(answer => done(answer.transaction), refuse);
   // A page that looks the same is kept, so what the button expects must be part of the page.
-  return html('span', {'data-seen': JSON.stringify(seen)}, button('Undo', undo, {title: `Takes back ${what.transaction}`}), outcome);
+  return html('span', {'data-seen': JSON.stringify(seen)}, button(label, undo, {title: `Takes back ${what.transaction}`}), outcome);
 }
 
 /** What an edit of a row has left, as far as its undo would take that away. */

@@ -29,6 +29,9 @@ public final class CheckedSheet {
 
     final InnerReferences references;
 
+    /** Whether a {@link KeyCheck} could find anything. */
+    boolean hasDoubtfulKey;
+
     private final Path file;
     private final SheetOptions options;
     private final RowReader reader;
@@ -116,6 +119,7 @@ public final class CheckedSheet {
                     Map<Integer, Value> cells = reader.read(row);
                     references.add(row.line(), cells);
                     List<Value> values = key(cells);
+                    hasDoubtfulKey |= values.stream().anyMatch(KeyCheck::isDoubtful);
                     String key = SqlText.row(values);
                     // A key that is still to be generated is like no other.
                     Long earlier = values.contains(Value.NULL) ? null : lineOfKey.putIfAbsent(key, row.line());

@@ -59,6 +59,7 @@ public final class Import {
                     + SqlText.columns(sheet.table, sheet.unnamedIds)
                     + "; without --upsert, every row is added with a new id");
         }
+        KeyCheck.run(remote, sheet);
         int batchRows =
                 Objects.requireNonNullElse(plan.batchRows(), sheet.rows() <= WHOLE_ROWS ? WHOLE_ROWS : PIECE_ROWS);
         if (!plan.upsert() && sheet.rows() > RemoteTables.MAX_EDITS && !sheet.references.isEmpty()) {

@@ -40,6 +40,22 @@ class ConsoleUndoTest extends WithRegistry {
     }
 
     @Test
+    void laterCorrectionsAreOfferedNewestFirst() {
+        String second = registry.commit("west", "UPDATE result SET band = 8");
+        String third = registry.commit("west", "UPDATE result SET band = NULL");
+        for (String[] step : new String[][] {{"null", third}, {"8", second}}) {
+            browser.awaitText("[data-seen*='\"band\":" + step[0] + "']", "Undo");
+            browser.click("Undo");
+            browser.awaitText(".problem", step[1] + " has edited");
+            browser.click("Undo " + step[1]);
+        }
+        browser.awaitText("[data-seen*='\"band\":9']", "Undo");
+        browser.click("Undo");
+        browser.awaitText(".note", "None found");
+        assertThat(registry.rows("west", "SELECT band FROM result")).containsExactly("7");
+    }
+
+    @Test
     void aDoubleClickTakesBackOneEdit() {
         registry.commit("north", "INSERT INTO exam VALUES (2, '2025-06-30', 71)");
         registry.commit("west", "UPDATE result SET band = 8 WHERE id = 2");

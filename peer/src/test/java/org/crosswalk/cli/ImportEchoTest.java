@@ -81,6 +81,30 @@ class ImportEchoTest extends WithRegistry {
     }
 
     @Test
+    void aKeyThatHasLostItsDigitsMakesNoSecondRow() throws IOException {
+        registry.commit(
+                "north",
+                "INSERT INTO paper VALUES ('A', 1, 1), ('007', 1, 1), ('7', 2, 1), ('1234567890123456789', 1, 1)");
+        Path file = scratch.resolve("papers.csv");
+        for (String code : List.of("7", "1234567890123450000", "1234567890123460000")) {
+            Files.writeString(file, "code,nr,points\nB,1,5\n" + code + ",1,5\n");
+            assertThat(registry.failure("import", "north", "paper", file, "--upsert", "--batch", 1))
+                    .contains("line 3", "what a spreadsheet makes of", "Nothing was committed");
+            assertThat(registry.failure("import", "north", "paper", file)).contains("what a spreadsheet makes of");
+        }
+        assertThat(registry.rows("north", "SELECT count(*) FROM paper")).containsExactly("4");
+    }
+
+    @Test
+    void keysThatDifferInTheirZerosAreTwoWhereTheFileOrTheTableHasBoth() throws IOException {
+        registry.commit("north", "INSERT INTO score VALUES ('01', 1), ('02', 1), ('2', 1)");
+        Path file = Files.writeString(scratch.resolve("scores.csv"), "code,points\n1,5\n01,6\n2,7\n3,8\n");
+        registry.ok("import", "north", "score", file, "--upsert");
+        assertThat(registry.rows("north", "SELECT * FROM score ORDER BY code"))
+                .containsExactly("01,6", "02,1", "1,5", "2,7", "3,8");
+    }
+
+    @Test
     void aReferenceToAPlaceholderFollowsItsFill() throws IOException {
         registry.commit("north", "INSERT INTO score VALUES ('LAW1', 76), ('LAW2', 50)");
         registry.commit("west", "INSERT INTO sitting SELECT 1, id, 'A' FROM module WHERE code = 'LAW1'");

@@ -12,7 +12,6 @@ import org.crosswalk.client.PeerClient;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client has read a course's id as a placeholder, and writes with that after it has become 17. */
 @Timeout(180)
@@ -73,11 +72,13 @@ class ReplacedPlaceholderTest extends WithRegistry {
     }
 
     @Test
-    @ExpectedToFail("a line's key is followed only to a row that is there, and within one batch")
-    void alsoForANewRow() throws IOException {
-        assertThat(registry.run("import", "west", "exam", file("student,course,grade\n2,17,9\n2,?,5"), "--upsert")
-                        .exitCode())
-                .isOne();
+    void alsoForANewRowOrInTwoBatches() throws IOException {
+        for (String lines : new String[] {"2,17,9\n2,?,5", "2,?,9\n3,?,1\n3,17,5", "1,17,9\n1,?,5"}) {
+            Path file = file("student,course,grade\n" + lines);
+            assertThat(registry.failure("import", "west", "exam", file, "--upsert", "--batch", 1))
+                    .contains("two lines", "Nothing was committed");
+        }
+        assertThat(registry.rows("west", "SELECT * FROM exam")).containsExactly("1,17,7");
     }
 
     private Path file(String lines) throws IOException {
