@@ -1,6 +1,7 @@
 package org.crosswalk.exchange;
 
 import java.util.List;
+import java.util.Objects;
 import org.crosswalk.plan.Catalogue;
 import org.crosswalk.store.Batch;
 
@@ -36,16 +37,19 @@ public record MappingStarts(Batch batch) {
     void reachBack(Row row, List<End> ends, Catalogue catalogue) {
         for (End end : ends) {
             for (Derivation ended : row.derivations) {
-                if (!ended.isLocal()
-                        && ended.restsOn(end.token)
-                        && !(row.id.isOfTable()
-                                && catalogue
-                                        .relation(row.id.owner())
-                                        .needsValue(ended.fact().column()))) {
+                if (!ended.isLocal() && ended.restsOn(end.token) && !isNeeded(ended, row, catalogue)) {
                     reachBack(ended.mapping(), end);
                 }
             }
         }
+    }
+
+    /** A child keeps the derivations of its gathered parent, whose columns are not its own. */
+    private static boolean isNeeded(Derivation derivation, Row keeper, Catalogue catalogue) {
+        RowId row = Objects.requireNonNullElse(derivation.parent, keeper.id);
+        return row.isOfTable()
+                && catalogue.hasRelation(row.owner())
+                && catalogue.relation(row.owner()).needsValue(derivation.fact().column());
     }
 
     private static String counter(int mapping) {
