@@ -267,6 +267,14 @@ public final class Admission {
         return explain(shown(row), witness);
     }
 
+    /** The corrections of a transaction that a row has had, and has lost again although nothing has replaced them. */
+    public List<Loss> takenBack(RowId row, Stamp transaction) {
+        shown(row).sources.forEach(source -> parts.rows().thaw(source.row, transaction));
+        return new Explainer(shown(row), parts, holds, Set.of(), null)
+                .takenBack(transaction)
+                .toList();
+    }
+
     /** Where a row shows, once the placeholders in its key are replaced by what they stand for. */
     public RowId resolve(RowId row) {
         return new Histories(court).resolve(row, holds::has);

@@ -18,6 +18,7 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Loss;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,46 @@ record Explainer(View view, Exchange.Parts parts, Holds holds, Set<Long> witness
         }
         return new Explanation(
                 table, view.id.key(), table.widen(parts.rows().get(view.id).shown()), sources(EXISTS), cells);
+    }
+
+    /** The corrections of a transaction that have left a row which still shows, with nothing later in their place. */
+    Stream<Loss> takenBack(Stamp transaction) {
+        Table table = view.relation.table();
+        List<Spell> patches = view.spells.stream()
+                .filter(spell -> spell.fact().source().equals(transaction)
+                        && spell.fact().is(Fact.PATCH)
+                        && spell.fact().statesValue())
+                .toList();
+        return patches.stream()
+                .filter(patch -> view.values() != null
+                        && isSucceededByNothing(patch)
+                        && patches.stream().allMatch(copy -> copy.column() != patch.column() || hasLeft(copy)))
+                .map(patch -> {
+                    String by = name(Objects.requireNonNull(patch.end()).stamp());
+                    Explanation.Fate fate = new Explanation.Fate(
+                            Explanation.State.REMOVED, by, by + " has taken it back, or ended what let it through");
+                    return new Loss(
+                            table,
+                            view.id.key(),
+                            table.columns().get(patch.column()).name(),
+                            source(patch.history().row, patch.derivation(), patch.value(), fate),
+                            null,
+                            false);
+                });
+    }
+
+    private boolean isSucceededByNothing(Spell patch) {
+        Spell shown = view.shown(patch.column());
+        return !view.isStale(patch)
+                && (shown == null
+                        || shown.isStopgap()
+                        || (shown.fact().source().isBefore(patch.fact().source())
+                                && !shown.value().equals(patch.value())));
+    }
+
+    /** Whether it has ended, and not by an edit here. */
+    private boolean hasLeft(Spell spell) {
+        return spell.end() != null && !spell.end().isDirect() && !view.isOn(spell);
     }
 
     private List<Explanation.Source> sources(int column) {

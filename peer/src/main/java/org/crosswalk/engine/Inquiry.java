@@ -8,6 +8,7 @@ import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Loss;
 import org.crosswalk.protocol.Receipt;
 import org.jspecify.annotations.Nullable;
 
@@ -92,8 +93,17 @@ public final class Inquiry {
         return isOwn || rows.stream().anyMatch(row -> !core.exchange.tracer().isVoid(transaction, row));
     }
 
+    /** What has lost in these rows, and those of its corrections that have been taken back from them. */
+    public List<Loss> losses(List<RowId> rows) {
+        Stream<Loss> takenBack = rows.stream()
+                .filter(row -> !isOwn && core.rows.get(row).shown() != null)
+                .flatMap(row -> core.admission.takenBack(row, transaction).stream());
+        return Stream.concat(contested(rows).stream().flatMap(row -> Loss.in(row).stream()), takenBack)
+                .toList();
+    }
+
     /** The explanations of those of these rows in which a value may have lost. */
-    public List<Explanation> contested(List<RowId> rows) {
+    private List<Explanation> contested(List<RowId> rows) {
         return rows.stream()
                 .filter(row -> !Conflicts.isPlain(core.rows.get(row)))
                 .map(row -> core.admission.explain(row, Set.of()))

@@ -92,14 +92,12 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
         }
         AtomicReference<@Nullable Loss> found = new AtomicReference<>();
         return search(transaction, (inquiry, rows) -> {
-                    for (Explanation row : inquiry.contested(rows)) {
-                        for (Loss loss : Loss.in(row)) {
-                            if (loss.isLossOf(id)) {
-                                found.set(loss);
-                                return true;
-                            } else if (loss.isDisplacedBy(id)) {
-                                found.compareAndSet(null, loss);
-                            }
+                    for (Loss loss : inquiry.losses(rows)) {
+                        if (loss.isLossOf(id)) {
+                            found.set(loss);
+                            return true;
+                        } else if (loss.isDisplacedBy(id)) {
+                            found.compareAndSet(null, loss);
                         }
                     }
                     return false;

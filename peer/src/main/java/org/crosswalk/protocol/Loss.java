@@ -13,7 +13,7 @@ import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A value that does not show, because another transaction's has won its cell, has taken its row to another key, or has deleted it here.
+ * A value that does not show, because another transaction's has won its cell, has taken its row to another key, has deleted it here, or has taken a correction back.
  *
  * @param winner null unless another value shows in its place
  * @param isCollision whether two origins, or two copies of this peer, have inserted rows under this key, and the winner is still the one that was inserted.
