@@ -149,6 +149,7 @@ public final class Completion {
     }
 
     public void connected(String neighbour, boolean wantsAll) {
+        visibility.connected();
         link(neighbour)
                 .connect(
                         new Link.Connection(

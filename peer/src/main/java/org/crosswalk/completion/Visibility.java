@@ -45,6 +45,7 @@ public final class Visibility implements Opening.Shown {
     private final BitSet undecided = new BitSet();
 
     private final Polling polled;
+    private final SealWaits sealWaits;
 
     private boolean hasNews = true;
     private boolean isPaused;
@@ -64,6 +65,7 @@ public final class Visibility implements Opening.Shown {
         this.ask = ask;
         batch = parts.batch();
         polled = new Polling(limits.decidedPerMs());
+        sealWaits = new SealWaits(board, limits.decidedPerMs(), ask);
         waiting = new Waiting(parts, holds);
         docket = new Docket(parts, board, waiting);
         judge = new Judge(parts, board, docket, relevance, shownRows);
@@ -76,6 +78,11 @@ public final class Visibility implements Opening.Shown {
     public void setPaused(boolean paused) {
         isPaused = paused;
         hasNews = true;
+    }
+
+    /** A new connection has yet to be asked for what the waiting transactions are after. */
+    void connected() {
+        sealWaits.end();
     }
 
     void setRecalled(Set<Stamp> shown) {
@@ -182,7 +189,8 @@ public final class Visibility implements Opening.Shown {
         wakeAtMs = Long.MAX_VALUE;
         boolean rests = polled.rests(nowMs) && large.nextLarge == null;
         NavigableMap<Stamp, Pending> members = members(nowMs, rests);
-        boolean hasLeftOut = !polled.isEmpty();
+        boolean hasLeftOut = !polled.isEmpty() || sealWaits.dueAtMs() != Long.MAX_VALUE;
+        wakeAtMs = Math.min(wakeAtMs, sealWaits.dueAtMs());
         Decision decision = large.setAside(members, () -> decide(members, nowMs));
         Map<Stamp, Set<RowId>> shown = new LinkedHashMap<>();
         Map<Integer, Long> keptBack = new HashMap<>();
@@ -215,9 +223,15 @@ public final class Visibility implements Opening.Shown {
         }
         if (members.keySet().stream().allMatch(stamp -> !board.marks.isStable(stamp) || decision.shows(stamp))) {
             putOffAgain.forEach(next -> polled.restAlone(next, nowMs));
+            sealWaits.add(
+                    members.values().stream()
+                            .filter(next -> !decision.shows(next.stamp) && mayRest(next))
+                            .toList(),
+                    nowMs);
         } else if (hasLeftOut) {
             // Work takes what is stable for granted, so that must not wait for one that only rests.
             polled.endRest();
+            sealWaits.end();
             wakeAtMs = 0;
         }
         wakeAtMs = rests ? Math.min(wakeAtMs, polled.dueAtMs()) : wakeAtMs;
@@ -240,7 +254,9 @@ public final class Visibility implements Opening.Shown {
     private NavigableMap<Stamp, Pending> members(long nowMs, boolean rests) {
         Deque<Pending> open = new ArrayDeque<>(docket.reopened);
         open.addAll(rests ? List.of() : polled.takeAll());
+        docket.reopened.forEach(sealWaits::remove);
         docket.reopened.clear();
+        open.addAll(sealWaits.takeDue(nowMs));
         for (int index = undecided.nextSetBit(0); index >= 0; index = undecided.nextSetBit(index + 1)) {
             Board.Page page = board.pages().get(index);
             if (!page.notices.isEmpty()) {
@@ -256,6 +272,9 @@ public final class Visibility implements Opening.Shown {
         NavigableMap<Stamp, Pending> members = new TreeMap<>();
         judge.beginDecision();
         for (Pending next = open.poll(); next != null; next = open.poll()) {
+            if (sealWaits.has(next)) {
+                continue;
+            }
             if (rests && mayRest(next)) {
                 polled.add(next);
             } else if (restsAlone(next, nowMs)) {
@@ -345,7 +364,8 @@ public final class Visibility implements Opening.Shown {
                 return Decision.Outcome.KEPT_BACK;
             }
             Pending found = docket.find(transaction);
-            if (found != null && !(parts.policy().isOwn(transaction) && !transaction.isRepair())) {
+            if (found != null
+                    && (sealWaits.has(found) || !parts.policy().isOwn(transaction) || transaction.isRepair())) {
                 return found.state == Pending.State.WAITING ? Decision.Outcome.WAITS : Decision.Outcome.KEPT_BACK;
             }
             return judge.isArriving(transaction) ? Decision.Outcome.KEPT_BACK : Decision.Outcome.SHOWS;
