@@ -5,6 +5,7 @@ import static org.crosswalk.lab.sim.Networks.insert;
 import static org.crosswalk.lab.sim.Networks.table;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.crosswalk.lab.simulation.LimitedWork;
 import org.crosswalk.network.Network;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 /** An overloaded office takes a minute to seal the end of an enrolment. A relay leaves out all of home's exams on account of that. */
 class FlatCostsOfWaitingTest {
     private static final int FEW = 400;
+    private static final int OTHERS = 50;
 
     private final Network network = Networks.of("""
         CREATE TABLE enrolment (student INTEGER PRIMARY KEY);
@@ -21,7 +23,8 @@ class FlatCostsOfWaitingTest {
         mapping b: office.enrolment(student: s) -> relay.enrolment(student: s).
         mapping c: home.exam(id: i, student: s) -> relay.exam(id: i, student: s).
         mapping d: relay.exam(id: i, student: s), relay.enrolment(student: s) -> registry.exam(id: i, student: s).
-        """, "home", "office", "slow", "relay", "registry");
+        mapping e: other.enrolment(student: s) -> registry.enrolment(student: s).
+        """, "other", "home", "office", "slow", "relay", "registry");
 
     @Test
     void aWaitingTransactionCostsTheSameHoweverManyWaitWithIt() {
@@ -29,7 +32,34 @@ class FlatCostsOfWaitingTest {
                 .isLessThan(6 * LimitedWork.iterations(() -> enterExams(FEW)));
     }
 
+    @Test
+    void otherTransactionsDoNotHaveAllThatWaitDecidedAgain() {
+        assertThat(costOfOthersBeside(4 * FEW)).isLessThan(3 * costOfOthersBeside(FEW / 2));
+    }
+
     private void enterExams(int count) {
+        release(leaveWaiting(count), count);
+    }
+
+    /** Each comes when any rest after the last decision has ended. */
+    private long costOfOthersBeside(int waiting) {
+        AtomicLong cost = new AtomicLong();
+        LimitedWork.iterations(() -> {
+            Cluster cluster = leaveWaiting(waiting);
+            long before = LimitedWork.used();
+            for (int id = 0; id < OTHERS; id++) {
+                keepPatient(cluster);
+                cluster.submit("other", null, List.of(insert(table(network, "other", "enrolment"), id)), _ -> {});
+                cluster.runFor(200);
+            }
+            cost.set(LimitedWork.used() - before);
+            assertThat(cluster.host("registry").tables().rows("enrolment")).hasSize(OTHERS);
+            release(cluster, waiting);
+        });
+        return cost.get();
+    }
+
+    private Cluster leaveWaiting(int count) {
         Cluster cluster = new Cluster(network, 1, Timing.USUAL, new Observer() {});
         cluster.startAll();
         cluster.commit("office", null, List.of(insert(table(network, "office", "enrolment"), 1)));
@@ -41,15 +71,22 @@ class FlatCostsOfWaitingTest {
         cluster.runFor(500);
         for (int id = 0; id < count; id++) {
             if (id % 40 == 0) {
-                // A long turn each second keeps it patient with its slow neighbour.
-                cluster.host("office").running().input(engine -> engine.took(10_000));
+                keepPatient(cluster);
             }
             cluster.submit("home", null, List.of(insert(table(network, "home", "exam"), id, 1)), _ -> {});
             cluster.runFor(25);
         }
         cluster.runFor(10_000);
         assertThat(cluster.host("registry").engine().status().held()).isEqualTo(count);
+        return cluster;
+    }
 
+    /** A long turn each second keeps the office patient with its slow neighbour. */
+    private static void keepPatient(Cluster cluster) {
+        cluster.host("office").running().input(engine -> engine.took(10_000));
+    }
+
+    private static void release(Cluster cluster, int count) {
         cluster.host("slow").kill();
         cluster.runFor(10_000);
         assertThat(cluster.host("registry").engine().status().held()).isZero();

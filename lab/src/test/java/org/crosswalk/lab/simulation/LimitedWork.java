@@ -15,6 +15,11 @@ public final class LimitedWork {
         });
     }
 
+    /** Within {@link #iterations}, how many there have been so far. */
+    public static long used() {
+        return WorkLimit.AMPLE.used();
+    }
+
     /** Whether the work ends within what a drawn case may take. Any other failure is thrown. */
     public static boolean ends(Runnable work) {
         try {
