@@ -18,9 +18,13 @@ final class Polling {
     private final int costPerMs;
     private long restsUntilMs;
 
-    /** The cost of a transaction is one, and one for each that it is after. */
     Polling(int costPerMs) {
         this.costPerMs = costPerMs;
+    }
+
+    /** One, and one for each that it is after. */
+    static int costOf(Pending next) {
+        return 1 + next.after.size();
     }
 
     void add(Pending next) {
@@ -49,7 +53,7 @@ final class Polling {
     /** A decision has looked at these once more, in vain. */
     void restAfter(Collection<Pending> putOffAgain, long nowMs) {
         long cost =
-                putOffAgain.stream().mapToLong(each -> 1 + each.after.size()).sum();
+                putOffAgain.stream().mapToLong(Polling::costOf).sum();
         restsUntilMs = nowMs + Math.min(cost / costPerMs, Decision.PATIENCE_MS);
     }
 

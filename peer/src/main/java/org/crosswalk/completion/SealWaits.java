@@ -29,6 +29,9 @@ final class SealWaits {
     /** How many times as long as a rest of {@link Polling} they are left out. */
     private static final int RESTS = 16;
 
+    /** So few that they would rest for less than this are simply decided again. */
+    private static final long LEAST_REST_MS = 10;
+
     private final Board board;
     private final int costPerMs;
     private final Consumer<Stamp> ask;
@@ -54,7 +57,12 @@ final class SealWaits {
 
     /** Of those that a decision has put off, adds the ones that are after an unsealed transaction. */
     void add(Collection<Pending> putOff, long nowMs) {
-        sinceMs = waits.isEmpty() ? nowMs : sinceMs;
+        if (waits.isEmpty()) {
+            if (putOff.stream().mapToLong(Polling::costOf).sum() < LEAST_REST_MS * costPerMs) {
+                return;
+            }
+            sinceMs = nowMs;
+        }
         ListMultimap<Stamp, Pending> dependents = ArrayListMultimap.create();
         NavigableMap<Stamp, List<Pending>> nearest = new TreeMap<>();
         for (Pending next : putOff) {
@@ -107,7 +115,7 @@ final class SealWaits {
         if (!bySeal.containsKey(seal)) {
             ask.accept(seal);
         }
-        Wait wait = new Wait(seal, 1 + next.after.size());
+        Wait wait = new Wait(seal, Polling.costOf(next));
         waits.put(next.stamp, wait);
         bySeal.put(seal, next);
         cost += wait.cost();

@@ -6,14 +6,19 @@ import static org.crosswalk.lab.sim.Networks.table;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.crosswalk.completion.Limits;
 import org.crosswalk.lab.simulation.LimitedWork;
 import org.crosswalk.network.Network;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An overloaded office takes a minute to seal the end of an enrolment. A relay leaves out all of home's exams on account of that. */
 class FlatCostsOfWaitingTest {
     private static final int FEW = 400;
     private static final int OTHERS = 50;
+
+    /** The board and the links may keep only some kilobytes in the heap. */
+    private static final Timing CRAMPED = new Timing(2, 10, 40, 500, 8_000, new Limits(200, 4_000, 1_024, 64));
 
     private final Network network = Networks.of("""
         CREATE TABLE enrolment (student INTEGER PRIMARY KEY);
@@ -37,15 +42,24 @@ class FlatCostsOfWaitingTest {
         assertThat(costOfOthersBeside(4 * FEW)).isLessThan(3 * costOfOthersBeside(FEW / 2));
     }
 
+    @Test
+    @ExpectedToFail("each transaction that waits has a record in the heap")
+    void whatWaitsTakesBoundedMemory() {
+        int many = Footprint.of(leaveWaiting(4 * FEW, CRAMPED).host("registry").engine());
+        int few = Footprint.of(leaveWaiting(2 * FEW, CRAMPED).host("registry").engine());
+
+        assertThat(many - few).as("objects for %d more", 2 * FEW).isLessThan(FEW);
+    }
+
     private void enterExams(int count) {
-        release(leaveWaiting(count), count);
+        release(leaveWaiting(count, Timing.USUAL), count);
     }
 
     /** Each comes when any rest after the last decision has ended. */
     private long costOfOthersBeside(int waiting) {
         AtomicLong cost = new AtomicLong();
         LimitedWork.iterations(() -> {
-            Cluster cluster = leaveWaiting(waiting);
+            Cluster cluster = leaveWaiting(waiting, Timing.USUAL);
             long before = LimitedWork.used();
             for (int id = 0; id < OTHERS; id++) {
                 keepPatient(cluster);
@@ -59,8 +73,8 @@ class FlatCostsOfWaitingTest {
         return cost.get();
     }
 
-    private Cluster leaveWaiting(int count) {
-        Cluster cluster = new Cluster(network, 1, Timing.USUAL, new Observer() {});
+    private Cluster leaveWaiting(int count, Timing timing) {
+        Cluster cluster = new Cluster(network, 1, timing, new Observer() {});
         cluster.startAll();
         cluster.commit("office", null, List.of(insert(table(network, "office", "enrolment"), 1)));
         cluster.runUntilQuiet();

@@ -58,7 +58,7 @@ class OpenCasesTest {
     }
 
     @Test
-    @ExpectedToFail("the job of a large commit goes on for good")
+    @ExpectedToFail("a knot takes tens of thousands of slices, if those are of one row")
     void aLargeCommitOnAKnotIsAnswered() throws IOException {
         play("a-large-commit-on-a-knot-is-never-answered");
     }
