@@ -138,6 +138,11 @@ final class Pending {
         isArriving = isMoreArriving;
     }
 
+    /** Whether its obstacle is a claim of its own. Only a notice of its own can then let it show. */
+    boolean hasStuckPart() {
+        return obstacle != null && obstacle.claim().carrier().equals(stamp);
+    }
+
     /** A claimed link has carried something of it after all. */
     void hear(Claim moved) {
         isUnannounced = false;

@@ -52,8 +52,7 @@ final class Polling {
 
     /** A decision has looked at these once more, in vain. */
     void restAfter(Collection<Pending> putOffAgain, long nowMs) {
-        long cost =
-                putOffAgain.stream().mapToLong(Polling::costOf).sum();
+        long cost = putOffAgain.stream().mapToLong(Polling::costOf).sum();
         restsUntilMs = nowMs + Math.min(cost / costPerMs, Decision.PATIENCE_MS);
     }
 

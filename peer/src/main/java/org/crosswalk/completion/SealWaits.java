@@ -52,7 +52,9 @@ final class SealWaits {
 
     /** When all are to be decided again, if a decision has left them out. */
     long dueAtMs() {
-        return waits.isEmpty() ? Long.MAX_VALUE : sinceMs + Math.min(RESTS * cost / costPerMs, RESTS * Decision.PATIENCE_MS);
+        return waits.isEmpty()
+                ? Long.MAX_VALUE
+                : sinceMs + Math.min(RESTS * cost / costPerMs, RESTS * Decision.PATIENCE_MS);
     }
 
     /** Of those that a decision has put off, adds the ones that are after an unsealed transaction. */

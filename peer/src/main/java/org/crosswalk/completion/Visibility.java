@@ -225,7 +225,7 @@ public final class Visibility implements Opening.Shown {
             putOffAgain.forEach(next -> polled.restAlone(next, nowMs));
             sealWaits.add(
                     members.values().stream()
-                            .filter(next -> !decision.shows(next.stamp) && mayRest(next))
+                            .filter(next -> !decision.shows(next.stamp) && mayRest(next) && !next.hasStuckPart())
                             .toList(),
                     nowMs);
         } else if (hasLeftOut) {
@@ -327,7 +327,7 @@ public final class Visibility implements Opening.Shown {
             waiting.list(next, blocker, before, waiting.cause(next, decision, docket, causes));
             docket.noteWaiting(next);
         }
-        if (next.obstacle != null && !next.obstacle.claim().carrier().equals(next.stamp)) {
+        if (next.obstacle != null && !next.hasStuckPart()) {
             // No notice of its own will say when that ends.
             next.isJudged = false;
             polled.add(next);
