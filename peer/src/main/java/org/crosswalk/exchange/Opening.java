@@ -3,8 +3,10 @@ package org.crosswalk.exchange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.plan.Names;
 import org.crosswalk.plan.Relation;
@@ -56,6 +58,7 @@ public final class Opening {
         Row row = rows.get(id);
         Opened result = opened.get(id);
         Stamp[] lastNeeds = Marks.NO_NEEDS;
+        Set<Derivation> ended = new LinkedHashSet<>(0);
         for (int i = 0; i < row.derivations.size(); i++) {
             Derivation next = row.derivations.get(i);
             boolean isReturned = next.is(Derivation.RETURNED);
@@ -64,6 +67,9 @@ public final class Opening {
                     && ((next.needs == lastNeeds && !awaitsOwn) || mayShow(next.needs, awaitsOwn, id))
                     && !awaitsOwnCut(row, next)) {
                 lastNeeds = next.needs;
+                if (next.sender != 0 && !row.endsOf(next).isEmpty()) {
+                    ended.add(next);
+                }
                 next.state = (next.state | Derivation.VISIBLE) & ~Derivation.RETURNED;
                 result = name(row, next, result == null ? new Opened() : result);
             } else if (isReturned && areOwnComplete(next.needs, id) && !awaitsOwnCut(row, next)) {
@@ -73,6 +79,7 @@ public final class Opening {
                 rows.touch(row);
             }
         }
+        letLinger(row, ended);
         for (int i = 0; i < row.ends.size(); i++) {
             End end = row.ends.get(i);
             int before = end.state;
@@ -118,6 +125,42 @@ public final class Opening {
         return false;
     }
 
+    /**
+     * What a neighbour sends may have been ended by an own transaction at a time when nothing here rested on that end. If it replaces
+     * something, it lasts until that transaction is back, as if it had come first. Otherwise its cell would be empty in between.
+     *
+     * @param ended what has just become visible, and has ends. Nothing else is brought back.
+     */
+    private void letLinger(Row row, Set<Derivation> ended) {
+        for (Derivation next : ended) {
+            for (End end : row.endsOf(next)) {
+                if (end.state == End.VISIBLE
+                        && policy.isOwn(end.time.stamp())
+                        && row.awaitsReturn(next, end)
+                        && replacesAny(row, next)
+                        && lingering(row, end).stream().allMatch(each -> !each.isVisible() || ended.contains(each))
+                        && !areOwnComplete(end.needs, row.id)) {
+                    end.state = End.EARLY;
+                }
+            }
+        }
+    }
+
+    private static boolean replacesAny(Row row, Derivation next) {
+        return row.derivations.stream()
+                .anyMatch(old -> old.isVisible()
+                        && old.isAtHome()
+                        && old.fact.column() == next.fact.column()
+                        && !next.bornIn().isBefore(row.death(old).stamp())
+                        && row.visibleEnd(old).equals(Stamp.LAST));
+    }
+
+    private static List<Derivation> lingering(Row row, End end) {
+        return row.derivations.stream()
+                .filter(next -> next.isAtHome() && next.restsOn(end.token) && row.awaitsReturn(next, end))
+                .toList();
+    }
+
     private static boolean endsAnyVisible(Row row, End end) {
         for (Derivation ended : row.derivations) {
             if (ended.isVisible() && ended.isAtHome() && ended.restsOn(end.token)) {
@@ -129,9 +172,7 @@ public final class Opening {
 
     /** A row that is to go does not outlast the binding of a placeholder in it, or it would show under a name that it never had. */
     private boolean awaitsReturn(Row row, End end) {
-        List<Derivation> lingering = row.derivations.stream()
-                .filter(next -> next.isAtHome() && next.restsOn(end.token) && row.awaitsReturn(next, end))
-                .toList();
+        List<Derivation> lingering = lingering(row, end);
         if (lingering.isEmpty()) {
             return false;
         }
