@@ -21,6 +21,21 @@ row that showed for a step. They may be behind some of the lines above. After th
 | `simulate --seed 7700000 --seeds 400 --with several_disks,redefinitions --without hot_rows,nested_ids,restores,campuses` | 392 passed, 4 were slow, 3 had such a read, and in 7700212 a commit under mappings within a peer is never answered. All four shrink to cases with no lost disk |
 | `faults --peers 5 --seconds 60 --rate 4`, which once gave up on a recovery, with a load average of about 100 on 32 cores | passed, in one run |
 
+Of 4,000 seeds from 510000000, played just before [the echo's flicker](a-value-flickered-between-two-own-edits.md) was mended, 3,933 passed, 25 were undecided, 24 slow and 18 wrong. None failed `PeersConverge`, though a seed ends at its first objection.
+They are sorted by what their shrunk cases show. Only the first was traced in the engine.
+
+| seeds, less 510000000 | what is wrong | open case |
+|---|---|---|
+| 525 | that flicker | mended |
+| 220, 607, 855, 2892, 3502 | An own edit changes the `UNIQUE` value that names a row on a cycle. For a lap the row has another placeholder than it should | `a-corrected-number-shows-under-another-placeholder` |
+| 361, 1430 | An own row gets another such value, and the row that is still derived under the old one is missing for a lap | `a-renumbering-frees-a-row-that-another-origin-supports` |
+| 3581 | An echo shows as a row for a lap | `an-own-edit-unbinds-an-echo-that-it-does-not-end` |
+| 7, 2125 | What a laptop gives back is missing, or has another placeholder | `a-laptops-edit-shows-without-its-own-echo` is the nearest |
+| 2162 | `OldCopiesMisleadNobody`; not shrunk | `a-snapshot-passes-for-its-disk` |
+| 666, 2115, 3133, 3479, 3550, 3341 | Wrong reads that are not sorted, and the last fails `TrafficEnds` | none |
+
+Seed 820000045 lacks an exam at a peer that has just undone a change of its key, on a ring with invented ids. It hardly shrinks.
+
 That a peer which was not heard holds again what it had shown can be ended only by showing nothing until a neighbour has confirmed it. [That was rejected](../first-reads.md): a peer that is cut off could then show nothing.
 
 Some open bugs have a test for only one of their forms. No case was written for these:

@@ -23,6 +23,10 @@ so a peer with a tenth of a core had little of it. Every hop of the hub's next t
 
 **Fix.** `SealWaits`. It takes them only once they are many, and has all decided again now and then, and at each new connection, so that their holds name a present cause and the neighbours are asked.
 
+One that waits for a stuck part of its own is not taken. It is not polled anyway, and an own one among them would keep back those after it for the whole outage.
+
+**Checked.** In a build that takes them however few they are, and for the full 64 s, 4,000 seeds from 510000000 left out some 5,800 transactions. None stayed waiting, and the 18 wrong seeds are wrong in the usual build too.
+
 **Measured after.** One run of the 50 peers, on eight cores of a machine with a load average of 170 to 240. In 20 s the hub launched 155 transactions, and three peers went through the notices of 173 to 180 each. The network was at rest 580 s after the load began, with no difference in 498,561 rows. It had no `--audit`, and 231 deliveries were never named by a step; whether those were only overwritten unseen was not checked.
 The run before the fix was stopped after 390 s, on a quieter machine, so the two times say nothing of the gain. 300 peers have not been run with it here.
 

@@ -11,7 +11,7 @@ import org.crosswalk.network.Network;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Plays the shrunk cases that still fail, each under most delays. One that is mended moves up to the {@link KeptCasesTest}. */
+/** Plays the shrunk cases that still fail, each under some delays. One that is mended moves up to the {@link KeptCasesTest}. */
 class OpenCasesTest {
     private static final int SEEDS = 20;
 
@@ -25,6 +25,18 @@ class OpenCasesTest {
     @ExpectedToFail("an own edit ends a binding at once, while an echo that it has bound goes only after a lap")
     void anOwnEditUnbindsNoEchoThatLasts() throws IOException {
         play("an-own-edit-unbinds-an-echo-that-it-does-not-end");
+    }
+
+    @Test
+    @ExpectedToFail("the row that another origin supports comes only with the edit's lap")
+    void aRenumberingFreesAnotherOriginsRowAtOnce() throws IOException {
+        play("a-renumbering-frees-a-row-that-another-origin-supports");
+    }
+
+    @Test
+    @ExpectedToFail("the bindings that an own edit makes count at once, and those round the cycle after a lap")
+    void aCorrectedNumberKeepsToOnePlaceholder() throws IOException {
+        play("a-corrected-number-shows-under-another-placeholder");
     }
 
     @Test
