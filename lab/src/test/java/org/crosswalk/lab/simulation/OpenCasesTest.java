@@ -64,6 +64,12 @@ class OpenCasesTest {
     }
 
     @Test
+    @ExpectedToFail("the NULL of a column that an own insert leaves out counts as derived")
+    void anOwnInsertIsNotHeldForItsNull() throws IOException {
+        play("the-null-of-an-own-insert-is-held");
+    }
+
+    @Test
     @ExpectedToFail("placeholders that are bound to each other multiply their derivations")
     void aKnotWithinAPeerIsAnsweredInTime() throws IOException {
         play("a-knot-within-a-peer-takes-minutes");
