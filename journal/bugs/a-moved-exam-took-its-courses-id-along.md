@@ -17,3 +17,13 @@
 **Still open.** An id that 6bd11ff6 has logged, or a course whose code was corrected, still goes with a moved exam. So does an edit of another column, in all releases: `4-a-moved-exam-takes-no-edit-of-its-course-along`.
 
 **Tests.** `3-a-moved-exam-takes-no-filled-id-along`, `3-a-moved-exam-leaves-own-exams-and-a-laptops-fill`, `3-a-corrected-code-that-may-be-null-*` and `3-a-new-address-that-may-be-null-keeps-a-filled-id`.
+
+**Tried for the other columns.** The edit is also lost if the exam under whose placeholder it was logged is deleted, and the title that it replaced does not come back: `4-a-deleted-exam-takes-no-edit-of-its-course-along`. d496f29 does the same.
+Two cures were played on 1,200 random scripts of 14 edits, on four networks. Each script was compared with the same one where the code is `NOT NULL`, and counts as better or worse if it departs from that later or sooner than before.
+
+| the patch is logged | better | worse | |
+|---|---|---|---|
+| under the course's name alone | 159 | 47 | The exams' placeholders lose that name when the course is deleted, or another peer corrects its code. A corrected title then leaves the exams at home |
+| under the name and the exam's placeholder | 87 | 0 | The course keeps its edit, but a moved exam still takes a copy along. There was no time to put it through the scenarios and the simulator |
+
+Both leave the replaced values as losers, without markers, and have `Orphans` look at the rows that were once bound to the name. `Explainer` would have to know of those losers. Neither was taken.
