@@ -114,8 +114,7 @@ final class History {
             return false;
         }
         for (Stamp cutter : row.cutters(spell.fact(), false)) {
-            // An earlier marker has spared it.
-            if (!cutter.isBefore(spell.start().stamp()) && !isHeld.test(new Unit(cutter, true))) {
+            if (!isHeld.test(new Unit(cutter, true))) {
                 return false;
             }
         }

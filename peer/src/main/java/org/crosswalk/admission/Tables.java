@@ -83,10 +83,13 @@ public final class Tables {
         Set<Long> tokens =
                 rows.get(other).derivations().stream().map(Derivation::token).collect(Collectors.toSet());
         Row follower = rows.get(row);
+        List<Derivation> existences = follower.derivations().stream()
+                .filter(next -> next.isAtHome() && next.fact().column() == Relation.EXISTS && follower.isLiving(next))
+                .toList();
+        // A row that is spelt under another key alone has none here.
         return get(row) != null
-                && follower.derivations().stream()
-                        .filter(next ->
-                                next.isAtHome() && next.fact().column() == Relation.EXISTS && follower.isLiving(next))
+                && !existences.isEmpty()
+                && existences.stream()
                         .allMatch(next -> !next.route().isEmpty()
                                 && catalogue
                                         .mapping(next.route().getLast())

@@ -3,7 +3,6 @@ package org.crosswalk.completion;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,38 +32,31 @@ final class Excuses {
     /** Each with the routes that it came by. An end has none. */
     private final SetMultimap<Arrival, List<Integer>> arrivals;
 
-    /** The passes on which anything in the transaction's rows rests. */
-    private final Set<Long> passes;
-
     private final Predicate<List<Integer>> isLive;
     private final Supplier<Boolean> mayEndBeLive;
 
     private Excuses(
             SetMultimap<Arrival, List<Integer>> arrivals,
-            Set<Long> passes,
             Predicate<List<Integer>> isLive,
             Supplier<Boolean> mayEndBeLive) {
         this.arrivals = arrivals;
-        this.passes = passes;
         this.isLive = isLive;
         this.mayEndBeLive = mayEndBeLive;
     }
 
     Excuses(Stamp transaction, Stream<Row> rows) {
-        this(HashMultimap.create(), new HashSet<>(), _ -> true, () -> true);
+        this(HashMultimap.create(), _ -> true, () -> true);
         // Witnesses are long, and those that have come one way differ little.
         Map<Way, Set<Long>> witnessed = new HashMap<>();
         rows.forEach(row -> {
             for (Derivation next : row.derivations()) {
                 int table = Objects.requireNonNullElse(next.parent(), row.id()).owner();
-                long[] witness = next.witness();
-                Arrays.stream(witness).filter(Tokens::isOfPass).forEach(passes::add);
                 // A repair brings whole histories, and so also values that have ended since.
                 Stamp at = transaction.isRepair() ? next.bornIn() : transaction;
                 if (row.outlives(next, at) && !hasYetToErase(next, row)) {
                     Set<Long> edits = witnessed.computeIfAbsent(
                             new Way(table, next.fact().column(), next.route()), _ -> new HashSet<>());
-                    for (long token : witness) {
+                    for (long token : next.witness()) {
                         if (token == next.root()
                                 || Tokens.isOfExistence(token)
                                 || Tokens.isEditOf(transaction, token)) {
@@ -116,24 +108,8 @@ final class Excuses {
     Excuses beside(Claim claim, List<Notice> notices, Detours detours) {
         return new Excuses(
                 arrivals,
-                passes,
                 route -> detours.avoids(route, claim),
                 Suppliers.memoize(() -> detours.mayHaveAvoided(claim, notices)));
-    }
-
-    /**
-     * Whether an end only takes back a copy of a new row that has come to the sender by a longer route first. The row is in this
-     * table by a live route, and nothing here rests on the verdict for that copy.
-     */
-    boolean isOfWorseCopy(int table, Stamp carrier, Part part, Part.Effect end) {
-        List<Part.Effect> inserts = part.effects().stream()
-                .filter(effect -> effect.column() == Relation.EXISTS)
-                .toList();
-        return Tokens.isOfPass(end.edit())
-                && !passes.contains(end.edit())
-                && !inserts.isEmpty()
-                && inserts.stream()
-                        .allMatch(insert -> Tokens.isEditOf(carrier, insert.edit()) && hasAny(table, insert));
     }
 
     /** Whether a derivation that rests on the edit lives in this column. */

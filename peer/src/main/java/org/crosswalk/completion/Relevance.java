@@ -92,8 +92,7 @@ final class Relevance {
                 continue;
             }
             for (Relation target : targets(claim.carrier(), claim.sender, part, within, true)) {
-                if (!part.effects().stream()
-                        .allMatch(effect -> isExcused(claim.carrier(), part, effect, target, excuses))) {
+                if (!part.effects().stream().allMatch(effect -> isExcused(part, effect, target, excuses))) {
                     return new Obstacle(claim, target);
                 }
             }
@@ -150,8 +149,7 @@ final class Relevance {
     }
 
     /** An edit that has reached a column by a live route counts as arrived in that column. */
-    private boolean isExcused(
-            Stamp carrier, Part part, Part.Effect effect, Relation target, Supplier<Excuses> excuses) {
+    private boolean isExcused(Part part, Part.Effect effect, Relation target, Supplier<Excuses> excuses) {
         Relation table = catalogue.relation(part.table());
         CellFlows.Cell cell = new CellFlows.Cell(table, effect.column());
         Stream<CellFlows.Cell> cells = effect.column() == Part.END ? CellFlows.cellsOf(table) : Stream.of(cell);
@@ -163,7 +161,6 @@ final class Relevance {
         }
         if (effect.column() == Part.END) {
             return excuses.get().hasAny(target.id(), effect)
-                    || excuses.get().isOfWorseCopy(target.id(), carrier, part, effect)
                     || CellFlows.cellsOf(table).noneMatch(each -> flows.get().reaches(each, target));
         }
         return (onlyBringsParents

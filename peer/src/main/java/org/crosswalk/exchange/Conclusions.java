@@ -438,7 +438,9 @@ final class Conclusions {
                 combination.needs());
         next.route = route(carrier.derivation.route);
         next.lives = combination.lives();
-        next.insertedIn = insertedIn(fact, cell, carrier, chosen, reads, count);
+        if (fact.column() == Relation.EXISTS && (cell.flags & Fact.RESTATED) != 0) {
+            next.insertedIn = carrier.fact().source();
+        }
         Program.Read read = cell.reads[cell.carrier];
         if (program.mayEcho[read.atom()]
                 && outcome == Program.Outcome.HOLDS
@@ -448,18 +450,6 @@ final class Conclusions {
             next.echo = Tokens.of(carrier.row.fingerprint(), read.column());
         }
         return next;
-    }
-
-    private static Stamp insertedIn(
-            Fact fact, Program.Cell cell, Premise carrier, Premise[] chosen, Program.Read[] reads, int count) {
-        if (fact.column() == Relation.EXISTS && fact.is(Fact.RESTATED)) {
-            return (cell.flags & Fact.RESTATED) != 0 ? carrier.fact().source() : Stamp.FIRST;
-        }
-        Stamp latest = Stamp.FIRST;
-        for (int i = 0; i < count; i++) {
-            latest = reads[i].renews() ? latest.max(chosen[i].fact().insertedIn()) : latest;
-        }
-        return latest;
     }
 
     /** A hash of a row may leave only if its key does anyway. */

@@ -76,10 +76,7 @@ public final class Derivation extends Mortal {
     @Nullable
     RowId parent;
 
-    /**
-     * If its rule gathers it into an existence, the source of the row that it is made from. Else the latest insert that has
-     * {@linkplain org.crosswalk.plan.Rule#renews renewed} it, or the first stamp.
-     */
+    /** If its rule gathers it into an existence, the source of the row that it is made from. Else the first stamp. */
     Stamp insertedIn = Stamp.FIRST;
 
     /** For a placement, the row in which the fact is spelt. */

@@ -15,7 +15,7 @@ import org.crosswalk.value.Value;
  * @param replacing whether the cell showed a real value before. For a marker, this and {@code patch} give its reach
  * @param row for a marker, the {@link OriginRow} of what it is aimed at; for an update, that of the existence that its author
  *     saw
- * @param isUnderDerivedParent see {@link Fact#UNDER_DERIVED_PARENT}. For a marker, it too gives the reach
+ * @param isUnderDerivedParent see {@link Fact#UNDER_DERIVED_PARENT}
  * @param ages only an existence has any. It replaces nothing, so they are announced by the bit of {@code replacing}
  */
 public record Entry(
@@ -73,9 +73,9 @@ public record Entry(
     public static Entry ending(Fact fact, boolean travels) {
         boolean isWide = fact.is(Fact.INHERITED);
         long row = fact.column() == Relation.EXISTS && fact.is(Fact.RESTATED) ? OriginRow.GATHERED : fact.row();
-        Kind kind = travels ? Kind.ERASE : Kind.REJECT;
-        Value value = travels ? fact.value() : Value.NULL;
-        return new Entry(fact.column(), kind, value, fact.source(), isWide, false, row, !isWide, Ages.NONE);
+        return travels
+                ? new Entry(fact.column(), Kind.ERASE, fact.value(), fact.source(), isWide, false, row)
+                : new Entry(fact.column(), Kind.REJECT, Value.NULL, fact.source(), isWide, false, row);
     }
 
     /** The marker for setting a cell to NULL, which has no value with which to beat this peer's earlier updates of that row. */
@@ -92,7 +92,7 @@ public record Entry(
         if (patch) {
             return replacing ? Marker.Reach.FILLING : Marker.Reach.WIDE;
         }
-        return replacing ? Marker.Reach.CLEARING : isUnderDerivedParent ? Marker.Reach.OF_ROW : Marker.Reach.EXACT;
+        return replacing ? Marker.Reach.CLEARING : Marker.Reach.EXACT;
     }
 
     public boolean isMarker() {
@@ -123,7 +123,7 @@ public record Entry(
                 | (patch ? Fact.PATCH : 0)
                 | (kind == Kind.MOVE ? Fact.MOVED : 0)
                 | (isValue() && !patch && row != OriginRow.NONE ? Fact.OWN_UPDATE : 0)
-                | (isUnderDerivedParent && !isMarker() ? Fact.UNDER_DERIVED_PARENT : 0)
+                | (isUnderDerivedParent ? Fact.UNDER_DERIVED_PARENT : 0)
                 | (replacing ? Fact.REPLACING : 0);
         long origin = (flags & Fact.TIED) != 0 ? row : OriginRow.of(transaction, write);
         return new Fact(

@@ -181,11 +181,6 @@ public record Fact(
                 && !(is(INVENTED) && Policy.isLinked(value));
     }
 
-    /** For an existence: the insert of its row. The first stamp if it stands for no one insert. */
-    public Stamp insertedIn() {
-        return is(RESTATED | ERASURE) ? Stamp.FIRST : source;
-    }
-
     /** For an existence: since when its row has been there, as far as it says. */
     public Stamp age() {
         return source.min(ages.ofRow());

@@ -23,20 +23,14 @@ public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long ed
         /** The same beside a real value, which binds a linked placeholder and does not cut it. */
         FILLING,
         /** It cuts this peer's earlier updates of its origin row, also those that an old copy of the peer has not seen. */
-        CLEARING,
-        /** As the first, but it spares what comes with a row that is inserted later. */
-        OF_ROW
+        CLEARING
     }
 
     static final Reach[] REACHES = Reach.values();
 
     /** The latest source that it may cut. */
     Stamp latestCut() {
-        return isExact() ? target : at;
-    }
-
-    private boolean isExact() {
-        return reach == Reach.EXACT || reach == Reach.OF_ROW;
+        return reach == Reach.EXACT ? target : at;
     }
 
     boolean isWide() {
@@ -44,8 +38,7 @@ public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long ed
     }
 
     boolean cuts(Derivation derivation) {
-        boolean spares = reach == Reach.OF_ROW || row == OriginRow.GATHERED;
-        return cuts(derivation.fact) && !(spares && at.isBefore(derivation.insertedIn));
+        return cuts(derivation.fact) && !(row == OriginRow.GATHERED && at.isBefore(derivation.insertedIn));
     }
 
     /** Whether it cuts any derivation of a fact. */
@@ -59,7 +52,7 @@ public record Marker(int column, Stamp target, Stamp at, boolean isUndo, long ed
     }
 
     private boolean aimsAt(Fact fact) {
-        if (isExact()) {
+        if (reach == Reach.EXACT) {
             return target.equals(fact.source());
         }
         if (reach == Reach.CLEARING) {

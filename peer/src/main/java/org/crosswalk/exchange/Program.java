@@ -41,7 +41,6 @@ final class Program {
      * @param spellsValue whether that of its value does
      * @param namesHolder whether the entry that it starts from decides where a gathered head is kept
      * @param input its place among the inputs that may carry the value, or -1 unless it is one of several
-     * @param renews see {@link Rule#renews}
      */
     record Read(
             int atom,
@@ -55,8 +54,7 @@ final class Program {
             boolean namesHolder,
             int input,
             Rule.Part part,
-            boolean recalls,
-            boolean renews) {}
+            boolean recalls) {}
 
     /** What the conditions say of a match. */
     enum Outcome {
@@ -332,8 +330,7 @@ final class Program {
                                     && (i == 0 || reads[i - 1].atom() != read.atom())),
                     cell.carriers().inputs().size() > 1 ? cell.carriers().placeOf(read) : -1,
                     rule.partOf(cell, read),
-                    recalls,
-                    rule.renews(cell, read));
+                    recalls);
             columns[read.atom()] |= Change.bit(read.column());
         }
         return new Cell(cell, reads, ordered.indexOf(cell.carrier()), rule.isCarriedByGuard(cell));

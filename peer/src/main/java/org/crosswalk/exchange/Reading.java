@@ -13,7 +13,6 @@ record Reading(Program.Read read, boolean carries, Contributions contributions) 
                 && read.spellsValue() == other.spellsValue()
                 && read.namesHolder() == other.namesHolder()
                 && (read.input() < 0) == (other.input() < 0)
-                && read.renews() == other.renews()
                 && read.part() == other.part();
     }
 
@@ -61,9 +60,7 @@ record Reading(Program.Read read, boolean carries, Contributions contributions) 
     }
 
     private boolean areLevel(Fact one, Fact other) {
-        return (read.input() < 0 || Precedence.areLevel(one, other))
-                && (!read.renews() || one.insertedIn().equals(other.insertedIn()))
-                && contributions.areLevel(one, other, read.part());
+        return (read.input() < 0 || Precedence.areLevel(one, other)) && contributions.areLevel(one, other, read.part());
     }
 
     private boolean hasValueOf(Premise one, Premise other) {

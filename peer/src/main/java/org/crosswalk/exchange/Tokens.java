@@ -46,10 +46,6 @@ public final class Tokens {
         return (token & COLUMN_MASK) == 0;
     }
 
-    public static boolean isOfPass(long token) {
-        return (token & COLUMN_MASK) == COLUMN_MASK;
-    }
-
     /** The same for all the cells of one write. */
     public static long writeOf(long edit) {
         return edit & ~COLUMN_MASK;

@@ -23,6 +23,7 @@ import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.network.Table;
+import org.crosswalk.plan.Catalogue;
 import org.crosswalk.plan.CellFlows;
 import org.crosswalk.plan.Homes;
 import org.crosswalk.plan.Relation;
@@ -66,11 +67,10 @@ record Undo(String self, Exchange.Parts parts, Tables tables, Admission admissio
         writes.stream()
                 .filter(write -> write.row().isOfTable())
                 .forEach(write -> addEchoes(write, undone.stamp(), echoes));
-        Set<Reference> renamed = new RenamedParents(tables, admission, undone).withDerivedChildren(writes);
         return rehearsal.apply(new Transaction(stamp, writes).with(echoes), (_, run) -> {
             for (Stamp held : run.newlyHeld()) {
                 Hold hold = requireNonNull(admission.holdOn(held));
-                if (!held.equals(stamp) || !mayBeFilledFromUpstream(hold, writes, renamed)) {
+                if (!held.equals(stamp) || !mayBeFilledFromUpstream(hold, writes)) {
                     throw new RefusedException(hold.reason(), hold.message());
                 }
             }
@@ -218,27 +218,19 @@ record Undo(String self, Exchange.Parts parts, Tables tables, Admission admissio
         return table.describe(table.key(), admission.resolve(row).key());
     }
 
-    /**
-     * A value that lost upstream to the undone one is back only once the undo has been there, and so is a parent under its former name.
-     * Such a gap is waited out.
-     */
-    private boolean mayBeFilledFromUpstream(Hold hold, List<Transaction.Write> writes, Set<Reference> renamed) {
-        Relation held = parts.catalogue().relation(self, hold.table().name());
-        if (hold.reason().equals(Violation.Reason.FOREIGN_KEY.code())) {
-            return renamed.stream()
-                    .anyMatch(reference -> reference.child().equals(held) && decide(writes, reference.parent()));
+    /** A value that lost upstream to the undone one is back only once the undo has been there, so a gap is waited out. */
+    private boolean mayBeFilledFromUpstream(Hold hold, List<Transaction.Write> writes) {
+        if (!hold.reason().equals(Violation.Reason.NOT_NULL.code())) {
+            return false;
         }
-        return hold.reason().equals(Violation.Reason.NOT_NULL.code()) && decide(writes, held);
-    }
-
-    /** Whether the cells of these writes can decide what comes to a table. */
-    private boolean decide(List<Transaction.Write> writes, Relation table) {
-        CellFlows flows = new CellFlows(parts.catalogue());
+        Catalogue catalogue = parts.catalogue();
+        CellFlows flows = new CellFlows(catalogue);
+        Relation held = catalogue.relation(self, hold.table().name());
         return writes.stream()
                 .anyMatch(write -> !write.row().isOfTable()
                         || write.entries().stream()
                                 .anyMatch(entry -> flows.decides(
-                                        new CellFlows.Cell(tables.relation(write.row()), entry.column()), table)));
+                                        new CellFlows.Cell(tables.relation(write.row()), entry.column()), held)));
     }
 
     private static RefusedException refusal(String message) {

@@ -3,7 +3,6 @@ package org.crosswalk.plan;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -100,36 +99,6 @@ public record Rule(
     public boolean isCarriedByGuard(Cell cell) {
         return cell.sharing() != Sharing.NONE
                 && !body.keyConstants(body.atoms().get(cell.carrier().atom())).isEmpty();
-    }
-
-    /**
-     * Whether a read is of a row that the new fact lasts no longer than, and that its source says nothing of: the exam that shows a
-     * student's faculty, or the enrolment that lets her through. If that row is inserted anew, the fact is in a new row.
-     */
-    public boolean renews(Cell cell, Read read) {
-        if (target == null
-                || group != null
-                || isRepetition()
-                || read.slot() >= 0
-                || read.atom() == cell.carrier().atom()) {
-            return false;
-        }
-        // A row with parents stays away, since those may have been deleted with it and would not come back.
-        return cell.column() == Relation.EXISTS
-                ? target.table().foreignKeys().isEmpty()
-                        && isOnlyGuard(body.atoms().get(read.atom()))
-                : read.atom() == driver();
-    }
-
-    /** Whether each row of the driver has at most one of this atom, which gives the head nothing. */
-    private boolean isOnlyGuard(Body.Atom atom) {
-        List<Integer> known = body.atoms().get(driver()).key();
-        List<Integer> sent = Term.slotsOf(
-                Stream.concat(key.stream(), cells.stream().map(Cell::term)).toList());
-        return atom.key().stream()
-                        .allMatch(
-                                slot -> known.contains(slot) || body.constants().get(slot) != null)
-                && atom.slots().allMatch(slot -> known.contains(slot) || !sent.contains(slot));
     }
 
     /** Whether a read takes only the values that win their cell, and not just the stopgaps that do. */

@@ -26,7 +26,7 @@ final class Cuts {
         }
     }
 
-    private record Marker(Stamp transaction, Entry.Kind kind, long originRow, boolean sparesLaterInserts) {}
+    private record Marker(Stamp transaction, Entry.Kind kind, long originRow) {}
 
     private record Erasure(Aim aim, long originRow) {
         boolean hits(Statement statement) {
@@ -82,11 +82,7 @@ final class Cuts {
             append(
                     markers,
                     new Aim(row, marker.column(), marker.reference()),
-                    new Marker(
-                            transaction,
-                            marker.kind(),
-                            marker.row(),
-                            marker.reach() == Reach.OF_ROW || marker.row() == OriginRow.GATHERED));
+                    new Marker(transaction, marker.kind(), marker.row()));
         }
     }
 
@@ -143,7 +139,8 @@ final class Cuts {
             if ((marker.kind() == Entry.Kind.UNDO || !fact.is(Fact.ERASURE))
                     && !OriginRow.areRivals(marker.originRow(), fact.row())
                     && !fact.others().hasOneAfter(marker.transaction())
-                    && !(marker.sparesLaterInserts() && marker.transaction().isBefore(insertedIn))
+                    && !(marker.originRow() == OriginRow.GATHERED
+                            && marker.transaction().isBefore(insertedIn))
                     && !isUndone(new Aim(statement.row(), fact.column(), marker.transaction()))) {
                 cutting.add(marker.transaction());
             }

@@ -29,7 +29,7 @@ final class Firing {
     /**
      * A fact for the rule's target, or for an offer's own peer, and the placeholders that it introduces there.
      *
-     * @param insertedIn for an existence that the rule gathers, the carrier's source; else the latest insert that renews the fact
+     * @param insertedIn for an existence that the rule gathers, the carrier's source
      */
     record Made(Statement statement, int depth, List<Value> introduced, Stamp insertedIn) {
         Made(Statement statement) {
@@ -121,15 +121,9 @@ final class Firing {
             }
         }
         RowId row = RowId.of(target, key.stream().map(this::inKey).toList());
-        made.add(new Made(new Statement(row, fact), depth, introduced, insertedIn(fact)));
+        boolean isGathered = cell.column() == Relation.EXISTS && cell.sharing() == Rule.Sharing.ANY_SOURCE;
+        made.add(new Made(new Statement(row, fact), depth, introduced, isGathered ? carrier.source() : Stamp.FIRST));
         return made;
-    }
-
-    private Stamp insertedIn(Fact fact) {
-        if (cell.column() == Relation.EXISTS && fact.is(Fact.RESTATED)) {
-            return cell.sharing() == Rule.Sharing.ANY_SOURCE ? carrier.source() : Stamp.FIRST;
-        }
-        return match.renewedIn();
     }
 
     private Fact fact(Relation target, List<Optional<Value>> key, Optional<Value> computed) {

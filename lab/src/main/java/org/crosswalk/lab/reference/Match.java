@@ -79,17 +79,6 @@ record Match(
                 : carrier();
     }
 
-    /** The latest insert among the rows that renew the new fact. */
-    Stamp renewedIn() {
-        return Streams.zip(
-                        cell.reads().stream(),
-                        met.stream(),
-                        (read, reading) -> reading != null && rule.renews(cell, read)
-                                ? reading.fact().insertedIn()
-                                : Stamp.FIRST)
-                .reduce(Stamp.FIRST, Stamp::max);
-    }
-
     /** Whether a condition cannot be computed. */
     boolean isUndecided() {
         return conditions().anyMatch(Optional::isEmpty);
@@ -208,10 +197,8 @@ record Match(
             if (reading.fact().column() == read.column()
                     && mayMeet(read, reading)
                     && (met.isEmpty()
-                            || tried.add(reading.look(
-                                    cell.carriers().inputs().size() > 1,
-                                    adds(read, reading.fact()),
-                                    rule.renews(cell, read))))) {
+                            || tried.add(
+                                    reading.look(cell.carriers().inputs().size() > 1, adds(read, reading.fact()))))) {
                 budget.spend(1);
                 List<@Nullable Value> bound = new ArrayList<>(slots);
                 if (read.column() == Relation.EXISTS || bind(read, reading.placement(), bound)) {

@@ -101,7 +101,6 @@ final class Outlook {
     private boolean lingers(Spell spell, Unit end) {
         return isHeld(end)
                 && history.cuts().markersThatCut(spell.statement()).stream()
-                        .filter(marker -> !marker.isBefore(spell.start().stamp()))
                         .allMatch(marker -> isHeld(Unit.of(site(), marker, true)))
                 && ofSameOrigin(spell, spell.fact().column())
                         .noneMatch(

@@ -20,8 +20,7 @@ record Reading(Placement placement, int depth, boolean passes) {
             boolean isFailed,
             int depth,
             @Nullable Age age,
-            Contributors adds,
-            Stamp insertedIn) {}
+            Contributors adds) {}
 
     /** What decides which of several inputs carries a value. */
     record Age(
@@ -39,7 +38,7 @@ record Reading(Placement placement, int depth, boolean passes) {
                 .reversed();
     }
 
-    Look look(boolean withAge, Contributors adds, boolean renews) {
+    Look look(boolean withAge, Contributors adds) {
         return new Look(
                 placement.statement().row(),
                 fact().value(),
@@ -47,8 +46,7 @@ record Reading(Placement placement, int depth, boolean passes) {
                 fact().is(Fact.FAILED),
                 depth,
                 withAge && fact().column() != Relation.EXISTS ? age() : null,
-                adds,
-                renews ? fact().insertedIn() : Stamp.FIRST);
+                adds);
     }
 
     Age age() {
