@@ -30,7 +30,9 @@ export function undoButton(what, seen, done, label = 'Undo') {
   const undo = event => event.detail < 2 && call('POST', '/v1/transactions', {id, edits: [{op: 'expect', ...seen}, {op: 'undo', ...what}]})
     .then(answer => done(answer.transaction), refuse);
   // A page that looks the same is kept, so what the button expects must be part of the page.
-  return html('span', {'data-seen': JSON.stringify(seen)}, button(label, undo, {title: `Takes back ${what.transaction}`}), outcome);
+  // The focus and the pointer stay on a control that looks the same, so each button says which row it is for.
+  return html('span', {'data-seen': JSON.stringify(seen)},
+    button(label, undo, {title: `Takes back ${what.transaction}`, 'data-undoes': JSON.stringify(what)}), outcome);
 }
 
 /** What an edit of a row has left, as far as its undo would take that away. */

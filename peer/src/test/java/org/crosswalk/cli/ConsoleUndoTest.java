@@ -56,6 +56,19 @@ class ConsoleUndoTest extends WithRegistry {
     }
 
     @Test
+    void theFocusStaysWithItsRowAmongThoseOfOneTransaction() {
+        registry.commit("north", "INSERT INTO exam VALUES (2, '2025-06-30', 71), (3, '2025-06-30', 71), (4, '2025-06-30', 71)");
+        registry.commit("west", "UPDATE result SET band = 8 WHERE id IN (2, 3)");
+        browser.awaitMatch("tbody", "(?s)(Undo.*){3}");
+        browser.driver.executeScript("document.querySelectorAll('td button')[2].focus()");
+        registry.commit("west", "UPDATE result SET band = 8 WHERE id = 4");
+        browser.awaitMatch("tbody", "(?s)(Undo.*){4}");
+        browser.driver.switchTo().activeElement().sendKeys("\n");
+        browser.awaitMatch("tbody", "(?s)^(?:(?:(?!Undo).)*Undo){3}$");
+        assertThat(registry.rows("west", "SELECT band FROM result ORDER BY id")).containsExactly("9", "8", "7", "8");
+    }
+
+    @Test
     void aDoubleClickTakesBackOneEdit() {
         registry.commit("north", "INSERT INTO exam VALUES (2, '2025-06-30', 71)");
         registry.commit("west", "UPDATE result SET band = 8 WHERE id = 2");
