@@ -57,7 +57,8 @@ class ConsoleUndoTest extends WithRegistry {
 
     @Test
     void theFocusStaysWithItsRowAmongThoseOfOneTransaction() {
-        registry.commit("north", "INSERT INTO exam VALUES (2, '2025-06-30', 71), (3, '2025-06-30', 71), (4, '2025-06-30', 71)");
+        registry.commit(
+                "north", "INSERT INTO exam VALUES (2, '2025-06-30', 71), (3, '2025-06-30', 71), (4, '2025-06-30', 71)");
         registry.commit("west", "UPDATE result SET band = 8 WHERE id IN (2, 3)");
         browser.awaitMatch("tbody", "(?s)(Undo.*){3}");
         browser.driver.executeScript("document.querySelectorAll('td button')[2].focus()");
