@@ -178,8 +178,16 @@ class ReferenceTest {
         Logs logs = new Logs(T, copies("ab", "ba", "ac"), "accept_deletes = ['b']");
         logs.at("a").insert("t", 1, 5).at("a").update("t", 1, 6, 1);
         assertEquals("", logs.at("b").delete("t", 1, 1).rows("c", "t"));
-        assertEquals("", logs.at("b").undo(3).rows("a", "t"));
+        assertEquals("", logs.rows("a", "t"));
         assertEquals("(1, NULL)", logs.at("a").insert("t", 1).rows("c", "t"));
+    }
+
+    /** A peer logs such an undo only while the grant is withdrawn. */
+    @Test
+    void aDeleteThatWasUndoneErasesNothingUnderAGrant() {
+        Logs logs = new Logs(T, copies("ab", "ba", "ac"), "accept_deletes = ['b']");
+        logs.at("a").insert("t", 1, 5).at("a").update("t", 1, 6, 1).at("b").delete("t", 1, 1);
+        assertEquals("(1, 6)", logs.at("b").undo(3).rows("a", "t"));
     }
 
     @Test
