@@ -1,4 +1,4 @@
-# A needless wait on the plain ring
+# A needless wait on the plain ring (open)
 
 **Found by.** `VirtualFaultsTest`, in the fourth of its eight seeds.
 
@@ -9,9 +9,9 @@ behind that campus had the end of a verdict. Such an end is named by its own tok
 
 **Wrong guess.** The seed had passed until greetings came to say whether a keeper has been refilled. That only changed which copy came first. The race needs no fault, and five of twenty exams lost it in one run of the scenario.
 
-**Fix.** The end of a verdict is excused if the transaction itself inserts the stuck row, the row has come to the table by a live route, and nothing in the transaction's rows here rests on that verdict (`Excuses.isOfWorseCopy`).
+**Tried, and taken back.** In 848c89b5 the end of a verdict is excused if the transaction itself inserts the stuck row, the row has come to the table by a live route, and nothing in the transaction's rows here rests on that verdict.
 Leaving such ends out of the claim would be simpler, but one can also take away another origin's value that only the stuck route has brought. An update of a tested column can still wait in this way.
 
-**Cost.** None is known.
+The tester of fixes then showed a transaction in half: through a join, the stuck end changed another row than those that the test looked at. A wrong read is worse than a wait.
 
-**Tests.** `5-a-copy-that-came-the-long-way-first-holds-no-neighbour-up`, and `VirtualFaultsTest`, which again expects no complaint. `2-a-verdict-that-ends-anothers-value-is-waited-for` has the end that must be waited for.
+**Tests.** `VirtualFaultsTest` expects the complaint. `2-a-verdict-that-ends-anothers-value-is-waited-for` and `2-a-sheet-shows-whole-beside-a-stuck-verdict` have ends that must be waited for.

@@ -9,11 +9,7 @@ South then showed NULL as its faculty.
 
 **Fix.** A correction that beats a joined value at every peer anyway logs no marker for it (`Policy.leavesAsLoser`). `why` still calls the value replaced.
 
-A NULL needs its marker, and so does a correction of a value whose origin some peer ranks higher. So the derivation of a joined value names the insert of the row that shows it, and a marker
+**Still open.** A NULL needs its marker, and so does a correction of a value whose origin some peer ranks higher. A marker that [spares later inserts](visitor-stays-hidden-under-a-new-enrolment.md) cured both, and was taken back, since it lost overrides.
 [spares the later ones](visitor-stays-hidden-under-a-new-enrolment.md). The facts and their tokens stay as they were.
 
-**Cost.** A stamp in each derivation of a joined value.
-
-**Still open.** A marker from before data format 9, or at a peer that only has a copy of the joined row, goes on cutting.
-
-**Tests.** `4-a-new-row-gets-the-parents-value-that-was-overridden-in-the-old-one`, `4-a-new-row-gets-the-parents-value-that-was-cleared-in-the-old-one` and `4-an-override-of-a-joined-value-lasts-as-long-as-its-row`.
+**Tests.** `4-a-new-row-gets-the-parents-value-that-was-overridden-in-the-old-one`, and the known gap `4-a-new-row-gets-the-parents-value-that-was-cleared-in-the-old-one`.

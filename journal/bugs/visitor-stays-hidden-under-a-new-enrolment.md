@@ -1,4 +1,4 @@
-# A deleted visitor stayed hidden under a new enrolment
+# A deleted visitor stayed hidden under a new enrolment (open)
 
 **Found by** a tester of a term's work.
 
@@ -10,15 +10,15 @@
 A marker would have to lapse once its fact has stopped arriving by every route. That is a verdict on an absence, which a late transaction can overturn, and markers have no versions.
 A fact could instead name the latest insert among the rows that let it through, and a marker spare what is later than itself. Each path through other enrolments would then give another fact, and a course that is stated anew would bring back deleted exams.
 
-**Fix.** The derivation names that insert, and the fact does not, as for [a gathered row](a-repeated-insert-stayed-behind-a-delete.md). A marker spares a derivation whose guard was inserted later than itself (`Rule.renews`).
+**Tried in 1c141d50, and taken back.** The derivation names that insert, and the fact does not, as for [a gathered row](a-repeated-insert-stayed-behind-a-delete.md). A marker spares a derivation whose guard was inserted later than itself (`Rule.renews`).
 Only a guard counts that gives the head nothing and of which a row has at most one, so a new one means that the row has had a break. Markers that are stored keep their reach (`Marker.Reach.OF_ROW` is new).
 
 **What it showed besides.** A spared fact did not linger behind a held end, since admission asked only whether a marker was aimed at it. So once a deleted course had come back with a new exam, and that was deleted,
 the host's own exam in it was held and vanished. Only markers from a spell's start on count now.
 
-**Cost.** A stamp in each such derivation. Two inserts of one guard are two leads.
+**Why it went.** A new insert of the guard need not mean a break. The tester of fixes had a laptop enter an enrolment that its campus had all along, and the host's delete and override were taken back in silence. That loses an edit, where the bug only keeps one in force.
 
-**Still open.** A row with a foreign key stays hidden: its parent may have been deleted with it, and the new enrolment would then be held. So does one behind a relay, or under a guard of which it can have many:
+It had also left hidden a row with a foreign key, one behind a relay, and one under a guard of which it can have many.
 `4-a-visitors-exam-comes-back-with-a-new-enrolment`.
 
-**Tests.** `4-a-visitor-comes-back-with-a-new-enrolment`, `4-a-delete-lasts-as-long-as-the-enrolment` and `4-a-course-that-has-come-back-stays-under-an-own-exam`.
+**Tests.** `4-a-visitor-comes-back-with-a-new-enrolment` is a known gap. `4-a-second-support-takes-back-no-override` has what a cure must keep.
