@@ -36,7 +36,37 @@ class ReceiptsOfDeletesTest extends WithRegistry {
 
         assertThat(registry.rows("west", "SELECT * FROM exam")).isEmpty();
         assertThat(WithConsortium.squeezed(registry.run("arrived", insert).out()))
-                .doesNotContain("west shows it");
+                .contains("south has it, but a value lost", "deleted it")
+                .doesNotContain("west");
+    }
+
+    @Test
+    @ExpectedToFail("only a registry that gets nothing is said to keep the row")
+    void aKeptRowIsNamedAlsoWhereTheRestOfTheTransactionShows() {
+        registry.commit("north", "INSERT INTO student VALUES (1, 'Ada', 'York'), (2, 'Bo', 'Bath')");
+        String both = registry.commit(
+                "south",
+                "BEGIN; DELETE FROM detail WHERE student = 1; UPDATE detail SET text = 'Hull' WHERE kind = 'city'; COMMIT");
+        assertThat(registry.rows("north", "SELECT city FROM student ORDER BY id"))
+                .containsExactly("York", "Hull");
+        assertThat(registry.run("arrived", both).out()).containsPattern("north +shows it +it keeps the rows");
+    }
+
+    @Test
+    @ExpectedToFail("an explanation does not read the archived part of a row's history")
+    void aLongHistoryHidesNoDelete() {
+        registry.commit("north", "INSERT INTO exam VALUES (1, 1)");
+        for (int grade = 2; grade < 8; grade++) {
+            registry.commit("north", "UPDATE exam SET grade = " + grade);
+        }
+        String delete = registry.commit("south", "DELETE FROM exam");
+        String correction = registry.commit("north", "UPDATE exam SET grade = 9");
+
+        Registry.Outcome outcome = registry.run("arrived", correction);
+        assertThat(outcome.exitCode()).as(outcome.out()).isOne();
+        assertThat(outcome.out()).contains(delete + " deleted it");
+        assertThat(registry.ok("arrived", delete)).contains("it keeps the rows");
+        assertThat(registry.ok("why", "south", "exam", "id=1")).contains(delete);
     }
 
     @Test

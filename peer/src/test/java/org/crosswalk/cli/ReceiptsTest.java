@@ -13,6 +13,7 @@ import org.crosswalk.client.PeerClient;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A receipt says what a read at that peer shows, and a key finds the row that has it. */
 @Timeout(180)
@@ -55,6 +56,43 @@ class ReceiptsTest extends WithRegistry {
         String delete = registry.commit("south", "DELETE FROM exam");
         assertThat(notArrived(registry.commit("north", "UPDATE exam SET grade = 9")))
                 .contains("south has it, but a value lost", "is hidden: " + delete + " deleted it");
+    }
+
+    @Test
+    @ExpectedToFail("a value that is overridden does not count as lost")
+    void aGradeThatItsHostHasReplacedHasLostUntilItShowsAgain() {
+        String grade = registry.commit("north", "INSERT INTO exam VALUES (1, 4)");
+        String other = registry.commit("south", "UPDATE exam SET grade = 9");
+        assertThat(notArrived(grade)).contains("south has it, but a value lost", other + " replaced it");
+
+        registry.commit("south", "UPDATE exam SET grade = grade - 1;".repeat(7));
+        registry.ok("arrived", other);
+        registry.commit("south", "UPDATE exam SET grade = NULL");
+        assertThat(notArrived(grade)).contains(other + " replaced it");
+
+        registry.commit("south", "UPDATE exam SET grade = 4");
+        registry.ok("arrived", grade);
+    }
+
+    @Test
+    @ExpectedToFail("a row without values has none that could be lost")
+    void aRowOfAKeyAloneHasLostWhereItIsDeleted() {
+        String room = registry.commit("north", "INSERT INTO room VALUES (1)");
+        String delete = registry.commit("west", "DELETE FROM room");
+        assertThat(notArrived(room)).contains("west has it, but a value lost", delete + " deleted it");
+    }
+
+    @Test
+    @ExpectedToFail("an edit that changes nothing is taken to need another transaction")
+    void nobodyIsStillToGetTheClearingOfAGradeThatHadGoneThere() {
+        registry.commit("north", "INSERT INTO exam VALUES (1, 4)");
+        registry.commit("south", "UPDATE exam SET grade = NULL");
+        registry.ok("offline", "south");
+        String clearing = registry.commit("north", "UPDATE exam SET grade = NULL");
+        assertThat(notArrived(clearing)).contains("south is still to get it");
+        registry.ok("online", "south");
+        registry.ok("wait");
+        registry.ok("arrived", clearing);
     }
 
     @Test
