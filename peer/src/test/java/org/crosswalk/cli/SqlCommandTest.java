@@ -133,6 +133,15 @@ class SqlCommandTest extends WithRegistry {
         assertThat(registry.rows("south", "SELECT visitor FROM seat")).containsExactly("2");
     }
 
+    @Test
+    void aNumberIsNoCondition() {
+        sql("INSERT INTO student (id, name) VALUES (1, 'Ada'), (2, 'Bo'), (3, 'Cy')");
+        for (String condition : List.of("id = 1 OR 2", "id", "NOT id - 1", "CASE WHEN id THEN TRUE END")) {
+            assertThat(failure("DELETE FROM student WHERE " + condition)).contains("is not a condition");
+        }
+        assertThat(registry.rows("north", "SELECT count(*) FROM student")).containsExactly("3");
+    }
+
     private String sql(String statements) {
         return registry.ok("sql", "north", statements);
     }

@@ -182,7 +182,7 @@ record Conditions(Expressions expressions, boolean filtering) {
     }
 
     private static Term truth(Term term, SqlParser.OperandContext where) {
-        if (!List.of(SqlType.BOOLEAN, SqlType.INTEGER, SqlType.ANY).contains(term.type())) {
+        if (!List.of(SqlType.BOOLEAN, SqlType.ANY).contains(term.type())) {
             throw new StatementException(Syntax.source(where) + " is not a condition");
         }
         return Term.condition(term.orNull().sql() + " <> 0", both(term.doubts(), List.of(term)));
