@@ -36,6 +36,7 @@ final class RowReader {
     private final Convention<DecimalMark> numbers;
     private final Convention<DateOrder> dates;
     private boolean commaInNumber;
+    private int fewestCells = Integer.MAX_VALUE;
 
     /** The first number that had more decimals than its column, if any has been read. */
     @Nullable
@@ -55,6 +56,7 @@ final class RowReader {
     }
 
     void observe(Sheet.Row row) {
+        fewestCells = Math.min(fewestCells, row.cells().size());
         for (int i = 0; i < Math.min(row.cells().size(), header.columns().size()); i++) {
             String text = Guard.trim(row.cells().get(i));
             int column = header.columns().get(i);
@@ -101,6 +103,13 @@ final class RowReader {
                                         ? "give it one, or leave it out with --ignore ''"
                                         : "a separator inside a cell needs quotes round the cell"));
             }
+        }
+        // A program that writes separators past the header does so on every line.
+        if (row.cells().size() > Math.max(header.columns().size(), fewestCells)) {
+            throw new SheetException(
+                    row.line(),
+                    "it has %d cells, and the header %d; a separator inside a cell needs quotes round the cell"
+                            .formatted(row.cells().size(), header.columns().size()));
         }
         table.checks().forEach(check -> check(check, cells, row.line()));
         return cells;

@@ -58,6 +58,16 @@ class ImportChecksTest extends WithRegistry {
     }
 
     @Test
+    void aLineWithACellTooManyIsRefusedThoughThatIsEmpty() throws IOException {
+        assertThat(registry.failure("import", "north", "note", sheet("id,points,status", "1,8,5,", "2,7,late")))
+                .contains("line 2: it has 4 cells, and the header 3", "Nothing was committed.");
+
+        registry.ok("import", "north", "note", sheet("id,points,status", "1,8,early,", "2,7,late,"));
+        assertThat(registry.rows("north", "SELECT points, status FROM note ORDER BY id"))
+                .containsExactly("8,early", "7,late");
+    }
+
+    @Test
     void aBatchGoesOnToTheRowsThatItRefersTo() throws IOException {
         Path file = sheet("id,parent", "1,", "2,4", "3,1", "4,5", "5,2", "6,6", "7,5");
         assertThat(registry.ok("import", "north", "unit", file, "--batch", 1)).contains("7 rows", "as 4 transactions");
