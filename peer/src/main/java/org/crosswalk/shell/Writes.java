@@ -18,6 +18,7 @@ import org.crosswalk.sql.syntax.SqlParser;
 import org.crosswalk.sql.syntax.SqlText;
 import org.crosswalk.sql.syntax.StatementException;
 import org.crosswalk.sql.syntax.Syntax;
+import org.crosswalk.sql.translate.Computation;
 import org.crosswalk.value.Cast;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Type;
@@ -85,6 +86,7 @@ public final class Writes {
         List<Pending.Change> changes = new ArrayList<>();
         List<List<Value>> whole = new ArrayList<>();
         for (Map<Integer, Value> cells : rows) {
+            refuseUnknowable(table, cells);
             List<Value> row = changed(defaults, cells);
             whole.add(row);
             changes.add(new Pending.Change(new Edit.Insert(table, cells), Pending.key(table, row), Map.of(), row));
@@ -119,6 +121,7 @@ public final class Writes {
             Map<Integer, Value> seen = cells(table, all(table), found.subList(0, width));
             List<Value> old = List.copyOf(seen.values());
             Map<Integer, Value> cells = cells(table, columns, found.subList(width, found.size()));
+            refuseUnknowable(table, cells);
             refuseOverriddenIds(table, old, cells, renumbered);
             for (int column : renumbered) {
                 cells.put(column, ids.get(table, column, changes.size(), rows.size()));
@@ -129,6 +132,18 @@ public final class Writes {
         Actions.refuseMixed(table, columns, changes);
         add(update, table, changes);
         return Effect.ofEdit(changes.size(), "updated", null);
+    }
+
+    private static void refuseUnknowable(Table table, Map<Integer, Value> cells) {
+        cells.forEach((column, value) -> {
+            if (Computation.isDerived(value)) {
+                throw new StatementException(
+                        "%s.%s would be computed from a placeholder, and stay unknown when that gets its value; leave such rows out with IS NOT PLACEHOLDER"
+                                .formatted(
+                                        table.name(),
+                                        table.columns().get(column).name()));
+            }
+        });
     }
 
     /** A placeholder may still be given its id. */

@@ -10,7 +10,16 @@ import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 
 /** A function that SQLite calls back for, because its own is inexact or would take a placeholder for a value. */
-record Computation(List<SqlType> parameters, Function<Value[], Value> body) {
+public record Computation(List<SqlType> parameters, Function<Value[], Value> body) {
+    /** A derived placeholder ends in these 48 bits, so that a client can tell it from one that may get a value. */
+    private static final long MARK = 0xc0de_7a11_d1e5L;
+
+    private static final long MARKED_BITS = (1L << 48) - 1;
+
+    public static boolean isDerived(Value value) {
+        return value instanceof Value.Placeholder placeholder && (placeholder.low() & MARKED_BITS) == MARK;
+    }
+
     /** Gives NULL for any NULL, and else a placeholder for any placeholder. */
     static Function<Value[], Value> strict(String name, Function<Value[], Value> onRealValues) {
         return arguments -> {
@@ -32,6 +41,7 @@ record Computation(List<SqlType> parameters, Function<Value[], Value> body) {
             stream.putBoolean(argument.isReal()).putString(Values.plain(argument));
         }
         HashValue128 hash = stream.get();
-        return new Value.Placeholder(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+        return new Value.Placeholder(
+                hash.getMostSignificantBits(), (hash.getLeastSignificantBits() & ~MARKED_BITS) | MARK);
     }
 }
