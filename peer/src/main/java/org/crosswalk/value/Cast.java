@@ -25,7 +25,7 @@ public record Cast(Expression operand, Type type) implements Expression {
                 yield new Value.Text(type.size() == 0 ? text : Texts.substring(text, 1, type.size()));
             }
             case BOOLEAN -> bool(value);
-            case DATE -> new Value.Date(Times.timestamp(value).toLocalDate());
+            case DATE -> new Value.Date(Times.day(value));
             case TIMESTAMP -> new Value.Timestamp(Times.timestamp(value));
         };
     }

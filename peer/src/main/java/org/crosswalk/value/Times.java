@@ -47,6 +47,12 @@ final class Times {
         return time.truncatedTo(ChronoUnit.MICROS);
     }
 
+    /** Without the time of day. Of a text it is the day that is written, whatever the offset. */
+    static LocalDate day(Value value) {
+        LocalDate inUtc = timestamp(value).toLocalDate();
+        return value instanceof Value.Text(String text) ? date(new Value.Date(LocalDate.from(fields(text)))) : inUtc;
+    }
+
     static LocalDate date(Value value) {
         LocalDateTime time = timestamp(value);
         if (!time.toLocalTime().equals(LocalTime.MIDNIGHT)) {
@@ -55,9 +61,13 @@ final class Times {
         return time.toLocalDate();
     }
 
+    private static TemporalAccessor fields(String text) {
+        return ISO.parse(text.replace(' ', 'T'));
+    }
+
     private static LocalDateTime parse(String text) {
         try {
-            TemporalAccessor parsed = ISO.parse(text.replace(' ', 'T'));
+            TemporalAccessor parsed = fields(text);
             LocalTime time = Objects.requireNonNullElse(parsed.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT);
             ZoneOffset offset = Objects.requireNonNullElse(parsed.query(TemporalQueries.offset()), ZoneOffset.UTC);
             return LocalDate.from(parsed).atTime(time).minusSeconds(offset.getTotalSeconds());

@@ -55,6 +55,8 @@ class ExpressionTest {
             CAST(i AS DECIMAL(4,2)) => 7.00
             CAST(d AS VARCHAR(3)) => '8.5'
             CAST(TIMESTAMP '2024-06-30 10:00' AS DATE) = day => true
+            CAST('2024-06-30T00:00:00+01:00' AS DATE) = day => true
+            CAST('2024-06-30 23:30-05' AS DATE) = day => true
             CAST('no' AS BOOLEAN) => false
             day BETWEEN '2024-01-01' AND DATE '2024-06-30' => true
             '2024-07-01' > day AND day < TIMESTAMP '2024-06-30 00:01' => true
