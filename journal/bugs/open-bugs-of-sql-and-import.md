@@ -1,0 +1,8 @@
+# Open bugs of `sql` and `import`
+
+**Found by** the tester of clients. Both are open, and no fix was tried. `OpenClientLimitsTest` shows them.
+
+| what happens | cause | test |
+|---|---|---|
+| `import --upsert` refuses an untouched export once a placeholder in a reference of several columns has got its id | `Upserts` sends only the cell that differs, and `Editor.withParentsOfToday` takes the reference's other columns from their defaults. It should take them from the row; to send them would enter them as the peer's own values | `anOldExportFollowsAnIdInACompositeReference` |
+| `born = '2001-03-04T00:00:00+01:00'` does not find 4 March, as PostgreSQL does | `Literals.typeBeside` reads a constant with a time of day in UTC as a timestamp | `aDateEqualsItsLocalMidnight` |

@@ -1,0 +1,1 @@
+CREATE TABLE thesis (id INTEGER PRIMARY KEY, course TEXT);
