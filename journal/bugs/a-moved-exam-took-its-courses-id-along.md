@@ -27,3 +27,8 @@ Two cures were played on 1,200 random scripts of 14 edits, on four networks. Eac
 | under the name and the exam's placeholder | 87 | 0 | The course keeps its edit, but a moved exam still takes a copy along. There was no time to put it through the scenarios and the simulator |
 
 Both leave the replaced values as losers, without markers, and have `Orphans` look at the rows that were once bound to the name. `Explainer` would have to know of those losers. Neither was taken.
+
+**What the fix broke.** The tester of fixes found that own exams and a filled id now go with the name: when the origin's last exam leaves the course, or a student's address changes. An upsert that repeats the code splits the course. Those three were right
+before the fix, and wrong at d496f29. Two more cases were wrong before in other ways: a moved last exam takes own exams away, and after a corrected code one moved exam moves those of two courses.
+The fix stays. The tester judged the two about as bad, and without it a plain move that d496f29 gets right changes other students' exams in silence. The known gaps are `3-an-own-exam-stays-*`, `3-a-new-address-keeps-a-filled-id-and-an-own-exam`,
+`3-a-course-that-is-saved-again-stays-one` and `3-a-moved-exam-takes-no-corrected-course-along`.
