@@ -1,6 +1,6 @@
 # The runs before the last
 
-> But for [its last section](#earlier-runs-of-the-second-core), this page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
+> But for [its last two sections](#earlier-runs-of-the-second-core), this page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
 
 [The manual](../docs/faults.md) has the method. These are the earlier runs, each a single one, and [the last](#the-last-runs-of-the-first-core) follow. All the earlier ones on three machines failed.
 
@@ -137,3 +137,112 @@ No seed lost an acknowledged edit, broke a constraint or ended with wrong tables
 | virtual rings | 44b895a | 5 of 300 plain and 67 of 100 tangled ones failed `ConnectedPeersGoOn` |
 | `simulate`, 33,000 seeds | 1fa9b59 with 6334514 and 2301c96 | 15 wrong, 19 over 2 MB, 402 slow. `ReadsKeepToTheLimit` did not exist yet |
 | 2,000 seeds with wipes or restores; 52 storms with lost disks | f3f22d6 | 2 wrong; 4 wrong |
+
+## The runs before d496f29
+
+All but [the last table](#later-commits) are from commit 5d4241b, on seeds that were fixed beforehand, and each run had machines of its own with 8 AMD EPYC cores and 31 GiB. Every run is listed.
+[The section above](#earlier-runs-of-the-second-core) has earlier ones. **This core has not passed the audit with 300 peers.**
+
+| promise | verdict |
+|---|---|
+| 1 | No checker found a lost edit. The runs with 300 peers were not judged |
+| 2 | **Broken** in virtual time: transactions showed in parts or were overtaken. Real processes showed neither |
+| 3 | No read broke a constraint. **Broken** in 2 of 100,000 random networks, where an acknowledged edit did not show at its own peer |
+| 4 | **Broken** in virtual time: rows flickered, and deleted ones showed again |
+| 5 | **Broken**: 300 peers did not converge, connected neighbours waited over 10 s in 8 of 9 real rings, and at least 5 of 100,000 random networks came to rest on wrong tables |
+
+These runs do not look at what leaves a peer in readable form, and change no definition and retire no peer. Distrust, `accept_deletes` and wrong clocks are only in the simulator's.
+Those are left to [the scenarios](../docs/faults.md#what-no-test-on-real-processes-covers).
+
+### Three machines
+
+| peers, rows, edits a second | seed | result |
+|---|---|---|
+| 300, 300,000, 1,000 | 11 | **Failed**: 37,532 of about 180,000 edits had shown everywhere after 795 s, and all three machines had run out of memory |
+| | 12 | **Failed**: 62,444 after 795 s, and one machine out of memory |
+| | 13 | **Failed**: 78,827 after 800 s, and one machine out of memory |
+| 135, 100,000, 200 | 14 | Passed. All 36,004 edits were acknowledged, with no finding in 31,876 steps and 1,127 reads, and no difference in 290,978 rows. At rest after about 240 s. Half of the edits showed everywhere within 3.9 s, and 90% within 45 s |
+
+The runs with 300 peers were stopped once the kernel had killed peers in each, so their steps and tables were not judged. They were loaded with `--load-transaction 200`, in 49 to 60 s.
+After a power cut, `up` took five minutes or more to start 100 peers, and in three of six cases it had not started them all by the end. The running ones use every core on the notices of the largest origin,
+which [reach every peer](the-board.md).
+
+### One machine
+
+`faults --peers 8 --seconds 90`. Only `ConnectedPeersGoOn` failed, and the other ten [checkers](../docs/scenarios.md#the-fault-test) passed in all nine runs.
+
+| with | seed | transactions | slowest sheet to an unharmed neighbour | versions of a sheet that never showed there |
+|---|---|---|---|---|
+| the usual harms | 11 | 4,072 | **12.3 s** | |
+| | 12 | 4,005 | **11.2 s** | |
+| | 13 | 4,074 | | **3** |
+| `--tangled` | 11 | 3,425 | **24.6 s** | **2** |
+| | 12 | 3,308 | **26.4 s** | **1** |
+| | 13 | 3,304 | **24.5 s** | **4** |
+| `--harms RESTORE,LEG,KILL` | 11 | 3,959 | passed | |
+| `--harms WIPE,RESTORE,WIPE_OFFLINE,LEG,KILL` | 11 | 3,878 | **10.9 s** | |
+| | 12 | 4,057 | **13.5 s** | **1** |
+
+A checker keeps only three complaints for each peer, so there may have been more late sheets, and slower ones.
+
+| `week --seed 11 --peers 24 --rows 60000 --rate 200` with | result |
+|---|---|
+| `--mishaps 10 --seconds 120 --audit` | Passed, with nine mishaps: no finding in 17,026 steps and 129 reads, and no difference in 154,002 rows. Half of the edits showed everywhere within 1.1 s. The p90 is infinite, because 487 of 19,334 deliveries were overwritten unseen or came while a stream was lost |
+| `--laptop-edits 20000 --seconds 40` | No difference in 185,386 rows. The backlog took 27 s, and live edits 4.4 s at p99. Steps are not audited in this run |
+
+### Virtual time
+
+`faults --virtual 300 --peers 5 --seconds 40 --rate 4`:
+
+| ring | from seed | passed | failed `ConnectedPeersGoOn` | had a wrong read |
+|---|---|---|---|---|
+| plain | 8100000 | 299 | 1 | 0 |
+| `--tangled` | 8200000 | 263 | 36 | 1: in 8200233 a restored peer showed a sheet with another version's roster |
+
+In the few tangled rings that were traced, neighbours waited for a stuck binding, for a correction by a campus that does not route its row, or for a recovery. None of those is [bounded](../docs/guarantees.md#waiting-for-a-peer).
+
+[The simulator](../docs/testing.md#the-simulator) played 100,000 seeds from 300000000 with all default features, 3,125 on each of 32 machines. `simulate --seed N` plays one again.
+
+| verdict | seeds | for example |
+|---|---|---|
+| passed | 98,881 | |
+| of those, with a **wrong turn** that was only counted then, as an own edit met bound placeholders | 416, with 565 such turns | |
+| **wrong**: `ReadsKeepToTheLimit` | 99 | 300010986, 300084950 |
+| **wrong**: `ReadsAreExact` | 22 | 300020123, 300051284 |
+| **wrong**: `OwnEditsShowAtOnce` | 2 | 300040599, 300044942 |
+| **wrong**: an edit had no answer two minutes after the last fault | 3 | 300094611 |
+| **wrong**: `TrafficEnds`, as work went on for over two minutes | 3 | 300001076 |
+| stopped by `TrafficEnds` at 2 MB | 53 | |
+| slow | 920 | |
+| undecided | 17 | |
+
+A seed ends at its first objection, so the table hides wrong final tables behind wrong reads. The 129 wrong seeds were played again without the two checkers of reads: five failed `PeersConverge`
+(300004862, 300046669, 300051284, 300054577, 300076183), 89 passed, four failed as before, and 31 were slow on machines that had other work. It is not known for each wrong seed whether the peer or the checker is at fault.
+
+Of the turns with steps in the seeds that passed, 1,667,732 were judged exactly, 917,652 within the limit, and 51,986 not at all.
+
+[Storms](../docs/testing.md#grading-week-in-virtual-time), 1,024 of each kind:
+
+| test | from seed | passed | wrong | unfinished | storms with each finding |
+|---|---|---|---|---|---|
+| `StormTest.nothingFlickersOrShowsInParts` | 11000000 | 1,014 | 5 | 5 | 3 split (11000018), 1 overtaken (11000245), 1 went back (11000332) |
+| `StormTest.norDoesItInSmallPieces` | 13000000 | 1,018 | 6 | 0 | 2 split, 3 overtaken, 1 held again and went back (13000994) |
+| `LostDiskStormTest` | 12000000 | 997 | 26 | 1 | 17 went back (12000049), 6 split, 6 overtaken, 4 held again, 3 named early, 1 unnamed, 1 refused edit (12000422) |
+
+A storm takes about a minute. The unfinished ones were stopped after several: 11000024, 11000067, 11000701, 11000835, 11000949 and 12000539.
+
+### Later commits
+
+The core has since changed how it works out ends and what a recovery sends. Only the seeds of 14 of the 32 machines were played on that code, and no real process.
+
+| | 5d4241b | 4a8dc9e | 5ecfd9c |
+|---|---|---|---|
+| of 43,750 random networks: passed | 43,240 | 43,319 | 43,320 |
+| **wrong** | 56 | 55 | 61 |
+| over 2 MB, slow, undecided | 17, 424, 13 | 36, 328, 12 | 22, 334, 13 |
+| of 448 storms with lost disks: passed | 438 | 437 | 421 |
+| **wrong** | 9 | 11 | 15 |
+| unfinished | 1 | 0 | 12, as the machines' time ran out |
+
+Seven storms that passed at 5d4241b are wrong at 5ecfd9c, such as 12000178 and 12000393, and one that was wrong passes. Other frames give other timings, so that may be chance, or recoveries may have become worse.
+Nine of those 15 pass at 21e41f4, which mends their commonest cause: a deleted grade came back to its origin in a neighbour's recovery. No other storm was played on that commit.
