@@ -6,6 +6,11 @@ import org.crosswalk.lab.rivals.RivalsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
 import org.crosswalk.lab.simulation.SimulateCommand;
 import org.crosswalk.lab.stalls.StallsCommand;
+import org.crosswalk.lab.third.ChangeCases;
+import org.crosswalk.lab.third.ChaseCommand;
+import org.crosswalk.lab.third.FlatCommand;
+import org.crosswalk.lab.third.SerialCommand;
+import org.crosswalk.lab.week.CountCommand;
 import org.crosswalk.lab.week.WeekCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -24,6 +29,11 @@ import picocli.CommandLine.ScopeType;
             SimulateCommand.class,
             PropertiesCommand.class,
             WeekCommand.class,
+            CountCommand.class,
+            FlatCommand.class,
+            SerialCommand.class,
+            ChaseCommand.class,
+            ChangeCases.class,
             StallsCommand.class,
             RivalsCommand.class,
         })

@@ -89,6 +89,6 @@ class DamagedFramesTest {
 
     private static Engine engine(String name) {
         Identity identity = new Identity(name, new byte[32], new byte[32], false, name.hashCode());
-        return new Engine(NETWORK, identity, new MemoryStore(), Limits.USUAL, ThreadCoroutine::new);
+        return new SecondEngine(NETWORK, identity, new MemoryStore(), Limits.USUAL, ThreadCoroutine::new);
     }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import org.crosswalk.cores.CoreKind;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.credentials.Roster;
 import org.crosswalk.engine.Engine;
@@ -114,7 +115,7 @@ public final class Instance {
         long writes = store.writeCount();
         if (asked.isDone() && writes != writesWhenAsked) {
             writesWhenAsked = writes;
-            asked = read(_ -> Version.of(store)).thenAccept(synced -> version = synced);
+            asked = read(_ -> CoreKind.chosen().versionOf(store)).thenAccept(synced -> version = synced);
         }
         asked.exceptionally(_ -> null)
                 .completeOnTimeout(null, patienceMs, MILLISECONDS)

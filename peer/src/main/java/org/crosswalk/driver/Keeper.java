@@ -17,6 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.crosswalk.completion.Limits;
+import org.crosswalk.cores.CoreKind;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.engine.Engine;
@@ -27,11 +28,9 @@ import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Status;
-import org.crosswalk.recovery.Reset;
 import org.crosswalk.rocks.DataFolder;
 import org.crosswalk.rocks.RocksStore;
 import org.crosswalk.rocks.StoreException;
-import org.crosswalk.store.Batch;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a peer's {@link Instance} running: when one fails, it opens another as soon as the disk lets it. */
@@ -209,7 +208,7 @@ public final class Keeper {
         boolean isRestored;
         try {
             lastVersion.check(store);
-            isRestored = Reset.isRestored(new Batch(store));
+            isRestored = CoreKind.chosen().isRestored(store);
             Identity identity = new Identity(
                     name,
                     credentials.networkKey(),
@@ -220,7 +219,7 @@ public final class Keeper {
                     new SecureRandom().nextLong());
             opened = new Instance(
                     network.peer(name),
-                    new Engine(network, identity, store, Limits.USUAL, ThreadCoroutine::new),
+                    CoreKind.chosen().open(network, identity, store, Limits.USUAL, ThreadCoroutine::new),
                     store,
                     data.tables(),
                     links,

@@ -16,7 +16,9 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.crosswalk.driver.Keeper;
+import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Inquiry;
+import org.crosswalk.engine.SecondEngine;
 import org.crosswalk.exchange.RowId;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Network;
@@ -38,7 +40,7 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
         String id = request.requiredParameter("transaction");
         Stamp transaction = RowReader.transaction(network, id);
         return Readiness.instance(keeper)
-                .read(engine -> engine.inquire(transaction).receipt())
+                .read(engine -> inquire(engine, transaction).receipt())
                 .thenCompose(receipt -> {
                     if (receipt == null) {
                         throw new ApiError(404, "not_found", peer + " has committed no transaction " + id);
@@ -150,7 +152,7 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
     private CompletableFuture<Void> search(
             Stamp transaction, Function<Inquiry, List<RowId>> which, BiPredicate<Inquiry, List<RowId>> isDone) {
         return Readiness.instance(keeper)
-                .read(engine -> which.apply(engine.inquire(transaction)))
+                .read(engine -> which.apply(inquire(engine, transaction)))
                 .thenCompose(rows -> search(transaction, rows, 0, isDone));
     }
 
@@ -160,7 +162,7 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
             return completedFuture(null);
         }
         return Readiness.instance(keeper)
-                .read(engine -> visit(engine.inquire(transaction), rows, from, isDone))
+                .read(engine -> visit(inquire(engine, transaction), rows, from, isDone))
                 .thenCompose(next -> search(transaction, rows, next, isDone));
     }
 
@@ -173,5 +175,12 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
             next = isDone.test(inquiry, rows.subList(next, end)) ? rows.size() : end;
         } while (next < rows.size() && System.nanoTime() - startNs < TURN_NS);
         return next;
+    }
+
+    private static Inquiry inquire(Engine engine, Stamp transaction) {
+        if (engine instanceof SecondEngine second) {
+            return second.inquire(transaction);
+        }
+        throw new UnsupportedOperationException("the third core gives no receipts yet");
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.crosswalk.engine.Engine;
+import org.crosswalk.engine.SecondEngine;
 import org.crosswalk.exchange.Entry;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
@@ -32,15 +33,18 @@ final class HeldEdits {
             for (Hold hold : page) {
                 if (hold.transaction().startsWith(peer + ":")) {
                     Stamp stamp = Objects.requireNonNull(Stamp.named(hold.transaction(), network));
-                    engine.log(stamp.clock() - 1, 1).stream()
-                            .filter(transaction -> transaction.stamp().equals(stamp))
-                            .flatMap(transaction -> transaction.writes().stream())
-                            .filter(write -> write.row().isOfTable() && !write.isRecollection())
-                            .forEach(write -> add(
-                                    hold,
-                                    catalogue.relation(write.row().owner()).table(),
-                                    write,
-                                    lines));
+                    ((SecondEngine) engine)
+                            .log(stamp.clock() - 1, 1).stream()
+                                    .filter(transaction -> transaction.stamp().equals(stamp))
+                                    .flatMap(transaction -> transaction.writes().stream())
+                                    .filter(write -> write.row().isOfTable() && !write.isRecollection())
+                                    .forEach(write -> add(
+                                            hold,
+                                            catalogue
+                                                    .relation(write.row().owner())
+                                                    .table(),
+                                            write,
+                                            lines));
                 }
             }
         }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
 import java.util.stream.IntStream;
+import org.crosswalk.cores.CoreKind;
 import org.crosswalk.credentials.PrivateFiles;
 
 /**
@@ -15,10 +16,9 @@ import org.crosswalk.credentials.PrivateFiles;
  */
 record Label(int format, String peer, String keys) {
     static final String FILE = "crosswalk-data";
-    static final int FORMAT = 9;
+    static final int FORMAT = CoreKind.chosen().format();
 
-    /** The store of this format, or of one in between, is converted when an engine opens it. */
-    private static final int EARLIEST_FORMAT = 4;
+    private static final int EARLIEST_FORMAT = CoreKind.chosen().earliestFormat();
 
     Label(String peer, String keys) {
         this(FORMAT, peer, keys);

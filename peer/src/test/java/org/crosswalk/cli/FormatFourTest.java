@@ -19,8 +19,8 @@ import org.crosswalk.completion.Limits;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.driver.ThreadCoroutine;
-import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
+import org.crosswalk.engine.SecondEngine;
 import org.crosswalk.network.Network;
 import org.crosswalk.process.NativeLibraries;
 import org.crosswalk.process.TestNetwork;
@@ -169,7 +169,7 @@ class FormatFourTest {
     private List<Object> state(String peer, Store store) throws IOException {
         Credentials credentials = Credentials.of(site.net(), peer);
         Identity identity = new Identity(peer, credentials.networkKey(), credentials.peerKey(), true, 1);
-        Engine engine = new Engine(network, identity, store, Limits.USUAL, ThreadCoroutine::new);
+        SecondEngine engine = new SecondEngine(network, identity, store, Limits.USUAL, ThreadCoroutine::new);
         List<Object> state = new ArrayList<>(List.of(
                 engine.log(0, 1000), engine.held(null, 1000), engine.status().links()));
         network.peer(peer).tables().values().forEach(table -> state.add(engine.rows(table, null, 1000)));

@@ -16,6 +16,7 @@ import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
+import org.crosswalk.engine.SecondEngine;
 import org.crosswalk.link.Links;
 import org.crosswalk.link.Sockets;
 import org.crosswalk.network.Network;
@@ -61,7 +62,7 @@ class DriverTest {
                     }
                     return method.invoke(store, arguments);
                 });
-        Engine engine = new Engine(
+        Engine engine = new SecondEngine(
                 network,
                 new Identity("north", new byte[32], new byte[32], false, 1),
                 store,

@@ -8,10 +8,10 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.crosswalk.cores.CoreKind;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
-import org.crosswalk.recovery.Reset;
 import org.jspecify.annotations.Nullable;
 
 /** Does a {@link Saboteur}'s harms in virtual time. Half of the kills are power cuts, and half of the freezes are lags. */
@@ -123,7 +123,7 @@ final class VirtualSaboteur {
 
     private static MemoryStore backUp(Host host) {
         MemoryStore backup = host.disk().copy();
-        Reset.markRestored(backup);
+        CoreKind.chosen().markRestored(backup);
         return backup;
     }
 

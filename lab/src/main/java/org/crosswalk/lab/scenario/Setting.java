@@ -3,6 +3,7 @@ package org.crosswalk.lab.scenario;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import org.crosswalk.cores.CoreKind;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
@@ -28,7 +30,7 @@ final class Setting {
     private final List<Copy> copies = new ArrayList<>();
     private final Set<Mode> modes = new HashSet<>(List.of(Mode.values()));
 
-    private Optional<String> knownGap = Optional.empty();
+    private final Map<CoreKind, String> gaps = new EnumMap<>(CoreKind.class);
 
     Phrases phrases() {
         Phrases phrases = new Phrases();
@@ -43,14 +45,15 @@ final class Setting {
         phrases.add(
                 Phrases.NAMES + " (?:is|are) copied",
                 (head, body) -> Sentence.names(head.group(1)).forEach(table -> addCopies(table, body)));
-        phrases.add("known gap", (_, body) -> knownGap = Optional.of(body));
+        phrases.add("known gap", (_, body) -> gaps.put(CoreKind.SECOND, body));
+        phrases.add("third core gap", (_, body) -> gaps.put(CoreKind.THIRD, body));
         phrases.add("only in virtual time", (_, _) -> modes.remove(Mode.PROCESSES));
         phrases.add("only on processes", (_, _) -> modes.remove(Mode.VIRTUAL_TIME));
         return phrases;
     }
 
     Optional<String> knownGap() {
-        return knownGap;
+        return Optional.ofNullable(gaps.get(CoreKind.chosen()));
     }
 
     boolean runsOn(Mode mode) {

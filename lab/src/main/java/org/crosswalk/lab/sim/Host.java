@@ -4,10 +4,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.cores.CoreKind;
 import org.crosswalk.driver.ThreadCoroutine;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
 import org.crosswalk.engine.Ready;
+import org.crosswalk.engine.SecondEngine;
 import org.crosswalk.network.Network;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ public final class Host {
     private MemoryStore disk = new MemoryStore();
     private @Nullable Run run;
     private boolean hasRun;
+    private boolean isRetired;
     private boolean offline;
     private long skewMs;
     private long lagMs;
@@ -51,12 +55,43 @@ public final class Host {
         return network.neighbours(name);
     }
 
+    public Network network() {
+        return network;
+    }
+
+    boolean hasLink(String neighbour) {
+        return links.containsKey(neighbour);
+    }
+
+    void retire() {
+        isRetired = true;
+        stop(false);
+    }
+
+    public boolean isRetired() {
+        return isRetired;
+    }
+
     public boolean isUp() {
         return run != null;
     }
 
     public boolean isPaused() {
         return run != null && run.paused();
+    }
+
+    public byte[] peerKey() {
+        return peerKey.clone();
+    }
+
+    /** For judges of the second core's insides. */
+    public SecondEngine second() {
+        return (SecondEngine) engine();
+    }
+
+    /** For judges of the third core's insides. */
+    public ThirdEngine third() {
+        return (ThirdEngine) engine();
     }
 
     /** For reading its status, holds and explanations. The peer must be up. */
@@ -80,7 +115,7 @@ public final class Host {
 
     /** Does nothing if the peer is up. */
     public void start() {
-        if (run != null) {
+        if (run != null || isRetired) {
             return;
         }
         // Opening a store makes what it finds durable.
@@ -89,7 +124,7 @@ public final class Host {
                 name, networkKey, peerKey, hasRun, schedule.random().nextLong());
         Engine engine;
         try {
-            engine = new Engine(network, identity, disk, timing.limits(), ThreadCoroutine::new);
+            engine = CoreKind.chosen().open(network, identity, disk, timing.limits(), ThreadCoroutine::new);
         } catch (MemoryStore.Full _) {
             failed();
             return;

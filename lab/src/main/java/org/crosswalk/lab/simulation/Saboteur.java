@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.crosswalk.cores.CoreKind;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.sim.Cluster;
@@ -17,7 +18,6 @@ import org.crosswalk.lab.simulation.check.Attempt;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Harm;
 import org.crosswalk.network.Network;
-import org.crosswalk.recovery.Reset;
 
 /** Begins faults, and ends each when its time is up. One that cannot happen just then is skipped. */
 final class Saboteur {
@@ -68,7 +68,7 @@ final class Saboteur {
                     MemoryStore copy = kept.get(kept.size() / 2).copy();
                     // Half of them come by the restore command, and half as a snapshot of the disk would.
                     if (kept.size() % 2 == 0) {
-                        Reset.markRestored(copy);
+                        CoreKind.chosen().markRestored(copy);
                     }
                     replaceDisk(fault, copy);
                 }
@@ -131,7 +131,7 @@ final class Saboteur {
         }
         lostTheirDisks.add(fault.peer());
         Host host = cluster.host(fault.peer());
-        List<Stamp> onOneDisk = host.engine().log(0, Integer.MAX_VALUE).reversed().stream()
+        List<Stamp> onOneDisk = host.second().log(0, Integer.MAX_VALUE).reversed().stream()
                 .limit(host.engine().status().onOneDisk())
                 .map(Transaction::stamp)
                 .toList();
@@ -152,7 +152,7 @@ final class Saboteur {
                 MemoryStore disk = new MemoryStore();
                 if (fault.harm() == Harm.RESTORE_BOTH && !kept.isEmpty() && unanswered(host) == 0) {
                     disk = kept.get((int) (cluster.nowMs() % kept.size())).copy();
-                    Reset.markRestored(disk);
+                    CoreKind.chosen().markRestored(disk);
                 }
                 struck.put(host, disk);
             }

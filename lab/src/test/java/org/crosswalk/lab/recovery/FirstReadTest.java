@@ -72,13 +72,13 @@ class FirstReadTest {
         Cluster cluster = start(0, "east", "hub", "hub", "north", "north", "leaf");
         insert(cluster, "east");
         cluster.runUntilQuiet();
-        Stamp inserted = cluster.host("east").engine().log(0, 1).getFirst().stamp();
+        Stamp inserted = cluster.host("east").second().log(0, 1).getFirst().stamp();
         requireRowsBack(cluster, "north");
         cluster.runUntilQuiet();
         cluster.host("hub").kill();
         cluster.host("north").kill();
         cluster.host("north").start();
-        assertThat(cluster.host("north").engine().inquire(inserted).receipt())
+        assertThat(cluster.host("north").second().inquire(inserted).receipt())
                 .isEqualTo(new Receipt(Receipt.State.SHOWN, null));
     }
 

@@ -12,6 +12,7 @@ import org.crosswalk.driver.ThreadCoroutine;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
 import org.crosswalk.engine.Ready;
+import org.crosswalk.engine.SecondEngine;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
@@ -149,7 +150,7 @@ class ImpostorTest {
 
     private static Engine engine(Network network, String name) {
         Identity identity = new Identity(name, new byte[32], new byte[32], false, name.hashCode());
-        return new Engine(network, identity, new MemoryStore(), Limits.USUAL, ThreadCoroutine::new);
+        return new SecondEngine(network, identity, new MemoryStore(), Limits.USUAL, ThreadCoroutine::new);
     }
 
     private static Network network(String mappings) {

@@ -104,7 +104,7 @@ class LateWayBackTest {
         correctGradeAndTitle();
         endEnrolments(2);
 
-        assertThat(cluster.host("south").engine().log(0, 10)).hasSize(2);
+        assertThat(cluster.host("south").second().log(0, 10)).hasSize(2);
     }
 
     private void start(String mappings, int students) {

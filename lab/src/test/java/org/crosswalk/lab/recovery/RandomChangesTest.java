@@ -440,7 +440,7 @@ class RandomChangesTest {
                     .filter(host -> network.peers().containsKey(host.name()))
                     .toList();
             List<Transaction> logs = members.stream()
-                    .flatMap(host -> host.engine().log(0, 1_000).stream())
+                    .flatMap(host -> host.second().log(0, 1_000).stream())
                     .toList();
             Map<String, Meaning> meanings = new Reference(network, cluster.networkKey(), 15_000_000).of(logs);
             for (Host host : members) {

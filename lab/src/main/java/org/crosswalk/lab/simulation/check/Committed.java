@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.engine.SecondEngine;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.sim.Host;
@@ -23,7 +23,7 @@ final class Committed {
     private record Known(String origin, Transaction transaction, MemoryStore disk) {}
 
     /** What a peer was at when its log was last read. */
-    private record Bookmark(Engine engine, long activity, long lastClock) {}
+    private record Bookmark(SecondEngine engine, long activity, long lastClock) {}
 
     private final Scene scene;
     private final SortedMap<Stamp, Known> known = new TreeMap<>();
@@ -79,7 +79,7 @@ final class Committed {
 
     /** To be called after each turn of the peer. */
     void read(Host host, long activity) {
-        Engine engine = host.engine();
+        SecondEngine engine = host.second();
         Bookmark last = bookmarks.get(host.name());
         if (last != null
                 && last.equals(new Bookmark(engine, activity, last.lastClock()))
@@ -115,7 +115,7 @@ final class Committed {
                     && scene.cluster().hosts().stream()
                             .anyMatch(other -> !other.equals(host)
                                     && other.isUp()
-                                    && other.engine().shows(transaction.stamp()));
+                                    && other.second().shows(transaction.stamp()));
             known.merge(
                     transaction.stamp(),
                     new Known(host.name(), transaction, host.disk()),
@@ -146,7 +146,7 @@ final class Committed {
                                 && !later.disk().equals(earlier.disk())
                                 && unwitting.contains(later.transaction().stamp())
                                 && !missing.contains(later.transaction().stamp())
-                                && host.engine().shows(later.transaction().stamp()));
+                                && host.second().shows(later.transaction().stamp()));
     }
 
     /** Empty unless it has been acknowledged. */

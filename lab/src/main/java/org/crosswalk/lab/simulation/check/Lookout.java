@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.crosswalk.completion.Gap;
 import org.crosswalk.engine.Engine;
+import org.crosswalk.engine.SecondEngine;
 import org.crosswalk.exchange.Stamp;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.sim.Host;
@@ -34,7 +35,7 @@ final class Lookout implements Checker {
         Set<Stamp> latest = Set.of();
 
         @Nullable
-        Engine engine;
+        SecondEngine engine;
 
         @Nullable
         Sight sight;
@@ -46,7 +47,7 @@ final class Lookout implements Checker {
             this.series = series;
         }
 
-        void follow(Engine running) {
+        void follow(SecondEngine running) {
             if (!running.equals(engine)) {
                 engine = running;
                 wasExact = false;
@@ -79,7 +80,8 @@ final class Lookout implements Checker {
     }
 
     @Override
-    public void turned(String peer, Engine engine, List<Step> steps) {
+    public void turned(String peer, Engine turned, List<Step> steps) {
+        SecondEngine engine = (SecondEngine) turned;
         Host host = scene.cluster().host(peer);
         Status status = engine.status();
         committed.read(host, status.activity());
@@ -138,7 +140,7 @@ final class Lookout implements Checker {
         List<Transaction> doubtful = new ArrayList<>();
         List<Transaction> pending = new ArrayList<>();
         for (Transaction transaction : committed.all()) {
-            boolean shows = host.engine().shows(transaction.stamp());
+            boolean shows = host.second().shows(transaction.stamp());
             if (!committed.isDoubtful(transaction, host.name())) {
                 (shows ? shown : pending).add(transaction);
             } else if (shows) {
@@ -147,7 +149,7 @@ final class Lookout implements Checker {
         }
         return new Sight(
                 host.read(),
-                Scene.holds(host.engine()),
+                Scene.holds(host.second()),
                 shown,
                 doubtful,
                 pending,

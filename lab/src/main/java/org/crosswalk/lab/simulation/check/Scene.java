@@ -63,7 +63,7 @@ public final class Scene {
     }
 
     List<Transaction> log(String peer) {
-        return cluster.host(peer).engine().log(0, ALL);
+        return cluster.host(peer).second().log(0, ALL);
     }
 
     List<Transaction> logs() {

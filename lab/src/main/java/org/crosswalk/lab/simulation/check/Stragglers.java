@@ -64,7 +64,7 @@ final class Stragglers {
 
     private void note(Host laptop, Stamp transaction) {
         if (transaction.origin() != Ids.of(laptop.name())
-                && !(laptop.isUp() && laptop.engine().shows(transaction))) {
+                && !(laptop.isUp() && laptop.second().shows(transaction))) {
             gaps.add(new Gap(
                     transaction,
                     Optional.of(laptop.name()),

@@ -1,0 +1,41 @@
+package org.crosswalk.core.engine;
+
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.recovery.Version;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Store;
+
+/** Tells a store that may be an old copy from the one that its peer last ran on. */
+public final class DiskState {
+    private static final String RESTORED = "restored";
+
+    private DiskState() {}
+
+    /** Such a peer starts over when it first meets a neighbour. */
+    public static void markRestored(Store store) {
+        Batch batch = new Batch(store);
+        Meta meta = new Meta(batch);
+        meta.series = 0;
+        meta.save(batch);
+        batch.setCounter(RESTORED, 1);
+        batch.commit();
+        store.sync();
+    }
+
+    public static boolean isRestored(Batch batch) {
+        return batch.counter(RESTORED) != 0;
+    }
+
+    public static Version versionOf(Store store) {
+        Meta meta = new Meta(new Batch(store));
+        return new Version(meta.life, 0, meta.serial);
+    }
+
+    /** Whether a store has data, and is from before this version. */
+    public static boolean lacks(Store store, Version version) {
+        Meta meta = new Meta(new Batch(store));
+        return !meta.wasBlank
+                && !meta.isRecovering
+                && (meta.life < version.life() || (meta.life == version.life() && meta.serial < version.turn()));
+    }
+}

@@ -1,0 +1,349 @@
+package org.crosswalk.core.engine;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
+import org.crosswalk.core.edit.Sheet;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.replay.Key;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.storage.Limits;
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.engine.Conflicts;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.engine.Identity;
+import org.crosswalk.engine.Ready;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Explanation;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Status;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Store;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** One peer. A single thread hands it inputs and then calls {@link #turn}. After any exception it is opened anew. */
+public final class ThirdEngine implements Engine {
+    private record Submission(long request, String id, List<Edit> edits) {}
+
+    /** A frame, or without one a new connection; -1 is none. */
+    private record Input(String neighbour, long connection, byte[] frame) {}
+
+    private static final int EDITS_PER_TURN = 1_000;
+    private static final int CHANGES_PER_TURN = 3_000;
+    private static final Status.Rows NO_ROWS = new Status.Rows(0, List.of());
+
+    private final Plan plan;
+    private final Identity identity;
+    private final Store store;
+    private final Limits limits;
+    private final SplittableRandom nonces;
+    private final Deque<Submission> submissions = new ArrayDeque<>();
+    private final Deque<Input> inputs = new ArrayDeque<>();
+    private final Map<String, Long> connections = new TreeMap<>();
+    private Core core;
+    private boolean needsLife;
+    private boolean isOffline;
+    private boolean isBusy;
+    private long startMs = Long.MIN_VALUE;
+
+    public ThirdEngine(Network network, Identity identity, Store store, Limits limits) {
+        this.identity = identity;
+        this.store = store;
+        this.limits = limits;
+        plan = new Plan(network, identity.name(), identity.networkKey(), identity.peerKey());
+        nonces = new SplittableRandom(identity.nonce());
+        Meta found = new Meta(new Batch(store));
+        isOffline = found.isOffline;
+        open(found.isRecovering || found.wasBlank && identity.hasRunBefore());
+    }
+
+    private void open(boolean startsOver) {
+        if (startsOver) {
+            Recovery.wipe(store);
+        }
+        needsLife = startsOver;
+        core = new Core(plan, identity, store, limits, nonces.nextLong());
+    }
+
+    @Override
+    public void submit(long request, String id, List<Edit> edits) {
+        submissions.add(new Submission(request, id, edits));
+    }
+
+    @Override
+    public Optional<Outcome> answerTo(String id, List<Edit> edits) {
+        return Optional.ofNullable(core.answerTo(id, edits));
+    }
+
+    @Override
+    public List<Value> reserveIds(Table table, int column, int count) {
+        List<Value> ids = core.ids.reserve(table, column, count, core.editor(), core.batch);
+        core.batch.commit();
+        return ids;
+    }
+
+    @Override
+    public void connected(String neighbour, long connection) {
+        connections.put(neighbour, connection);
+        inputs.add(new Input(neighbour, connection, null));
+    }
+
+    @Override
+    public void disconnected(String neighbour, long connection) {
+        if (connections.remove(neighbour, connection)) {
+            inputs.add(new Input(neighbour, -1, null));
+        }
+    }
+
+    @Override
+    public boolean receive(String neighbour, long connection, byte[] frame) {
+        return !Long.valueOf(connection).equals(connections.get(neighbour))
+                || inputs.add(new Input(neighbour, connection, frame));
+    }
+
+    @Override
+    public void noteKeys(long revocations, ToLongFunction<String> keyOf) {}
+
+    @Override
+    public void setOffline(boolean offline) {
+        isOffline = offline;
+    }
+
+    /** Does a bounded amount of work, and writes it as one batch. */
+    @Override
+    public Ready turn(long nowMs, long wallMs) {
+        startMs = startMs == Long.MIN_VALUE ? nowMs : startMs;
+        long timeMs = nowMs - startMs;
+        boolean mustSync = begin(timeMs, wallMs) || isOffline != core.meta.isOffline;
+        for (Input input; (input = inputs.poll()) != null; ) {
+            if (input.frame == null) {
+                core.post.connected(input.neighbour, input.connection);
+            } else {
+                core.post.read(input.neighbour, input.frame);
+            }
+            if (core.post.isOldCopy || core.isRestored && core.post.hasMetNeighbour) {
+                open(true);
+                mustSync |= begin(timeMs, wallMs);
+                inputs.clear();
+                connections.forEach(core.post::connected);
+            }
+        }
+        core.meta.isOffline = isOffline;
+        isBusy = core.recovery.takesMessages() && core.post.take(CHANGES_PER_TURN);
+        core.applyTaken();
+        boolean hasWorked = core.jobs.work() | core.recovery.work();
+        core.post.settle();
+        core.show();
+        List<Ready.Answer> answers = new ArrayList<>();
+        for (int edits = 0; mayCommit() && edits < EDITS_PER_TURN; ) {
+            Submission next = submissions.remove();
+            edits += next.edits.size() + 1;
+            answers.add(new Ready.Answer(
+                    next.request,
+                    core.meta.isRecovering
+                            ? new Outcome.Unavailable("recovering", identity.name() + " is recovering its data")
+                            : core.commit(next.id, next.edits)));
+        }
+        if (!answers.isEmpty()) {
+            core.post.settle();
+            core.show();
+        }
+        List<Ready.Frame> frames = new ArrayList<>();
+        core.meta.serial = core.replay.serial;
+        long floorsDueMs = core.post.horizon.tell(core.jobs.floor(), timeMs, wallMs);
+        mustSync |= core.post.flush(frames);
+        core.save();
+        List<Step> steps = core.steps.fresh;
+        core.steps.fresh = new ArrayList<>();
+        isBusy |= hasWorked || mayCommit() || core.jobs.isDue();
+        long wakeAtMs = Math.min(
+                Math.min(core.post.wakeAtMs, Math.min(floorsDueMs, core.jobs.wakeAtMs())),
+                core.meta.isRecovering ? Long.MAX_VALUE : core.gate.wakeAtMs);
+        return new Ready(
+                mustSync || hasWorked || !answers.isEmpty() || !steps.isEmpty(),
+                steps,
+                answers,
+                frames,
+                nowMs + (isBusy ? 0 : Math.clamp(wakeAtMs - timeMs, 0, 60_000)));
+    }
+
+    private boolean begin(long timeMs, long wallMs) {
+        core.post.nowMs = core.gate.nowMs = timeMs;
+        core.wallMs = wallMs;
+        core.gate.isRecovering = core.meta.isRecovering;
+        if (!needsLife) {
+            return false;
+        }
+        needsLife = false;
+        core.meta.clock = core.meta.life = Math.max(core.meta.clock + 1, Tau.clockAt(wallMs));
+        return true;
+    }
+
+    /** A connected origin's commits wait for their window. */
+    private boolean mayCommit() {
+        return !submissions.isEmpty()
+                && (core.meta.isRecovering || core.post.outboxes.ownWeight() <= 2 * limits.unsealedRows());
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public void took(long ms) {}
+
+    /** For the serial check, between turns. */
+    public void enter(Tau stamp, byte[] logged) {
+        core.enter(stamp, logged);
+    }
+
+    /** For the serial check: each row's image as mappings read it, hidden kinds too. */
+    public Map<List<Object>, Object> images() {
+        Map<List<Object>, Object> images = new HashMap<>();
+        plan.rels.forEach(rel -> core.rows
+                .page(rel, null, Integer.MAX_VALUE)
+                .forEach(row -> images.compute(
+                        List.of(rel.index, row.key), (_, _) -> row.state().describe(rel))));
+        return images;
+    }
+
+    /** For the upgrade's check: the row that an edit with this key would find, or null. */
+    public List<Value> find(Table table, List<Value> key) {
+        return core.editor().get(table, key);
+    }
+
+    /** For measurements. */
+    public long claimsSent() {
+        return core.claimsSent;
+    }
+
+    public int lastRound() {
+        return core.lastRound;
+    }
+
+    @Override
+    public Status status() {
+        boolean isIdle = !isBusy
+                && submissions.isEmpty()
+                && inputs.isEmpty()
+                && (core.jobs.isEmpty() || core.recovery.isGathering())
+                && core.post.isIdle()
+                && (core.meta.isRecovering || core.gate.isIdle());
+        return new Status(
+                identity.name(),
+                core.meta.isRecovering ? "recovering" : "ready",
+                core.recovery.waitingFor(),
+                "third",
+                List.of(),
+                List.of(),
+                false,
+                isOffline,
+                core.admission.count() + core.gate.count(),
+                core.meta.placeholders,
+                NO_ROWS,
+                new Explainer(core).orphans(),
+                core.replay.stopped(),
+                core.post.deposits.onOneDisk(),
+                List.of(),
+                isIdle,
+                core.post.activity() + core.replay.serial + core.meta.lastStep,
+                core.post.status());
+    }
+
+    @Override
+    public List<Hold> held(String afterCursor, int limit) {
+        SortedMap<Tau, Hold> holds = new TreeMap<>();
+        Tau after = afterCursor == null ? Tau.NONE : Tau.parse(afterCursor);
+        core.admission.list(after, limit, holds);
+        core.gate.list(after, limit, holds);
+        return holds.values().stream().limit(limit).toList();
+    }
+
+    @Override
+    public Explanation why(Table table, List<Value> key) {
+        return core.meta.isRecovering
+                ? new Explanation(table, key, null, List.of(), List.of())
+                : new Explainer(core).why(table, key);
+    }
+
+    @Override
+    public Conflicts conflicts(Table table, List<Value> afterKey) {
+        throw new UnsupportedOperationException("conflicts are not supported");
+    }
+
+    @Override
+    public long stepSeries() {
+        return core.meta.series;
+    }
+
+    @Override
+    public LongUnaryOperator streamSeries() {
+        long series = stepSeries();
+        return _ -> series;
+    }
+
+    @Override
+    public long lastStep() {
+        return core.meta.lastStep;
+    }
+
+    @Override
+    public Optional<List<Step>> steps(long after, int limit) {
+        return core.steps.after(after, limit);
+    }
+
+    @Override
+    public Optional<Step.Part> part(long step, byte[] place) {
+        return Optional.empty();
+    }
+
+    @Override
+    public void forgetSteps(long upTo) {
+        core.steps.forget(upTo);
+    }
+
+    /** Rows are paged in the order of the keys that they are stored under. */
+    private List<Value> storedKey(Rel rel, List<Value> shownKey) {
+        Tables shown = core.curtain.tables();
+        return shown.row(rel, shownKey) instanceof Image row
+                ? row.parts().getFirst().key()
+                : shown.ghosts(rel, shownKey).stream()
+                        .map(Image.Piece::key)
+                        .findFirst()
+                        .orElse(shownKey);
+    }
+
+    @Override
+    public List<Step.Change> rows(Table table, List<Value> afterKey, int limit) {
+        Rel rel = plan.rel(table.name());
+        List<Step.Change> found = new ArrayList<>();
+        Key after = afterKey == null ? null : core.rows.get(rel, storedKey(rel, afterKey)).id;
+        for (List<Row> page;
+                !core.meta.isRecovering && found.size() < limit && !(page = core.rows.page(rel, after, 256)).isEmpty();
+                core.rows.trim()) {
+            for (Row row : page) {
+                if (found.size() < limit && core.curtain.view(row) instanceof Value[] shown) {
+                    found.add(new Step.Change(table, Sheet.pick(shown, rel.key), List.of(shown)));
+                }
+            }
+            after = page.getLast().id;
+        }
+        return found;
+    }
+}

@@ -1,0 +1,50 @@
+package org.crosswalk.core.storage;
+
+import org.crosswalk.store.Encoder;
+
+/** The first byte of every key. DESIGN.md gives the rest of each layout. */
+public enum Space {
+    COUNTER('c'),
+    META('m'),
+    LOG('l'),
+    REQUEST('q'),
+    ID_BLOCK('B'),
+    DEPOSIT('n'),
+    DEFINITION('D'),
+    ROW('r'),
+    ARCHIVE('z'),
+    INDEX('i'),
+    TALLY('y'),
+    JOB('f'),
+    SAID('a'),
+    READER('u'),
+    STOP('v'),
+    NEED('j'),
+    LINK('k'),
+    OUTBOX('o'),
+    DEBT('d'),
+    STUCK('w'),
+    PAGE('e'),
+    NOTICE('b'),
+    RIDER('R'),
+    WORD('W'),
+    TRAIL('T'),
+    REWRITE('X'),
+    SLIP('p'),
+    LISTED('L'),
+    PART('t'),
+    EXCUSE('x'),
+    HERALD('g'),
+    HOLD('h'),
+    STEP('s');
+
+    public final char code;
+
+    Space(char code) {
+        this.code = code;
+    }
+
+    public Encoder key() {
+        return new Encoder().octet(code);
+    }
+}
