@@ -163,8 +163,9 @@
     <profile>
       <id>lint</id>
       <properties>
-        <!-- Netty returns a future from every write and close, and reports failures through its pipeline. -->
-        <errorprone>-Xplugin:ErrorProne -Xep:FutureReturnValueIgnored:OFF -XepExcludedPaths:.*/generated-sources/.*</errorprone>
+        <!-- Netty returns a future from every write and close, and reports failures through its pipeline.
+             A pattern names a result and tests it for null at once. Records hold arrays where a list would cost too much. -->
+        <errorprone>-Xplugin:ErrorProne -Xep:FutureReturnValueIgnored:OFF -Xep:BadInstanceof:OFF -Xep:ArrayRecordComponent:OFF -XepExcludedPaths:.*/generated-sources/.*</errorprone>
         <nullaway>-Xep:NullAway:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Spec,picocli.CommandLine.Mixin,picocli.CommandLine.ParentCommand</nullaway>
       </properties>
       <build>
