@@ -21,6 +21,7 @@ final class Flight {
     Flight loser;
 
     private final List<Transaction.Effect> effects;
+    private final long dueNanos;
     private final long answeredNanos;
     private final int[] registries;
     private final long[] stoppedNanos;
@@ -30,6 +31,7 @@ final class Flight {
         this.answer = answer;
         this.answeredNanos = answeredNanos;
         this.lane = lane;
+        dueNanos = transaction.dueNanos;
         origin = transaction.origin.index();
         heldAt = transaction.heldAt;
         effects = transaction.effects;
@@ -115,9 +117,9 @@ final class Flight {
                 }
             }
             if (last == RUNNING) {
-                lane.record(effect, Latencies.NEVER);
+                lane.record(effect, Latencies.NEVER, Latencies.NEVER);
             } else if (last != EXCUSED) {
-                lane.record(effect, last - answeredNanos);
+                lane.record(effect, last - answeredNanos, last - dueNanos);
                 lane.lastEndNanos = Math.max(lane.lastEndNanos, last);
             }
         }

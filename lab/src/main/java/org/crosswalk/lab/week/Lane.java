@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Lane {
     final Latencies acknowledged = new Latencies();
     final Latencies shown = new Latencies();
+    final Latencies shownSinceDue = new Latencies();
     final Latencies shownOnLaptopRoute = new Latencies();
     final Map<Kind, Latencies> shownByKind = new EnumMap<>(Kind.class);
 
@@ -16,7 +17,9 @@ final class Lane {
 
     volatile long lastEndNanos = Long.MIN_VALUE;
 
-    void record(Transaction.Effect effect, long nanos) {
+    /** An edit has shown everywhere so long after its answer, and so long after it was due to be sent. */
+    void record(Transaction.Effect effect, long nanos, long sinceDueNanos) {
+        shownSinceDue.record(sinceDueNanos, 1);
         shown.record(nanos, 1);
         shownByKind.computeIfAbsent(effect.kind(), _ -> new Latencies()).record(nanos, 1);
         if (effect.reach().includes(Consortium.LARGEST)) {

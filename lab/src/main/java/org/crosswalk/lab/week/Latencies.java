@@ -1,5 +1,6 @@
 package org.crosswalk.lab.week;
 
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
@@ -23,6 +24,10 @@ public final class Latencies {
     public double percentileMs(double percentile) {
         long value = micros.getValueAtPercentile(percentile);
         return value >= LONGEST_MICROS ? Double.POSITIVE_INFINITY : value / 1000.0;
+    }
+
+    boolean exceeds(Duration limit) {
+        return percentileMs(100) > limit.toMillis();
     }
 
     String percentile(double percentile) {

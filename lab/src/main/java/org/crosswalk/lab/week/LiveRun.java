@@ -20,6 +20,7 @@ final class LiveRun {
     /** In an outage some edits rightly never arrive, so the wait ends a little after the promised ten seconds. */
     private static final int OUTAGE_PATIENCE_SECONDS = 20;
 
+    private static final Duration PROMISED = Duration.ofSeconds(10);
     private static final Duration REST = Duration.ofSeconds(5);
 
     private final Site site;
@@ -154,6 +155,7 @@ final class LiveRun {
             report.fault(Report.count(unanswered) + " edits were not acknowledged in time");
             live.acknowledged.record(Latencies.NEVER, unanswered);
             live.shown.record(Latencies.NEVER, unanswered);
+            live.shownSinceDue.record(Latencies.NEVER, unanswered);
         } else if (unanswered > 0) {
             report.figure("edits with no answer yet", Report.count(unanswered));
         }
@@ -164,6 +166,11 @@ final class LiveRun {
         report.figure("acknowledged, from when due", live.acknowledged.summary());
         report.figure("shown everywhere, from then", live.shown.summary());
         live.shownByKind.forEach((kind, latencies) -> report.figure("  " + kind.label, latencies.summary()));
+        report.figure("shown everywhere, from when due", live.shownSinceDue.summary());
+        // An audited run may have faults that the driver is not told of, such as a frozen origin.
+        if (!options.audit && live.shownSinceDue.exceeds(PROMISED)) {
+            report.fault("the slowest edit showed over %d s after it was due".formatted(PROMISED.toSeconds()));
+        }
         report.figure(
                 "deliveries",
                 "%s, and %s more steps named a transaction"

@@ -3,6 +3,7 @@ package org.crosswalk.lab.week;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
@@ -52,6 +53,19 @@ class TrackerTest {
         tracker.shown("a", far, 50 * MS);
         assertThat(lane.underWay.get()).isZero();
         assertThat(lane.shown.percentileMs(100)).isCloseTo(40, within(0.1));
+    }
+
+    @Test
+    void aSlowAnswerCountsFromWhenTheEditWasDue() {
+        Transaction transaction = correction(0, null);
+        transaction.dueNanos = 1_000 * MS;
+        answer(transaction, "a", "1", 41_000);
+        tracker.shown("a", near, 41_020 * MS);
+        tracker.shown("a", far, 41_050 * MS);
+
+        assertThat(lane.shown.exceeds(Duration.ofSeconds(10))).isFalse();
+        assertThat(lane.shownSinceDue.percentileMs(100)).isCloseTo(40_050, within(50.0));
+        assertThat(lane.shownSinceDue.exceeds(Duration.ofSeconds(10))).isTrue();
     }
 
     @Test
