@@ -60,6 +60,10 @@ public final class Host {
     }
 
     /** For reading its status, holds and explanations. The peer must be up. */
+    public byte[] peerKey() {
+        return peerKey.clone();
+    }
+
     public Engine engine() {
         return running().engine();
     }
