@@ -11,7 +11,7 @@ import java.nio.file.Path;
  * when cores are scarce, and only then. The measure is how long the thread has queued for a core, against how long it ran.
  */
 final class Tick {
-    static final long LONGEST_NS = MILLISECONDS.toNanos(100);
+    static final long LONGEST_NS = MILLISECONDS.toNanos(Long.getLong("crosswalk.longestTickMs", 100));
 
     /** The nanoseconds that the reading thread has run and queued. Only Linux has it; elsewhere there is no tick. */
     static final Path SCHEDULER = Path.of("/proc/thread-self/schedstat");
