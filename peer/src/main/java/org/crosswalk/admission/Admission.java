@@ -1,416 +1,557 @@
 package org.crosswalk.admission;
 
-import static java.util.Objects.requireNonNull;
-
-import com.dynatrace.hash4j.hashing.Hashing;
-import com.google.common.collect.Sets;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
-import java.util.function.Consumer;
-import org.crosswalk.exchange.Exchange;
-import org.crosswalk.exchange.NewColumns;
-import org.crosswalk.exchange.Opening;
-import org.crosswalk.exchange.Row;
-import org.crosswalk.exchange.RowId;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.plan.Relation;
-import org.crosswalk.plan.Rule;
-import org.crosswalk.protocol.Explanation;
+import java.util.*;
+import org.crosswalk.admission.Constraints.*;
+import org.crosswalk.meaning.*;
 import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Loss;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.replay.*;
+import org.crosswalk.store.*;
 import org.crosswalk.value.Value;
-import org.jspecify.annotations.Nullable;
 
-/** Turns the transactions whose turn has come into one atomic change of the tables that breaks no constraint. */
+/**
+ * Holds: start with nothing held, and while there are faults hold the latest remote writer of each of the first kind (a row by itself, then
+ * UNIQUE, then foreign keys). That is worked out only around what has changed. A standing hold is tried again when its footprint is touched.
+ */
 public final class Admission {
-    /** The transactions whose effects a step shows, what it changes, and whose holds it lifts or begins. */
-    public record Result(
-            SortedSet<Stamp> transactions, List<Step.Change> changes, Set<Stamp> lifted, List<Stamp> newlyHeld) {}
-
-    /** Is told of each change, with the row as it has shown so far. */
-    public interface Listener {
-        void changing(Step.Change change, @Nullable List<Value> before);
+    public interface StepSink {
+        void add(SortedSet<Long> transactions, List<Step.Change> changes);
     }
 
-    private final Exchange.Parts parts;
-    private final Holds holds;
-    private final Disputes disputes;
-    private final Listing collisions;
-    private final Listing orphaned;
-    private final Trial.Court court;
-
-    /** A trial with so many rows takes up no further holds that a parent may lift. */
-    private final long mostLifted;
-
-    private Consumer<RowId> watcher = _ -> {};
-
-    public Admission(Exchange.Parts parts, Tables tables, Holds holds, long mostLifted) {
-        this.mostLifted = mostLifted;
-        this.parts = parts;
-        this.holds = holds;
-        disputes = new Disputes(parts.batch());
-        collisions = Listing.collisions(parts.batch());
-        orphaned = Listing.orphans(parts.batch());
-        court = new Trial.Court(parts, tables, new Touched(parts.batch()), new NewColumns(parts));
+    /** A row in the current trial. The rows as they were {@code before} have no fault. */
+    private static final class Touch {
+        Row row;
+        Value[] before;
+        Value[] now;
+        List<Value[]> others = List.of();
+        long stranded;
+        boolean isStale;
+        boolean isUntested;
     }
 
-    /** From now on, the watcher is told of each row that it has looked at, once the tables have changed. */
-    public void watch(Consumer<RowId> rows) {
-        watcher = rows;
+    /** The culprit was chosen by the events of {@code weighed}. */
+    private record Fault(String reason, String message, Row row, long culprit, List<Row> weighed) {}
+
+    private record Held(Hold hold, Set<Long> reads, Set<Long> writes) {}
+
+    public final Constraints constraints;
+    private final Plan plan;
+    private final Batch batch;
+    private final Meta meta;
+    private final Rows rows;
+    private final Curtain curtain;
+    private final StepSink steps;
+    private final TreeMap<Long, Held> standing = new TreeMap<>();
+    private final Map<Long, Set<Long>> readers = new HashMap<>();
+    private final Map<Long, Set<Long>> writers = new HashMap<>();
+
+    /** Transactions that undid each other in what would have been an empty step. The next step names them. */
+    private final Set<Long> cancelled = new HashSet<>();
+    private final List<Touch> touches = new ArrayList<>();
+    private final Map<Long, List<Part>> partsOf = new HashMap<>();
+    private final LinkedHashSet<Long> disturbed = new LinkedHashSet<>();
+    private final Set<Long> released = new HashSet<>();
+
+    public Admission(Plan plan, Batch batch, Meta meta, Rows rows, Curtain curtain, StepSink steps) {
+        this.plan = plan;
+        this.batch = batch;
+        this.meta = meta;
+        this.rows = rows;
+        this.curtain = curtain;
+        this.steps = steps;
+        constraints = new Constraints(plan, rows, curtain);
     }
 
-    /** Decides the holds around the rows whose history has grown, and changes the tables. */
-    public Result admit(Map<RowId, Opening.Opened> opened) {
-        return admit(opened, (_, _) -> {});
+    /** Only which transactions are held is stored. Trying them again gives their reasons and footprints. */
+    public void load() {
+        batch.forEach(Space.HOLD.key(), (key, _) -> released.add(Decoder.ofKey(key).fixed64()));
+        released.forEach(txn -> flip(txn, true));
+        setHeld(released, false);
+        finish(List.of());
     }
 
-    public Result admit(Map<RowId, Opening.Opened> opened, Listener listener) {
-        return admit(opened, listener, false);
+    public int count() {
+        return standing.size();
     }
 
-    /** Whether a parent has come that more held rows were waiting for than one trial takes. */
-    public boolean hasPostponed() {
-        return disputes.hasPostponed();
+    public void list(long after, int limit, SortedMap<Long, Hold> into) {
+        standing.tailMap(after, false).entrySet().stream().limit(limit).forEach(entry -> into.put(entry.getKey(), entry.getValue().hold));
     }
 
-    /** Tries some more of their holds. */
-    public Result retryPostponed(Listener listener) {
-        return admit(Map.of(), listener, true);
+    /** Shows these arrivals in one step, less what must be held. */
+    public void show(List<Slip> slips) {
+        uncover(slips);
+        finish(slips);
     }
 
-    private Result admit(Map<RowId, Opening.Opened> opened, Listener listener, boolean takesPostponed) {
-        Map<Stamp, List<RowId>> named = new HashMap<>();
-        Histories histories = new Histories(court);
-        List<RowId> causes = new ArrayList<>();
-        for (Map.Entry<RowId, Opening.Opened> row : opened.entrySet()) {
-            for (Stamp stamp : row.getValue().named) {
-                named.computeIfAbsent(stamp, _ -> new ArrayList<>()).add(row.getKey());
-            }
-            if (row.getKey().isOfTable() || hasNewBindings(histories.of(row.getKey()))) {
-                causes.add(row.getKey());
+    /** Refuses an own transaction if it breaks a rule under the present holds. Otherwise {@link #showOwn} must follow. */
+    public Outcome.Refused tryOwn(Slip slip) {
+        uncover(List.of(slip));
+        refresh();
+        List<Fault> faults = faults(false);
+        if (!faults.isEmpty()) {
+            clear();
+            return new Outcome.Refused(faults.getFirst().reason, faults.getFirst().message);
+        }
+        return null;
+    }
+
+    public void showOwn(Slip slip) {
+        finish(List.of(slip));
+    }
+
+    /** At the end of a recovery, in which rows were uncovered without a trial. */
+    public void showAndCheckAll(List<Slip> slips) {
+        uncover(slips);
+        refresh();
+        clear();
+        rows.flush(Long.MAX_VALUE);
+        List<Key> faulty = new ArrayList<>();
+        meta.placeholders = 0;
+        for (Rel rel : plan.rels) {
+            List<Row> page;
+            for (Key after = null; rel.table != null && !(page = rows.page(rel, after, 256)).isEmpty(); after = page.getLast().id) {
+                page.forEach(row -> touch(row).isUntested = touch(row).isStale = true);
+                refresh();
+                page.forEach(row -> meta.placeholders += placeholders(curtain.view(row)));
+                for (int kind = 0; kind < 3; kind++) {
+                    faults(kind, false).forEach(fault -> faulty.add(fault.row.id));
+                }
+                clear();
+                rows.trim();
             }
         }
-        Set<RowId> rows = new LinkedHashSet<>();
-        histories.addAffected(causes, rows);
-        court.touched().add(named);
-        Set<Stamp> wereHeld = new TreeSet<>();
-        if (takesPostponed) {
-            Trial empty = new Trial(court, histories);
-            disputes.visitPostponed(id -> {
-                reopen(id, empty, rows, wereHeld);
-                return rows.size() < mostLifted;
-            });
+        faulty.stream().map(id -> touch(rows.get(id))).forEach(touch -> touch.isUntested = touch.isStale = true);
+        finish(List.of());
+    }
+
+    private void uncover(List<Slip> slips) {
+        for (Slip slip : slips) {
+            for (Part part : slip.parts(batch)) {
+                touch(part, false);
+                if (curtain.isHeld(part.txn())) {
+                    disturbed.add(part.txn());
+                }
+            }
         }
-        Trial trial;
-        Map<RowId, View> views;
+        for (Slip slip : slips) {
+            slip.uncover(curtain, batch);
+        }
+    }
+
+    private void touch(Part part, boolean isToBeHidden) {
+        for (Key id : part.rows()) {
+            Row row = rows.get(id);
+            touch(row).isStale = true;
+            disturb(readers, id.hash());
+            disturb(readers, counting(id));
+            if (rows.reach(row, part.txn()) | row.isUnpacked) {
+                rows.changed(row);
+            }
+        }
+        for (Part.Count count : part.counts()) {
+            touch(rows.get(count.row())).isStale = true;
+            disturb(readers, count.row().hash());
+            if (!readers.isEmpty() && readers.containsKey(counting(count.row())) && curtain.mayTip(count, isToBeHidden)) {
+                disturb(readers, counting(count.row()));
+            }
+        }
+    }
+
+    /** The slot of the holds that have matches in a gathered row. */
+    private static long counting(Key row) {
+        return ~row.hash();
+    }
+
+    private void weigh(Row row) {
+        disturb(writers, row.id.hash());
+        disturb(readers, counting(row.id));
+    }
+
+    private Touch touch(Row row) {
+        if (row.touch == null) {
+            Touch touch = new Touch();
+            touch.row = row;
+            touch.before = touch.now = curtain.view(row);
+            touches.add(touch);
+            row.touch = touch;
+        }
+        return (Touch) row.touch;
+    }
+
+    private List<Part> parts(long txn) {
+        return partsOf.computeIfAbsent(txn, _ -> Part.allOf(batch, txn));
+    }
+
+    private void setHeld(Collection<Long> transactions, boolean isHeld) {
+        transactions.forEach(txn -> parts(txn).forEach(part -> touch(part, isHeld)));
+        transactions.forEach(txn -> flip(txn, isHeld));
+    }
+
+    private void flip(long txn, boolean isHeld) {
+        if (isHeld ? curtain.held.add(txn) : curtain.held.remove(txn)) {
+            parts(txn).stream().filter(part -> !curtain.isPending(part.serial()))
+                    .forEach(part -> part.counts().forEach(count -> curtain.hide(count, isHeld ? 1 : -1)));
+        }
+    }
+
+    private void finish(List<Slip> slips) {
+        Map<Long, List<Fault>> trying = new HashMap<>();
         while (true) {
-            trial = new Trial(court, histories);
-            views = trial.run(rows);
-            // Where there is a fault, the past decides who is held and what shows instead.
-            if (!trial.accused().isEmpty() && histories.thaw()) {
-                histories = new Histories(court);
-            } else if (!reopen(trial, named.keySet(), rows, wereHeld) && !(isStale() && rows.addAll(changed(views)))) {
+            refresh();
+            if (!disturbed.isEmpty()) {
+                List<Long> all = new ArrayList<>(trying.keySet());
+                while (!disturbed.isEmpty()) {
+                    all.add(disturbed.removeFirst());
+                    dissolve(all.getLast());
+                }
+                trying.clear();
+                setHeld(all, false);
+                continue;
+            }
+            List<Fault> faults = faults(true);
+            if (faults.isEmpty()) {
                 break;
             }
+            for (Fault fault : faults) {
+                weigh(fault.row);
+                fault.weighed.forEach(this::weigh);
+            }
+            faults.sort(Comparator.comparing(Fault::reason).thenComparing(Fault::message));
+            List<Long> culprits = new ArrayList<>();
+            for (Fault fault : faults) {
+                if (fault.culprit == 0) {
+                    throw new IllegalStateException("nobody to hold for: " + fault.message);
+                } else if (trying.putIfAbsent(fault.culprit, new ArrayList<>()) == null) {
+                    culprits.add(fault.culprit);
+                }
+                trying.get(fault.culprit).add(fault);
+            }
+            setHeld(culprits, true);
         }
-        List<Stamp> newlyHeld = trial.accused().isEmpty()
-                ? List.of()
-                : record(Verdict.of(trial, parts.catalogue(), parts.policy()), wereHeld);
-        wereHeld.forEach(holds::remove);
-        Map<RowId, Step.Change> changes = court.tables().show(views, listener);
-        Orphans orphans = new Orphans(court);
-        for (View view : views.values()) {
-            boolean collides = view.hasLosers()
-                    && view.values() != null
-                    && Loss.in(explain(view, Set.of())).stream().anyMatch(Loss::isCollision);
-            collisions.note(view.relation.table(), view.id.key(), collides);
-            orphaned.note(view.relation.table(), view.id.key(), orphans.cause(view) != null);
+        for (Map.Entry<Long, List<Fault>> entry : trying.entrySet()) {
+            stand(entry.getKey(), entry.getValue());
         }
-        rows.forEach(watcher);
-        new OrphanedFills(court, orphaned, orphans).note(opened.keySet(), histories);
-        return new Result(
-                authors(opened, changes, trial, views, wereHeld),
-                new ArrayList<>(changes.values()),
-                wereHeld,
-                newlyHeld);
+        publish(slips);
+        clear();
     }
 
-    /** Decides again what these rows show, and the holds around them. */
-    public Result readmit(List<Row> rows) {
-        Map<RowId, Opening.Opened> opened = new LinkedHashMap<>();
-        rows.stream().map(Row::id).filter(RowId::isOfTable).forEach(row -> opened.put(row, new Opening.Opened()));
-        return admit(opened);
-    }
-
-    /** Whether a step may name it as shown. */
-    public boolean mayBeNamed(Stamp transaction) {
-        return !transaction.isRepair() && (parts.policy().isOwn(transaction) || holds.get(transaction) == null);
-    }
-
-    /** Takes note of what another has stored, on a branch that is merged. */
-    public void adopt(Admission other) {
-        disputes.adopt(other.disputes);
-    }
-
-    /** Whether any row may show what an earlier definition made of it. */
-    public boolean isStale() {
-        return court.tables().areStale();
-    }
-
-    public void setStale(boolean stale) {
-        court.tables().setStale(stale);
-    }
-
-    /** For when the UNIQUE rules have changed. All rows must be {@linkplain #listUniques listed} before any is admitted. */
-    public void forgetUniques() {
-        court.tables().forgetUniques();
-    }
-
-    /** Lists these rows under their UNIQUE values, and hides those whose values are taken until they are admitted again. */
-    public List<Step.Change> listUniques(List<Row> rows) {
-        Tables tables = court.tables();
-        return rows.stream()
-                .map(Row::id)
-                .filter(row -> row.isOfTable() && !tables.listUniques(row))
-                .map(row -> new Step.Change(tables.relation(row).table(), row.key(), null))
-                .toList();
-    }
-
-    /** Why the edits of an own transaction are held, or what this peer's own mappings make of them; null if neither is. */
-    public Outcome.@Nullable Refused holdOnEdits(Stamp transaction) {
-        Holds.Reason reason = holds.get(transaction);
-        return reason != null && (reason.direct() || isOfOwnMaking(transaction, reason))
-                ? new Outcome.Refused(reason.code(), reason.message())
-                : null;
-    }
-
-    /** Where neighbours write too, a fault may be that of an echo which has yet to follow the transaction. */
-    private boolean isOfOwnMaking(Stamp transaction, Holds.Reason reason) {
-        Relation table = court.tables().relation(reason.row());
-        boolean isOfValue = reason.code().equals(Violation.Reason.TYPE.code())
-                || reason.code().equals(Violation.Reason.CHECK.code());
-        List<String> writers = parts.catalogue().network().mappings().stream()
-                .filter(mapping -> mapping.target().equals(table.peer()))
-                .filter(mapping ->
-                        mapping.head().stream().anyMatch(atom -> atom.table().equals(table.table())))
-                .map(Mapping::source)
-                .toList();
-        return writers.stream().allMatch(table.peer()::equals)
-                || (isOfValue && inspect(reason.row()).isLocal())
-                || (reason.code().equals(Violation.Reason.UNIQUE.code())
-                        && clashesWithLocalRow(reason.row(), transaction));
-    }
-
-    /** Whether it would share a UNIQUE value with another row, and neither has anything from a neighbour. */
-    private boolean clashesWithLocalRow(RowId row, Stamp transaction) {
-        Histories histories = new Histories(court);
-        View view = View.unheld(row, histories);
-        Overlay unheld =
-                new Overlay(court.tables(), each -> View.unheld(each, histories).values());
-        rowsOf(transaction).stream()
-                .filter(each -> each.isOfTable() && each.owner() == row.owner())
-                .forEach(each -> unheld.note(each, View.unheld(each, histories).values()));
-        return new Inspection(view).isLocal()
-                && view.relation.table().uniques().stream()
-                        .map(unique -> Slot.of(view.relation, unique, view.values()))
-                        .filter(Objects::nonNull)
-                        .flatMap(slot -> unheld.find(slot).stream())
-                        .anyMatch(other -> !other.equals(row) && inspect(other).isLocal());
-    }
-
-    /** See {@link Inspection#heldEntries}. */
-    public Map<Integer, Value> heldEntries(RowId row) {
-        return holds.count() == 0 ? Map.of() : inspect(row).heldEntries();
-    }
-
-    /** The hold that alone keeps a parent of this row in the tables, if one of these rules needs that parent to send the row on. */
-    public @Nullable Hold holdOnParent(RowId row, List<Rule> rules) {
-        Stamp keeper = holds.count() == 0 ? null : new HeldParents(this, court.tables(), rules).keeper(row);
-        return keeper == null ? null : holds.find(keeper);
-    }
-
-    /** This peer's own fills of a placeholder that stand. */
-    public List<Spell> fillsOf(Value placeholder) {
-        return new Histories(court).of(RowId.alias(placeholder)).fills();
-    }
-
-    public @Nullable Hold holdOn(Stamp transaction) {
-        return holds.find(transaction);
-    }
-
-    /** The row as clients see it, with the facts behind it. */
-    public Inspection inspect(RowId row) {
-        return new Inspection(shown(row));
-    }
-
-    /** The same, with all that has ended if the row has gone. */
-    public Inspection inspectWithPast(RowId row) {
-        View view = shown(row);
-        return new Inspection(view.values() == null && view.histories.thaw() ? shown(row) : view);
-    }
-
-    /** The same in words, with those values marked that the witness rests on. */
-    public Explanation explain(RowId row, Set<Long> witness) {
-        return explain(shown(row), witness);
-    }
-
-    /** The corrections of a transaction that a row has had, and has lost again although nothing has replaced them. */
-    public List<Loss> takenBack(RowId row, Stamp transaction) {
-        shown(row).sources.forEach(source -> parts.rows().thaw(source.row, transaction));
-        return new Explainer(shown(row), parts, holds, Set.of(), null)
-                .takenBack(transaction)
-                .toList();
-    }
-
-    /** Where a row shows, once the placeholders in its key are replaced by what they stand for. */
-    public RowId resolve(RowId row) {
-        return new Histories(court).resolve(row, holds::has);
-    }
-
-    /** What a value stands for. */
-    public Value resolve(Value value) {
-        return new Histories(court).resolve(value, holds::has);
-    }
-
-    /** The rows whose history names a transaction. */
-    public List<RowId> rowsOf(Stamp transaction) {
-        return List.copyOf(court.touched().rowsOf(transaction));
-    }
-
-    /** The rows of the tables on which the histories of these can bear. */
-    public List<RowId> affectedBy(List<RowId> rows) {
-        Histories histories = new Histories(court);
-        Set<RowId> affected = new LinkedHashSet<>();
-        histories.addAffected(rows, affected);
-        return List.copyOf(affected);
-    }
-
-    /** A stale row changes even if a trial has only looked at it, and so has to be inspected too. */
-    private List<RowId> changed(Map<RowId, View> views) {
-        return views.values().stream()
-                .filter(view -> !Objects.equals(view.values(), court.tables().get(view.id)))
-                .map(view -> view.id)
-                .toList();
-    }
-
-    /** A further derivation of a binding changes nothing, and many rows may name its placeholder. An alias shows a digest of its spells. */
-    private boolean hasNewBindings(History alias) {
-        long digest = 0;
-        for (Spell spell : alias.spells) {
-            Encoder out = spell.fact().source().write(new Encoder().value(spell.value()));
-            Unit end = spell.end();
-            (end == null ? Stamp.LAST : end.stamp()).write(spell.start().stamp().write(out));
-            digest += Hashing.komihash5_0().hashBytesToLong(out.toBytes());
+    private void clear() {
+        for (int i = 0; i < touches.size(); i++) {
+            touches.get(i).row.touch = null;
         }
-        List<Value> shown = digest == 0 ? null : List.of(new Value.Int(digest));
-        boolean isNew = !Objects.equals(shown, alias.row.shown());
-        parts.rows().show(alias.row, shown);
-        return isNew;
+        touches.clear();
+        if (!partsOf.isEmpty() || !disturbed.isEmpty()) {
+            partsOf.clear();
+            disturbed.clear();
+            released.clear();
+        }
     }
 
-    /** Returns the transactions that were not held before, and leaves in {@code wereHeld} those that no longer are. */
-    private List<Stamp> record(Verdict verdict, Set<Stamp> wereHeld) {
-        wereHeld.removeAll(verdict.holds().keySet());
-        List<Stamp> newlyHeld = verdict.holds().keySet().stream()
-                .filter(stamp -> holds.get(stamp) == null)
-                .toList();
-        verdict.holds().forEach(holds::put);
-        verdict.disputes().forEach(disputes::add);
-        return newlyHeld;
-    }
-
-    private SortedSet<Stamp> authors(
-            Map<RowId, Opening.Opened> opened,
-            Map<RowId, Step.Change> changes,
-            Trial trial,
-            Map<RowId, View> views,
-            Set<Stamp> lifted) {
-        Set<Stamp> found = new HashSet<>(lifted);
-        for (Map.Entry<RowId, Opening.Opened> row : opened.entrySet()) {
-            List<Stamp> carriers = row.getValue().carriers;
-            // A row that several transactions have changed back to what it was still shows them all.
-            if (changes.containsKey(row.getKey())
-                    || (carriers.size() > 1 && row.getKey().isOfTable())) {
-                found.addAll(carriers);
+    /** Looks at the stale rows again, and notes the standing holds whose footprints they touch. */
+    private void refresh() {
+        for (int i = 0; i < touches.size(); i++) {
+            Touch touch = touches.get(i);
+            if (!touch.isStale) {
+                continue;
+            }
+            Row row = touch.row;
+            Value[] was = touch.now;
+            touch.isStale = row.isShownKnown = false;
+            Value[] now = curtain.view(row);
+            touch.stranded = curtain.stranded;
+            disturb(writers, row.id.hash());
+            if (Arrays.equals(was, now)) {
+                continue;
+            }
+            touch.now = now;
+            if (was != touch.before) {
+                touch.others = new ArrayList<>(touch.others);
+                touch.others.add(was);
+            }
+            for (Columns columns : constraints.of(row.rel).all()) {
+                if (columns.differ(was, now)) {
+                    moved(row, columns, was, now);
+                }
+            }
+            for (int p = 0; p < constraints.of(row.rel).parents().size() && !standing.isEmpty(); p++) {
+                Reference reference = constraints.of(row.rel).parents().get(p);
+                Value[] parent = reference.child().differ(was, now) ? reference.child().of(now) : null;
+                if (parent != null) {
+                    disturb(writers, reference.parent().slot(parent));
+                }
             }
         }
-        for (RowId row : changes.keySet()) {
-            View view = requireNonNull(views.get(row));
-            List<Value> before = trial.scene.actor(row).states.getFirst();
-            // A row that needs two transactions appears with the one that comes later, whatever their stamps.
-            List<Stamp> bringers = before != null || !lifted.isEmpty() || !view.isResolved()
-                    ? List.of()
-                    : view.sources.stream()
-                            .map(source -> opened.get(source.row.id()))
-                            .filter(Objects::nonNull)
-                            .flatMap(each -> each.carriers.stream())
-                            .filter(carrier -> !carrier.isRepair())
-                            .toList();
-            found.addAll(bringers);
-            view.addAuthors(before, bringers.isEmpty() ? found::add : _ -> {}, found::add);
-        }
-        SortedSet<Stamp> shown = new TreeSet<>();
-        for (Stamp stamp : found) {
-            if (mayBeNamed(stamp)) {
-                shown.add(stamp);
+    }
+
+    private void moved(Row row, Columns columns, Value[] was, Value[] now) {
+        for (int side = 0; side < 2 && !standing.isEmpty(); side++) {
+            Value[] values = columns.of(side == 0 ? was : now);
+            if (values != null) {
+                disturb(readers, columns.slot(values));
             }
         }
-        return shown;
-    }
-
-    private Explanation explain(View view, Set<Long> witness) {
-        return new Explainer(view, parts, holds, witness, new Orphans(court).cause(view)).explain();
-    }
-
-    private View shown(RowId row) {
-        Histories histories = new Histories(court);
-        View view = new View(row, histories, holds::has, false);
-        if (!Objects.equals(view.values(), court.tables().get(row)) && histories.thaw()) {
-            return shown(row);
+        // Readers may see a mixture of values that no mapping ever saw, and that the index therefore lacks.
+        Rel.Access access = columns.access();
+        if (now != null && access.number() >= 0) {
+            Value[] values = new Value[access.columns().length];
+            for (int i = 0; i < values.length; i++) {
+                values[i] = now[access.columns()[i]];
+            }
+            if (!Arrays.equals(values, Rows.values(row, access, row.line(Long.MAX_VALUE).image()))) {
+                rows.index(row, access, values);
+            }
         }
-        boolean isLent = view.values() == null && court.tables().get(row) != null;
-        return isLent ? new View(row, histories, holds::has, true) : view;
     }
 
-    /** Brings the standing disputes that a trial bears on into the next one, and returns whether there were any. */
-    private boolean reopen(Trial trial, Set<Stamp> named, Set<RowId> rows, Set<Stamp> wereHeld) {
-        if (disputes.isEmpty()) {
-            return false;
+    private void disturb(Map<Long, Set<Long>> watchers, long slot) {
+        Set<Long> holds = watchers.isEmpty() ? null : watchers.get(slot);
+        if (holds != null) {
+            disturbed.addAll(holds);
         }
-        Footprint footprint = new Footprint();
-        named.forEach(stamp -> footprint.add(stamp, parts.policy()));
-        trial.accused().keySet().forEach(unit -> footprint.add(unit.stamp(), parts.policy()));
-        trial.scene.actors().values().forEach(actor -> footprint.add(actor, trial.scene.histories, false));
-        Set<Long> touched = disputes.watching(Sets.difference(footprint.probes(), footprint.ofParents()));
-        touched.forEach(id -> reopen(id, trial, rows, wereHeld));
-        boolean hasReopened = !touched.isEmpty();
-        for (long id : disputes.watching(footprint.ofParents())) {
-            if (rows.size() < mostLifted) {
-                reopen(id, trial, rows, wereHeld);
-                hasReopened = true;
+    }
+
+    private void dissolve(long txn) {
+        Held held = standing.remove(txn);
+        released.add(txn);
+        held.reads.forEach(slot -> readers.computeIfPresent(slot, (_, all) -> all.remove(txn) && all.isEmpty() ? null : all));
+        held.writes.forEach(slot -> writers.computeIfPresent(slot, (_, all) -> all.remove(txn) && all.isEmpty() ? null : all));
+        // It may have been held for a fault that another hold has since hidden.
+        held.reads.forEach(slot -> disturb(writers, slot));
+    }
+
+    /** A gathered parent counts as written only if the trial has changed it, or all holds of one course would be one. */
+    private void stand(long txn, List<Fault> faults) {
+        Fault fault = faults.getFirst();
+        Hold hold = new Hold(plan.name(txn), fault.reason, fault.message, fault.row.rel.table, List.of(fault.row.key), Long.toString(txn));
+        Held held = new Held(hold, new HashSet<>(), new HashSet<>());
+        for (Fault each : faults) {
+            tread(touch(each.row), held);
+            each.weighed.forEach(row -> held.reads.add(row.id.hash()));
+        }
+        for (Part part : parts(txn)) {
+            part.rows().forEach(id -> tread(touch(rows.get(id)), held));
+            part.counts().forEach(count -> held.reads.add(counting(count.row())));
+            part.counts().stream().map(count -> touch(rows.get(count.row()))).filter(touch -> touch.now != touch.before || !touch.others.isEmpty())
+                    .forEach(touch -> tread(touch, held));
+        }
+        standing.put(txn, new Held(hold, Set.copyOf(held.reads), Set.copyOf(held.writes)));
+        held.reads.forEach(slot -> readers.computeIfAbsent(slot, _ -> new HashSet<>(2)).add(txn));
+        held.writes.forEach(slot -> writers.computeIfAbsent(slot, _ -> new HashSet<>(2)).add(txn));
+        if (!released.remove(txn)) {
+            batch.put(Space.HOLD.key().fixed64(txn), Batch.NOTHING);
+        }
+    }
+
+    private void tread(Touch touch, Held held) {
+        held.writes.add(touch.row.id.hash());
+        Rules rules = constraints.of(touch.row.rel);
+        List<Value[]> states = new ArrayList<>(touch.others);
+        Collections.addAll(states, touch.before, touch.now);
+        for (Value[] state : states) {
+            rules.parents().forEach(reference -> note(held.reads, reference.parent(), reference.child().of(state)));
+            rules.uniques().forEach(unique -> note(held.reads, unique, unique.of(state)));
+            for (Columns columns : rules.all()) {
+                if (states.stream().anyMatch(other -> columns.differ(state, other))) {
+                    note(held.writes, columns, columns.of(state));
+                    rules.children().stream().filter(reference -> reference.parent().id() == columns.id())
+                            .forEach(reference -> note(held.reads, reference.child(), columns.of(state)));
+                }
+            }
+        }
+    }
+
+    private static void note(Set<Long> slots, Columns columns, Value[] values) {
+        if (values != null) {
+            slots.add(columns.slot(values));
+        }
+    }
+
+    private List<Fault> faults(boolean blames) {
+        List<Fault> faults = List.of();
+        for (int kind = 0; kind < 3 && faults.isEmpty(); kind++) {
+            faults = faults(kind, blames);
+        }
+        return faults;
+    }
+
+    private List<Fault> faults(int kind, boolean blames) {
+        List<Fault> faults = new ArrayList<>();
+        for (int i = 0; i < touches.size(); i++) {
+            Touch touch = touches.get(i);
+            Row row = touch.row;
+            Value[] before = touch.isUntested ? null : touch.before;
+            if (kind == 0 && blames && touch.stranded != 0) {
+                faults.add(new Fault("row_held", "it edits a row that a held transaction inserts", row, touch.stranded, List.of()));
+            }
+            if (touch.now == touch.before && !touch.isUntested) {
+                continue;
+            }
+            if (kind == 0) {
+                Flaw flaw = touch.now == null ? null : Constraints.flaw(row.rel.table, touch.now);
+                if (flaw != null) {
+                    faults.add(new Fault(flaw.reason(), flaw.message(), row, blames ? writer(row, flaw.columns()) : 0, List.of()));
+                }
+            } else if (kind == 1) {
+                clashes(row, before, touch.now, blames, faults);
             } else {
-                disputes.postpone(id);
+                orphans(touch, before, blames, faults);
             }
         }
-        return hasReopened;
+        return faults;
     }
 
-    private void reopen(long id, Trial trial, Set<RowId> rows, Set<Stamp> wereHeld) {
-        Disputes.Dispute dispute = disputes.remove(id);
-        dispute.accused().forEach(stamp -> rows.addAll(trial.rowsOf(stamp)));
-        wereHeld.addAll(dispute.held());
+    private void clashes(Row row, Value[] before, Value[] now, boolean blames, List<Fault> faults) {
+        for (Columns unique : constraints.of(row.rel).uniques()) {
+            Value[] values = unique.differ(before, now) ? unique.of(now) : null;
+            List<Row> rivals = values == null ? List.of() : constraints.having(unique, values, Integer.MAX_VALUE);
+            if (rivals.size() > 1) {
+                long worst = 0;
+                for (Row rival : blames ? rivals : List.<Row>of()) {
+                    long writer = writer(rival, unique.columns());
+                    int order = worst == 0 ? -1 : Integer.compare(row.rel.rank(writer), row.rel.rank(worst));
+                    worst = order < 0 ? writer : order == 0 ? worse(worst, writer) : worst;
+                }
+                faults.add(new Fault("unique", "another row has " + unique.describe(values), row, worst, rivals));
+            }
+        }
+    }
+
+    private void orphans(Touch touch, Value[] before, boolean blames, List<Fault> faults) {
+        Rules rules = constraints.of(touch.row.rel);
+        for (Reference reference : rules.parents()) {
+            Value[] values = reference.child().differ(before, touch.now) ? reference.child().of(touch.now) : null;
+            if (values != null && constraints.having(reference.parent(), values, 1).isEmpty()) {
+                faults.add(orphan(touch.row, reference, values, blames));
+            }
+        }
+        for (Reference reference : rules.children()) {
+            Value[] values = reference.parent().differ(touch.before, touch.now) ? reference.parent().of(touch.before) : null;
+            if (values != null && constraints.having(reference.parent(), values, 1).isEmpty()) {
+                for (Row child : constraints.having(reference.child(), values, blames ? Integer.MAX_VALUE : 1)) {
+                    faults.add(orphan(child, reference, values, blames));
+                }
+            }
+        }
+    }
+
+    private Fault orphan(Row child, Reference reference, Value[] values, boolean blames) {
+        long culprit = blames ? writer(child, reference.child().columns()) : 0;
+        List<Row> parents = blames ? constraints.everHaving(reference.parent(), values) : List.of();
+        for (Row parent : parents) {
+            culprit = worse(culprit, writer(parent, reference.parent().columns()));
+        }
+        return new Fault("foreign_key", child.rel.table.name() + " refers to " + reference.parent().describe(values) + ", which is not there", child, culprit, parents);
+    }
+
+    /** A remote transaction before an own one, and then the later. */
+    private long worse(long a, long b) {
+        return isRemote(a) != isRemote(b) ? isRemote(a) ? a : b : Math.max(a, b);
+    }
+
+    private boolean isRemote(long txn) {
+        return txn != 0 && Tau.origin(txn) != plan.self;
+    }
+
+    /** Who has written what shows in these columns, or has ended the row. */
+    private long writer(Row row, int[] columns) {
+        Claim image = curtain.image(row);
+        long found = 0;
+        long any = 0;
+        rows.reach(row, image == null || curtain.state(row).claims().length > 1 ? 0 : Long.MAX_VALUE);
+        do {
+            for (Event event : row.events) {
+                if (event.counted ? event.kind != State.START || event.died != 0 : !curtain.shows(event)) {
+                    continue;
+                }
+                long txn = event.counted ? 0 : Tau.txn(event.tau);
+                if (event.counted && (image == null || wrote(row, event, image, columns))) {
+                    for (Map.Entry<Long, Long> count : new Tally(batch, Tally.id(row, event.feed(), event.body)).all().entrySet()) {
+                        long by = Tau.txn(count.getKey());
+                        if (count.getValue() > 0 == (image != null) && !curtain.isHeld(by) && worse(found, by) == by && isShown(by)) {
+                            found = by;
+                        }
+                    }
+                } else if (image == null ? event.kind == State.END && (event.source == State.OWN || event.body.exists()) : wrote(row, event, image, columns)) {
+                    found = worse(found, txn);
+                }
+                any = worse(any, txn);
+            }
+        } while (!isRemote(found) && rows.reach(row, row.baseTau));
+        return found != 0 || image == null ? found : any;
+    }
+
+    private boolean isShown(long txn) {
+        return !curtain.pending.containsValue(txn) || parts(txn).stream().anyMatch(part -> !curtain.isPending(part.serial()));
+    }
+
+    private static boolean wrote(Row row, Event event, Claim image, int[] columns) {
+        for (int c : columns) {
+            Cell shown = image.cells()[c];
+            Cell given = event.kind == State.END ? null : event.body.cells()[c];
+            boolean isBare = row.rel.keyPlace[c] >= 0 || shown == null || shown.author() == 0;
+            if (isBare ? event.kind == State.START && event.body.exists() || given == Cell.GONE : given != null && given.author() == shown.author()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void publish(List<Slip> slips) {
+        List<Step.Change> changes = new ArrayList<>();
+        for (int i = 0; i < touches.size(); i++) {
+            Touch touch = touches.get(i);
+            if (Arrays.equals(touch.before, touch.now)) {
+                touch.now = touch.before;
+            } else {
+                changes.add(new Step.Change(touch.row.rel.table, List.of(touch.row.key), touch.now == null ? null : List.of(touch.now)));
+                meta.placeholders += placeholders(touch.now) - placeholders(touch.before);
+            }
+        }
+        SortedSet<Long> named = new TreeSet<>();
+        for (Slip slip : slips) {
+            for (Part part : slip.parts(batch)) {
+                long txn = slip.isRepair ? part.txn() : slip.wave;
+                if (!curtain.isHeld(txn) && (slip.cameLive() || hasChanged(part))) {
+                    named.add(txn);
+                }
+            }
+        }
+        for (long txn : released) {
+            batch.delete(Space.HOLD.key().fixed64(txn));
+            if (parts(txn).stream().anyMatch(this::hasChanged)) {
+                named.add(txn);
+            }
+        }
+        if (!changes.isEmpty()) {
+            named.addAll(cancelled);
+            cancelled.clear();
+            steps.add(named, changes);
+        } else if (named.size() > 1) {
+            cancelled.addAll(named);
+        }
+    }
+
+    private boolean hasChanged(Part part) {
+        for (Key id : part.rows()) {
+            if (rows.get(id).touch instanceof Touch touch && touch.now != touch.before) {
+                return true;
+            }
+        }
+        for (Part.Count count : part.counts()) {
+            if (rows.get(count.row()).touch instanceof Touch touch && touch.now != touch.before) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int placeholders(Value[] row) {
+        int count = 0;
+        for (int c = 0; row != null && c < row.length; c++) {
+            count += row[c] instanceof Value.Placeholder ? 1 : 0;
+        }
+        return count;
     }
 }

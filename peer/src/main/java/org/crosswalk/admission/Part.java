@@ -1,0 +1,56 @@
+package org.crosswalk.admission;
+
+import java.util.*;
+import org.crosswalk.meaning.Claim;
+import org.crosswalk.replay.Key;
+import org.crosswalk.store.*;
+
+/** The rows in which one arrival has brought or taken back events of one transaction. It is written once, and kept for later holds. */
+record Part(long txn, long serial, Set<Key> rows, List<Count> counts) {
+    /** The claim is kept only if matches went, since then the row may no longer have it. */
+    record Count(Key row, long tally, int feed, int more, Claim claim) {}
+
+    Part(long txn, long serial) {
+        this(txn, serial, new LinkedHashSet<>(), new ArrayList<>());
+    }
+
+    void save(Batch batch) {
+        Encoder out = new Encoder(32 * (rows.size() + counts.size() + 1)).number(rows.size());
+        for (Key row : rows) {
+            out.bytes(row.bytes());
+        }
+        for (Count count : counts) {
+            out.bytes(count.row.bytes()).fixed64(count.tally).number(count.feed).signed(count.more);
+            if (count.more < 0) {
+                count.claim.write(out, txn);
+            }
+        }
+        batch.put(Space.PART.key().fixed64(txn).number(serial), out);
+    }
+
+    static Part of(Batch batch, long txn, long serial) {
+        return read(txn, serial, batch.get(Space.PART.key().fixed64(txn).number(serial)));
+    }
+
+    static List<Part> allOf(Batch batch, long txn) {
+        List<Part> parts = new ArrayList<>();
+        batch.forEach(Space.PART.key().fixed64(txn), (key, value) -> parts.add(read(txn, new Decoder(key, 9).number(), value)));
+        return parts;
+    }
+
+    private static Part read(long txn, long serial, byte[] record) {
+        Part part = new Part(txn, serial);
+        Decoder in = new Decoder(record);
+        for (int left = in.count(); left > 0; left--) {
+            part.rows.add(new Key(in.bytes()));
+        }
+        while (in.hasMore()) {
+            Key row = new Key(in.bytes());
+            long tally = in.fixed64();
+            int feed = in.integer();
+            int more = (int) in.signed();
+            part.counts.add(new Count(row, tally, feed, more, more < 0 ? Claim.read(in, txn) : null));
+        }
+        return part;
+    }
+}
