@@ -4,7 +4,6 @@ import org.crosswalk.lab.faults.FaultsCommand;
 import org.crosswalk.lab.properties.PropertiesCommand;
 import org.crosswalk.lab.rivals.RivalsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
-import org.crosswalk.lab.simulation.SimulateCommand;
 import org.crosswalk.lab.stalls.StallsCommand;
 import org.crosswalk.lab.week.WeekCommand;
 import picocli.CommandLine;
@@ -20,10 +19,16 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             CommandLine.HelpCommand.class,
             ScenarioCommand.class,
+            org.crosswalk.lab.upgrade.UpgradeCommand.class,
+            org.crosswalk.lab.scenario.DumpCommand.class,
             FaultsCommand.class,
-            SimulateCommand.class,
             PropertiesCommand.class,
             WeekCommand.class,
+            org.crosswalk.lab.week.CountCommand.class,
+            org.crosswalk.lab.third.FlatCommand.class,
+            org.crosswalk.lab.third.SerialCommand.class,
+            org.crosswalk.lab.third.ChaseCommand.class,
+            org.crosswalk.lab.third.ChangeCases.class,
             StallsCommand.class,
             RivalsCommand.class,
         })

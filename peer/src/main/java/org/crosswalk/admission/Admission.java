@@ -1,416 +1,779 @@
 package org.crosswalk.admission;
 
-import static java.util.Objects.requireNonNull;
-
-import com.dynatrace.hash4j.hashing.Hashing;
-import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
-import org.crosswalk.exchange.Exchange;
-import org.crosswalk.exchange.NewColumns;
-import org.crosswalk.exchange.Opening;
-import org.crosswalk.exchange.Row;
-import org.crosswalk.exchange.RowId;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.plan.Relation;
-import org.crosswalk.plan.Rule;
-import org.crosswalk.protocol.Explanation;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.crosswalk.admission.Constraints.Columns;
+import org.crosswalk.admission.Constraints.Flaw;
+import org.crosswalk.admission.Constraints.Reference;
+import org.crosswalk.admission.Constraints.Rules;
+import org.crosswalk.meaning.Binding;
+import org.crosswalk.meaning.Image;
+import org.crosswalk.meaning.Life;
+import org.crosswalk.meaning.Plan;
+import org.crosswalk.meaning.Rel;
+import org.crosswalk.meaning.Tables;
+import org.crosswalk.meaning.Unknown;
 import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Loss;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.replay.Key;
+import org.crosswalk.replay.Row;
+import org.crosswalk.replay.Rows;
+import org.crosswalk.store.*;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Meta;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
-import org.jspecify.annotations.Nullable;
 
-/** Turns the transactions whose turn has come into one atomic change of the tables that breaks no constraint. */
+/**
+ * Holds: start with nothing held, and while there are faults hold the latest remote writer of each of the first kind (a row by itself, then
+ * UNIQUE, then foreign keys). That is worked out only around what has changed. A standing hold is tried again when its footprint is touched.
+ */
 public final class Admission {
-    /** The transactions whose effects a step shows, what it changes, and whose holds it lifts or begins. */
-    public record Result(
-            SortedSet<Stamp> transactions, List<Step.Change> changes, Set<Stamp> lifted, List<Stamp> newlyHeld) {}
-
-    /** Is told of each change, with the row as it has shown so far. */
-    public interface Listener {
-        void changing(Step.Change change, @Nullable List<Value> before);
+    public interface StepSink {
+        void add(SortedSet<Tau> transactions, List<Step.Change> changes);
     }
 
-    private final Exchange.Parts parts;
-    private final Holds holds;
-    private final Disputes disputes;
-    private final Listing collisions;
-    private final Listing orphaned;
-    private final Trial.Court court;
+    /** A row in the current trial. The rows as they were {@code before} have no fault. */
+    private static final class Touch {
+        Row row;
+        Value[] before;
+        Value[] now;
+        /** Before it was last looked at. */
+        Value[] previous;
 
-    /** A trial with so many rows takes up no further holds that a parent may lift. */
-    private final long mostLifted;
+        List<Value[]> others = List.of();
+        Tau follower = Tau.NONE;
+        boolean hasKin;
+        boolean movesOthers;
+        boolean isUntested;
 
-    private Consumer<RowId> watcher = _ -> {};
-
-    public Admission(Exchange.Parts parts, Tables tables, Holds holds, long mostLifted) {
-        this.mostLifted = mostLifted;
-        this.parts = parts;
-        this.holds = holds;
-        disputes = new Disputes(parts.batch());
-        collisions = Listing.collisions(parts.batch());
-        orphaned = Listing.orphans(parts.batch());
-        court = new Trial.Court(parts, tables, new Touched(parts.batch()), new NewColumns(parts));
+        /** Values that are known to have had no fault. */
+        Value[] sound() {
+            return isUntested ? null : before;
+        }
     }
 
-    /** From now on, the watcher is told of each row that it has looked at, once the tables have changed. */
-    public void watch(Consumer<RowId> rows) {
-        watcher = rows;
+    /** The culprit was chosen by the events of {@code weighed}. */
+    private record Fault(String reason, String message, Row row, Tau culprit, List<Row> weighed) {}
+
+    private record Held(Hold hold, Set<Long> reads, Set<Long> writes) {}
+
+    // The kinds of fault, in the order in which they are mended.
+    private static final int FOLLOWS = 0;
+    private static final int ALONE = 1;
+    private static final int CLASHES = 2;
+    private static final int REFERS = 3;
+
+    public final Constraints constraints;
+    private final Plan plan;
+    private final Batch batch;
+    private final Meta meta;
+    private final Rows rows;
+    private final Curtain curtain;
+    private final StepSink steps;
+    private final Kin kin;
+    private final Blame blame;
+    /** The origins whose transactions show only in their order. */
+    private final BitSet strict = new BitSet();
+    private final TreeMap<Tau, Held> standing = new TreeMap<>();
+    private final Map<Long, Set<Tau>> readers = new HashMap<>();
+    private final Map<Long, Set<Tau>> writers = new HashMap<>();
+
+    /** Transactions that undid each other in what would have been an empty step. The next step names them. */
+    private final Set<Tau> cancelled = new HashSet<>();
+    private final List<Touch> touches = new ArrayList<>();
+    private final Map<Tau, List<Part>> partsOf = new HashMap<>();
+    private final LinkedHashSet<Tau> disturbed = new LinkedHashSet<>();
+    /** The values all of whose rows are in the trial. */
+    private final Set<Value> rebound = new HashSet<>();
+
+    private final Set<Touch> stale = new LinkedHashSet<>();
+    private final Map<Tau, List<Fault>> lifted = new HashMap<>();
+    private final Set<Tau> released = new HashSet<>();
+
+    private boolean isOwnTrial;
+
+    public Admission(Plan plan, Batch batch, Meta meta, Rows rows, Curtain curtain, StepSink steps) {
+        this.plan = plan;
+        this.batch = batch;
+        this.meta = meta;
+        this.rows = rows;
+        this.curtain = curtain;
+        this.steps = steps;
+        constraints = new Constraints(plan, rows, curtain);
+        kin = new Kin(plan, rows, curtain);
+        blame = new Blame(plan, batch, rows, curtain, kin);
+        plan.network.peer(plan.peers.get(plan.self)).trust().strictOrder().stream().mapToInt(plan::peer).filter(peer -> peer >= 0).forEach(strict::set);
     }
 
-    /** Decides the holds around the rows whose history has grown, and changes the tables. */
-    public Result admit(Map<RowId, Opening.Opened> opened) {
-        return admit(opened, (_, _) -> {});
+    /** Only which transactions are held is stored. Trying them again gives their reasons and footprints. */
+    public void load() {
+        batch.forEach(Space.HOLD.key(), (key, _) -> released.add(Decoder.ofKey(key).tau()));
+        released.forEach(txn -> flip(txn, true));
+        setHeld(released, false);
+        finish(List.of());
     }
 
-    public Result admit(Map<RowId, Opening.Opened> opened, Listener listener) {
-        return admit(opened, listener, false);
+    public int count() {
+        return standing.size();
     }
 
-    /** Whether a parent has come that more held rows were waiting for than one trial takes. */
-    public boolean hasPostponed() {
-        return disputes.hasPostponed();
+    public void list(Tau after, int limit, SortedMap<Tau, Hold> into) {
+        standing.tailMap(after, false).entrySet().stream().limit(limit).forEach(entry -> into.put(entry.getKey().txn(), entry.getValue().hold));
     }
 
-    /** Tries some more of their holds. */
-    public Result retryPostponed(Listener listener) {
-        return admit(Map.of(), listener, true);
+    /** Shows these arrivals in one step, less what must be held. */
+    public void show(List<Slip> slips) {
+        uncover(slips);
+        finish(slips);
     }
 
-    private Result admit(Map<RowId, Opening.Opened> opened, Listener listener, boolean takesPostponed) {
-        Map<Stamp, List<RowId>> named = new HashMap<>();
-        Histories histories = new Histories(court);
-        List<RowId> causes = new ArrayList<>();
-        for (Map.Entry<RowId, Opening.Opened> row : opened.entrySet()) {
-            for (Stamp stamp : row.getValue().named) {
-                named.computeIfAbsent(stamp, _ -> new ArrayList<>()).add(row.getKey());
-            }
-            if (row.getKey().isOfTable() || hasNewBindings(histories.of(row.getKey()))) {
-                causes.add(row.getKey());
+    /** Refuses an own transaction if it breaks a rule under the present holds. Otherwise {@link #showOwn} must follow. */
+    public Outcome.Refused tryOwn(Slip slip) {
+        uncover(List.of(slip));
+        refresh();
+        isOwnTrial = true;
+        List<Fault> faults = faults(touches, Touch::sound, ALONE, false);
+        isOwnTrial = false;
+        if (!faults.isEmpty()) {
+            clear();
+            return new Outcome.Refused(faults.getFirst().reason, faults.getFirst().message);
+        }
+        return null;
+    }
+
+    public void showOwn(Slip slip) {
+        finish(List.of(slip));
+    }
+
+    /** At the end of a recovery, in which rows were uncovered without a trial. */
+    public void showAndCheckAll(List<Slip> slips) {
+        uncover(slips);
+        refresh();
+        clear();
+        rows.flush();
+        rows.forgetViews();
+        List<Key> faulty = new ArrayList<>();
+        meta.placeholders = 0;
+        for (Rel rel : plan.rels) {
+            List<Row> page;
+            for (Key after = null; rel.table != null && !(page = rows.page(rel, after, 256)).isEmpty(); after = page.getLast().id) {
+                page.forEach(row -> lookAgain(row).isUntested = true);
+                refresh();
+                page.forEach(row -> meta.placeholders += placeholders(curtain.view(row)));
+                for (int kind = ALONE; kind <= REFERS; kind++) {
+                    faultsOfKind(touches, Touch::sound, kind, false).forEach(fault -> faulty.add(fault.row.id));
+                }
+                clear();
+                rows.trim();
             }
         }
-        Set<RowId> rows = new LinkedHashSet<>();
-        histories.addAffected(causes, rows);
-        court.touched().add(named);
-        Set<Stamp> wereHeld = new TreeSet<>();
-        if (takesPostponed) {
-            Trial empty = new Trial(court, histories);
-            disputes.visitPostponed(id -> {
-                reopen(id, empty, rows, wereHeld);
-                return rows.size() < mostLifted;
+        faulty.forEach(id -> lookAgain(rows.get(id)).isUntested = true);
+        finish(List.of());
+    }
+
+    private void uncover(List<Slip> slips) {
+        for (Slip slip : slips) {
+            for (Part part : slip.parts(batch)) {
+                touch(part, false);
+                if (!standing.isEmpty()) {
+                    disturbed.addAll(standing.subMap(part.txn(), part.txn().inRound(Tau.ROUNDS)).keySet());
+                    disturbOrder(part.txn());
+                }
+            }
+        }
+        for (Slip slip : slips) {
+            slip.uncover(curtain, batch);
+            for (Part part : standing.isEmpty() ? List.<Part>of() : slip.parts(batch)) {
+                if (!curtain.isHeld(part.txn())) {
+                    hideHeldCounts(part, 1);
+                }
+            }
+        }
+    }
+
+    private void touch(Part part, boolean isToBeHidden) {
+        for (Key id : part.rows()) {
+            Row row = rows.get(id);
+            stir(row);
+            disturb(readers, id.hash());
+            disturb(readers, counting(id));
+            if (rows.reach(row, part.txn()) | row.isUnpacked) {
+                rows.changed(row);
+            }
+        }
+        for (Part.Count count : part.counts()) {
+            Row row = rows.get(count.row());
+            stir(row);
+            if (row.shownBase != row.base || isToBeHidden ? rows.reach(row, part.txn()) | row.isUnpacked : row.isUnpacked) {
+                rows.changed(row);
+            }
+            disturb(readers, count.row().hash());
+            if (!readers.isEmpty() && readers.containsKey(counting(count.row())) && curtain.mayTip(count, isToBeHidden)) {
+                disturb(readers, counting(count.row()));
+            }
+        }
+    }
+
+    /** The slot of the holds that have matches in a gathered row. */
+    private static long counting(Key row) {
+        return ~row.hash();
+    }
+
+    private void weigh(Row row) {
+        disturb(writers, row.id.hash());
+        disturb(readers, counting(row.id));
+    }
+
+    /** Before an item's events are hidden or uncovered: takes it into the trial, with all rows that can change with it. */
+    private void stir(Row row) {
+        Touch touch = touch(row);
+        if (!touch.hasKin) {
+            lookAgain(row).hasKin = true;
+            kin.forEach(row, rebound, other -> {
+                lookAgain(other);
+                touch.movesOthers |= other != row && !other.events.isEmpty();
             });
+            touch.movesOthers |= row.rel.isBindings;
         }
-        Trial trial;
-        Map<RowId, View> views;
+    }
+
+    private Touch lookAgain(Row row) {
+        stale.add(touch(row));
+        return touch(row);
+    }
+
+    private Touch touch(Row row) {
+        if (row.touch == null) {
+            Touch touch = new Touch();
+            touch.row = row;
+            touch.before = touch.now = curtain.view(row);
+            touches.add(touch);
+            row.touch = touch;
+        }
+        return (Touch) row.touch;
+    }
+
+    private List<Part> parts(Tau txn) {
+        return partsOf.computeIfAbsent(txn.txn(), stamp -> Part.allOf(batch, stamp));
+    }
+
+    private void setHeld(Collection<Tau> transactions, boolean isHeld) {
+        transactions.forEach(txn -> parts(txn).forEach(part -> touch(part, isHeld)));
+        transactions.forEach(txn -> rows.needing(txn).forEach(row -> rows.reach(lookAgain(row).row, txn)));
+        transactions.forEach(txn -> flip(txn, isHeld));
+    }
+
+    private void flip(Tau txn, boolean isHeld) {
+        List<Part> shown = parts(txn).stream().filter(part -> !curtain.isPending(part.serial())).toList();
+        shown.forEach(part -> hideHeldCounts(part, -1));
+        if (isHeld) {
+            curtain.held.add(txn);
+        } else {
+            curtain.held.remove(txn);
+        }
+        shown.forEach(part -> hideHeldCounts(part, 1));
+    }
+
+    private void hideHeldCounts(Part part, int sign) {
+        for (Part.Count count : part.counts()) {
+            if (curtain.isHeld(curtain.writer(part.txn(), count.feed()))) {
+                curtain.hide(count, sign);
+            }
+        }
+    }
+
+    private void finish(List<Slip> slips) {
+        Map<Tau, List<Fault>> trying = new HashMap<>();
         while (true) {
-            trial = new Trial(court, histories);
-            views = trial.run(rows);
-            // Where there is a fault, the past decides who is held and what shows instead.
-            if (!trial.accused().isEmpty() && histories.thaw()) {
-                histories = new Histories(court);
-            } else if (!reopen(trial, named.keySet(), rows, wereHeld) && !(isStale() && rows.addAll(changed(views)))) {
+            refresh();
+            if (!disturbed.isEmpty()) {
+                List<Tau> all = new ArrayList<>(trying.keySet());
+                while (!disturbed.isEmpty()) {
+                    all.add(disturbed.removeFirst());
+                    dissolve(all.getLast());
+                }
+                trying.clear();
+                lifted.clear();
+                setHeld(all, false);
+                continue;
+            }
+            List<Fault> faults = strict.isEmpty() ? List.of() : overtakers(trying.keySet());
+            faults = faults.isEmpty() ? faults(touches, Touch::sound, FOLLOWS, true) : faults;
+            if (faults.isEmpty() && liftWhatCanBe(trying)) {
                 break;
             }
-        }
-        List<Stamp> newlyHeld = trial.accused().isEmpty()
-                ? List.of()
-                : record(Verdict.of(trial, parts.catalogue(), parts.policy()), wereHeld);
-        wereHeld.forEach(holds::remove);
-        Map<RowId, Step.Change> changes = court.tables().show(views, listener);
-        Orphans orphans = new Orphans(court);
-        for (View view : views.values()) {
-            boolean collides = view.hasLosers()
-                    && view.values() != null
-                    && Loss.in(explain(view, Set.of())).stream().anyMatch(Loss::isCollision);
-            collisions.note(view.relation.table(), view.id.key(), collides);
-            orphaned.note(view.relation.table(), view.id.key(), orphans.cause(view) != null);
-        }
-        rows.forEach(watcher);
-        new OrphanedFills(court, orphaned, orphans).note(opened.keySet(), histories);
-        return new Result(
-                authors(opened, changes, trial, views, wereHeld),
-                new ArrayList<>(changes.values()),
-                wereHeld,
-                newlyHeld);
-    }
-
-    /** Decides again what these rows show, and the holds around them. */
-    public Result readmit(List<Row> rows) {
-        Map<RowId, Opening.Opened> opened = new LinkedHashMap<>();
-        rows.stream().map(Row::id).filter(RowId::isOfTable).forEach(row -> opened.put(row, new Opening.Opened()));
-        return admit(opened);
-    }
-
-    /** Whether a step may name it as shown. */
-    public boolean mayBeNamed(Stamp transaction) {
-        return !transaction.isRepair() && (parts.policy().isOwn(transaction) || holds.get(transaction) == null);
-    }
-
-    /** Takes note of what another has stored, on a branch that is merged. */
-    public void adopt(Admission other) {
-        disputes.adopt(other.disputes);
-    }
-
-    /** Whether any row may show what an earlier definition made of it. */
-    public boolean isStale() {
-        return court.tables().areStale();
-    }
-
-    public void setStale(boolean stale) {
-        court.tables().setStale(stale);
-    }
-
-    /** For when the UNIQUE rules have changed. All rows must be {@linkplain #listUniques listed} before any is admitted. */
-    public void forgetUniques() {
-        court.tables().forgetUniques();
-    }
-
-    /** Lists these rows under their UNIQUE values, and hides those whose values are taken until they are admitted again. */
-    public List<Step.Change> listUniques(List<Row> rows) {
-        Tables tables = court.tables();
-        return rows.stream()
-                .map(Row::id)
-                .filter(row -> row.isOfTable() && !tables.listUniques(row))
-                .map(row -> new Step.Change(tables.relation(row).table(), row.key(), null))
-                .toList();
-    }
-
-    /** Why the edits of an own transaction are held, or what this peer's own mappings make of them; null if neither is. */
-    public Outcome.@Nullable Refused holdOnEdits(Stamp transaction) {
-        Holds.Reason reason = holds.get(transaction);
-        return reason != null && (reason.direct() || isOfOwnMaking(transaction, reason))
-                ? new Outcome.Refused(reason.code(), reason.message())
-                : null;
-    }
-
-    /** Where neighbours write too, a fault may be that of an echo which has yet to follow the transaction. */
-    private boolean isOfOwnMaking(Stamp transaction, Holds.Reason reason) {
-        Relation table = court.tables().relation(reason.row());
-        boolean isOfValue = reason.code().equals(Violation.Reason.TYPE.code())
-                || reason.code().equals(Violation.Reason.CHECK.code());
-        List<String> writers = parts.catalogue().network().mappings().stream()
-                .filter(mapping -> mapping.target().equals(table.peer()))
-                .filter(mapping ->
-                        mapping.head().stream().anyMatch(atom -> atom.table().equals(table.table())))
-                .map(Mapping::source)
-                .toList();
-        return writers.stream().allMatch(table.peer()::equals)
-                || (isOfValue && inspect(reason.row()).isLocal())
-                || (reason.code().equals(Violation.Reason.UNIQUE.code())
-                        && clashesWithLocalRow(reason.row(), transaction));
-    }
-
-    /** Whether it would share a UNIQUE value with another row, and neither has anything from a neighbour. */
-    private boolean clashesWithLocalRow(RowId row, Stamp transaction) {
-        Histories histories = new Histories(court);
-        View view = View.unheld(row, histories);
-        Overlay unheld =
-                new Overlay(court.tables(), each -> View.unheld(each, histories).values());
-        rowsOf(transaction).stream()
-                .filter(each -> each.isOfTable() && each.owner() == row.owner())
-                .forEach(each -> unheld.note(each, View.unheld(each, histories).values()));
-        return new Inspection(view).isLocal()
-                && view.relation.table().uniques().stream()
-                        .map(unique -> Slot.of(view.relation, unique, view.values()))
-                        .filter(Objects::nonNull)
-                        .flatMap(slot -> unheld.find(slot).stream())
-                        .anyMatch(other -> !other.equals(row) && inspect(other).isLocal());
-    }
-
-    /** See {@link Inspection#heldEntries}. */
-    public Map<Integer, Value> heldEntries(RowId row) {
-        return holds.count() == 0 ? Map.of() : inspect(row).heldEntries();
-    }
-
-    /** The hold that alone keeps a parent of this row in the tables, if one of these rules needs that parent to send the row on. */
-    public @Nullable Hold holdOnParent(RowId row, List<Rule> rules) {
-        Stamp keeper = holds.count() == 0 ? null : new HeldParents(this, court.tables(), rules).keeper(row);
-        return keeper == null ? null : holds.find(keeper);
-    }
-
-    /** This peer's own fills of a placeholder that stand. */
-    public List<Spell> fillsOf(Value placeholder) {
-        return new Histories(court).of(RowId.alias(placeholder)).fills();
-    }
-
-    public @Nullable Hold holdOn(Stamp transaction) {
-        return holds.find(transaction);
-    }
-
-    /** The row as clients see it, with the facts behind it. */
-    public Inspection inspect(RowId row) {
-        return new Inspection(shown(row));
-    }
-
-    /** The same, with all that has ended if the row has gone. */
-    public Inspection inspectWithPast(RowId row) {
-        View view = shown(row);
-        return new Inspection(view.values() == null && view.histories.thaw() ? shown(row) : view);
-    }
-
-    /** The same in words, with those values marked that the witness rests on. */
-    public Explanation explain(RowId row, Set<Long> witness) {
-        return explain(shown(row), witness);
-    }
-
-    /** The corrections of a transaction that a row has had, and has lost again although nothing has replaced them. */
-    public List<Loss> takenBack(RowId row, Stamp transaction) {
-        shown(row).sources.forEach(source -> parts.rows().thaw(source.row, transaction));
-        return new Explainer(shown(row), parts, holds, Set.of(), null)
-                .takenBack(transaction)
-                .toList();
-    }
-
-    /** Where a row shows, once the placeholders in its key are replaced by what they stand for. */
-    public RowId resolve(RowId row) {
-        return new Histories(court).resolve(row, holds::has);
-    }
-
-    /** What a value stands for. */
-    public Value resolve(Value value) {
-        return new Histories(court).resolve(value, holds::has);
-    }
-
-    /** The rows whose history names a transaction. */
-    public List<RowId> rowsOf(Stamp transaction) {
-        return List.copyOf(court.touched().rowsOf(transaction));
-    }
-
-    /** The rows of the tables on which the histories of these can bear. */
-    public List<RowId> affectedBy(List<RowId> rows) {
-        Histories histories = new Histories(court);
-        Set<RowId> affected = new LinkedHashSet<>();
-        histories.addAffected(rows, affected);
-        return List.copyOf(affected);
-    }
-
-    /** A stale row changes even if a trial has only looked at it, and so has to be inspected too. */
-    private List<RowId> changed(Map<RowId, View> views) {
-        return views.values().stream()
-                .filter(view -> !Objects.equals(view.values(), court.tables().get(view.id)))
-                .map(view -> view.id)
-                .toList();
-    }
-
-    /** A further derivation of a binding changes nothing, and many rows may name its placeholder. An alias shows a digest of its spells. */
-    private boolean hasNewBindings(History alias) {
-        long digest = 0;
-        for (Spell spell : alias.spells) {
-            Encoder out = spell.fact().source().write(new Encoder().value(spell.value()));
-            Unit end = spell.end();
-            (end == null ? Stamp.LAST : end.stamp()).write(spell.start().stamp().write(out));
-            digest += Hashing.komihash5_0().hashBytesToLong(out.toBytes());
-        }
-        List<Value> shown = digest == 0 ? null : List.of(new Value.Int(digest));
-        boolean isNew = !Objects.equals(shown, alias.row.shown());
-        parts.rows().show(alias.row, shown);
-        return isNew;
-    }
-
-    /** Returns the transactions that were not held before, and leaves in {@code wereHeld} those that no longer are. */
-    private List<Stamp> record(Verdict verdict, Set<Stamp> wereHeld) {
-        wereHeld.removeAll(verdict.holds().keySet());
-        List<Stamp> newlyHeld = verdict.holds().keySet().stream()
-                .filter(stamp -> holds.get(stamp) == null)
-                .toList();
-        verdict.holds().forEach(holds::put);
-        verdict.disputes().forEach(disputes::add);
-        return newlyHeld;
-    }
-
-    private SortedSet<Stamp> authors(
-            Map<RowId, Opening.Opened> opened,
-            Map<RowId, Step.Change> changes,
-            Trial trial,
-            Map<RowId, View> views,
-            Set<Stamp> lifted) {
-        Set<Stamp> found = new HashSet<>(lifted);
-        for (Map.Entry<RowId, Opening.Opened> row : opened.entrySet()) {
-            List<Stamp> carriers = row.getValue().carriers;
-            // A row that several transactions have changed back to what it was still shows them all.
-            if (changes.containsKey(row.getKey())
-                    || (carriers.size() > 1 && row.getKey().isOfTable())) {
-                found.addAll(carriers);
+            for (Fault fault : faults) {
+                weigh(fault.row);
+                disturbOrder(fault.culprit);
+                fault.weighed.forEach(this::weigh);
             }
-        }
-        for (RowId row : changes.keySet()) {
-            View view = requireNonNull(views.get(row));
-            List<Value> before = trial.scene.actor(row).states.getFirst();
-            // A row that needs two transactions appears with the one that comes later, whatever their stamps.
-            List<Stamp> bringers = before != null || !lifted.isEmpty() || !view.isResolved()
-                    ? List.of()
-                    : view.sources.stream()
-                            .map(source -> opened.get(source.row.id()))
-                            .filter(Objects::nonNull)
-                            .flatMap(each -> each.carriers.stream())
-                            .filter(carrier -> !carrier.isRepair())
-                            .toList();
-            found.addAll(bringers);
-            view.addAuthors(before, bringers.isEmpty() ? found::add : _ -> {}, found::add);
-        }
-        SortedSet<Stamp> shown = new TreeSet<>();
-        for (Stamp stamp : found) {
-            if (mayBeNamed(stamp)) {
-                shown.add(stamp);
+            faults.sort(Comparator.comparing(Fault::reason).thenComparing(Fault::message));
+            List<Tau> culprits = new ArrayList<>();
+            for (Fault fault : faults) {
+                if (fault.culprit.isNone()) {
+                    throw new IllegalStateException("nobody to hold for: " + fault.message);
+                } else if (trying.putIfAbsent(fault.culprit, new ArrayList<>()) == null) {
+                    culprits.add(fault.culprit);
+                }
+                trying.get(fault.culprit).add(fault);
             }
+            setHeld(culprits, true);
         }
-        return shown;
-    }
-
-    private Explanation explain(View view, Set<Long> witness) {
-        return new Explainer(view, parts, holds, witness, new Orphans(court).cause(view)).explain();
-    }
-
-    private View shown(RowId row) {
-        Histories histories = new Histories(court);
-        View view = new View(row, histories, holds::has, false);
-        if (!Objects.equals(view.values(), court.tables().get(row)) && histories.thaw()) {
-            return shown(row);
-        }
-        boolean isLent = view.values() == null && court.tables().get(row) != null;
-        return isLent ? new View(row, histories, holds::has, true) : view;
-    }
-
-    /** Brings the standing disputes that a trial bears on into the next one, and returns whether there were any. */
-    private boolean reopen(Trial trial, Set<Stamp> named, Set<RowId> rows, Set<Stamp> wereHeld) {
-        if (disputes.isEmpty()) {
-            return false;
-        }
-        Footprint footprint = new Footprint();
-        named.forEach(stamp -> footprint.add(stamp, parts.policy()));
-        trial.accused().keySet().forEach(unit -> footprint.add(unit.stamp(), parts.policy()));
-        trial.scene.actors().values().forEach(actor -> footprint.add(actor, trial.scene.histories, false));
-        Set<Long> touched = disputes.watching(Sets.difference(footprint.probes(), footprint.ofParents()));
-        touched.forEach(id -> reopen(id, trial, rows, wereHeld));
-        boolean hasReopened = !touched.isEmpty();
-        for (long id : disputes.watching(footprint.ofParents())) {
-            if (rows.size() < mostLifted) {
-                reopen(id, trial, rows, wereHeld);
-                hasReopened = true;
+        for (Map.Entry<Tau, List<Fault>> entry : trying.entrySet()) {
+            if (!entry.getKey().equals(entry.getKey().txn()) && curtain.held.contains(entry.getKey().txn())) {
+                curtain.held.remove(entry.getKey());
             } else {
-                disputes.postpone(id);
+                stand(entry.getKey(), entry.getValue());
             }
         }
-        return hasReopened;
+        publish(slips);
+        clear();
     }
 
-    private void reopen(long id, Trial trial, Set<RowId> rows, Set<Stamp> wereHeld) {
-        Disputes.Dispute dispute = disputes.remove(id);
-        dispute.accused().forEach(stamp -> rows.addAll(trial.rowsOf(stamp)));
-        wereHeld.addAll(dispute.held());
+    /** A later hold may have made an earlier one needless. Returns false if that has disturbed a standing one. */
+    private boolean liftWhatCanBe(Map<Tau, List<Fault>> trying) {
+        for (Tau writer : trying.size() < 2 ? Set.<Tau>of() : new TreeSet<>(trying.keySet())) {
+            if (strict.get(writer.origin()) && trying.keySet().stream().anyMatch(other -> other.isBefore(writer) && other.origin() == writer.origin())) {
+                continue;
+            }
+            setHeld(List.of(writer), false);
+            List<Touch> changed = refresh();
+            List<Fault> faults = faults(changed, touch -> touch.previous, FOLLOWS, false);
+            if (faults.isEmpty()) {
+                // Whoever disturbs one of the holds that were found with it must try it again.
+                lifted.put(writer, trying.remove(writer));
+                continue;
+            } else if (faults.getFirst().culprit.equals(writer)) {
+                trying.get(writer).addFirst(faults.getFirst());
+            }
+            setHeld(List.of(writer), true);
+            refresh();
+        }
+        return disturbed.isEmpty();
+    }
+
+    private void clear() {
+        lifted.clear();
+        stale.clear();
+        for (int i = 0; i < touches.size(); i++) {
+            touches.get(i).row.touch = null;
+        }
+        touches.clear();
+        if (!partsOf.isEmpty() || !disturbed.isEmpty()) {
+            partsOf.clear();
+            disturbed.clear();
+            released.clear();
+        }
+    }
+
+    /** Looks at the stale rows again, and notes the standing holds whose footprints they touch. */
+    private List<Touch> refresh() {
+        List<Touch> looked = List.copyOf(stale);
+        stale.clear();
+        rebound.clear();
+        for (Touch touch : looked) {
+            touch.row.isShownKnown = touch.hasKin = false;
+            touch.row.shownState = null;
+        }
+        for (Touch touch : looked) {
+            Row row = touch.row;
+            Value[] was = touch.previous = touch.now;
+            Value[] now = curtain.view(row);
+            touch.follower = curtain.held.isEmpty() ? Tau.NONE : blame.follower(row);
+            list(row);
+            disturb(writers, row.id.hash());
+            disturbForGhosts(row);
+            if (Arrays.equals(was, now)) {
+                continue;
+            }
+            touch.now = now;
+            if (was != touch.before) {
+                touch.others = new ArrayList<>(touch.others);
+                touch.others.add(was);
+            }
+            for (Columns columns : constraints.of(row.rel).all()) {
+                if (columns.differ(was, now)) {
+                    moved(row, columns, was, now);
+                }
+            }
+            for (int p = 0; p < constraints.of(row.rel).parents().size() && !standing.isEmpty(); p++) {
+                Reference reference = constraints.of(row.rel).parents().get(p);
+                Value[] parent = reference.child().differ(was, now) ? reference.child().of(now) : null;
+                if (parent != null) {
+                    disturb(writers, reference.parent().slot(parent));
+                }
+            }
+        }
+        return looked;
+    }
+
+    /** A parent that has come and gone in one step may be the one to be kept for a child. */
+    private void disturbForGhosts(Row row) {
+        for (Life life : standing.isEmpty() || constraints.of(row.rel).uniques().isEmpty() ? List.<Life>of() : curtain.state(row).lives(row.rel)) {
+            if (!life.isLive()) {
+                Value[] values = curtain.tables().ghost(row.rel, new Image.Piece(row.key, life)).values();
+                constraints.of(row.rel).uniques().forEach(unique -> moved(row, unique, values, null));
+            }
+        }
+    }
+
+    private void moved(Row row, Columns columns, Value[] was, Value[] now) {
+        for (int side = 0; side < 2 && !standing.isEmpty(); side++) {
+            Value[] values = columns.of(side == 0 ? was : now);
+            if (values != null) {
+                disturb(readers, columns.slot(values));
+            }
+        }
+    }
+
+    /** Readers may see a mixture of values that no mapping ever saw, and that the indexes therefore lack. */
+    private void list(Row row) {
+        boolean mayBeMerged = rows.hasMoves(row.rel) || !rows.isEmpty(plan.byBoundValue) || row.key.stream().anyMatch(Unknown.NAMED::is);
+        Image image = row.shown == null || !mayBeMerged ? null : curtain.tables().row(row.rel, row.key);
+        if (curtain.state(row) == row.state() && (image == null || image.parts().size() == 1)) {
+            return;
+        }
+        for (Rel.Access access : row.rel.accesses) {
+            if (access.number() >= 0 && access.entryOf(row.key) == null) {
+                Set<List<Value>> entries = new HashSet<>(access.entries(row.key, curtain.state(row)));
+                if (image != null && access.columns().length > 0) {
+                    entries.add(Arrays.stream(access.columns()).mapToObj(column -> image.winner(column).value()).toList());
+                }
+                access.entries(row.key, row.state()).forEach(entries::remove);
+                entries.forEach(values -> rows.index(row, access, values));
+            }
+        }
+    }
+
+    /** Under {@code strict_order}, the holds of one origin stand and fall together. */
+    private void disturbOrder(Tau txn) {
+        if (strict.get(txn.origin())) {
+            standing.keySet().stream().filter(other -> other.origin() == txn.origin()).forEach(disturbed::add);
+        }
+    }
+
+    /** The transactions that show although an earlier one of their strict origin is held. */
+    private List<Fault> overtakers(Set<Tau> trying) {
+        List<Fault> faults = new ArrayList<>();
+        for (int origin : strict.stream().toArray()) {
+            Tau first = trying.stream().filter(txn -> txn.origin() == origin).min(Tau::compareTo).orElse(Tau.NONE);
+            for (Tau txn : first.isNone() ? Set.<Tau>of() : Part.laterOfOrigin(batch, first)) {
+                (curtain.isHeld(txn) ? Stream.<Row>of() : itemsWrittenBy(txn)).min(Comparator.comparing(row -> row.id.bytes(), Arrays::compare))
+                        .ifPresent(row -> faults.add(new Fault("row_held", "an earlier transaction of its origin is held", row, txn, List.of())));
+            }
+        }
+        return faults;
+    }
+
+    /** What it has brought and taken back again depends on arrival, and does not count. */
+    private Stream<Row> itemsWrittenBy(Tau txn) {
+        List<Part> shown = parts(txn).stream().filter(part -> !curtain.isPending(part.serial())).toList();
+        List<Part.Count> counts = shown.stream().flatMap(part -> part.counts().stream()).toList();
+        Map<Long, Integer> net = counts.stream().collect(Collectors.toMap(Part.Count::tally, Part.Count::more, Integer::sum));
+        Stream<Row> withEvents = shown.stream().flatMap(part -> part.rows().stream()).map(rows::get).filter(row -> {
+            rows.reach(row, txn);
+            return row.events.stream().anyMatch(event -> event.txn.equals(txn) && !event.counted && curtain.shows(event));
+        });
+        return Stream.concat(withEvents, counts.stream().filter(count -> net.get(count.tally()) != 0).map(count -> rows.get(count.row())));
+    }
+
+    private void disturb(Map<Long, Set<Tau>> watchers, long slot) {
+        Set<Tau> holds = watchers.isEmpty() ? null : watchers.get(slot);
+        if (holds != null) {
+            disturbed.addAll(holds);
+        }
+    }
+
+    private void dissolve(Tau txn) {
+        Held held = standing.remove(txn);
+        released.add(txn);
+        disturbOrder(txn);
+        held.reads.forEach(slot -> readers.computeIfPresent(slot, (_, all) -> all.remove(txn) && all.isEmpty() ? null : all));
+        held.writes.forEach(slot -> writers.computeIfPresent(slot, (_, all) -> all.remove(txn) && all.isEmpty() ? null : all));
+        // It may have been held for a fault that another hold has since hidden.
+        held.reads.forEach(slot -> disturb(writers, slot));
+    }
+
+    /** A gathered parent counts as written only if the trial has changed it, or all holds of one course would be one. */
+    private void stand(Tau txn, List<Fault> faults) {
+        Fault fault = faults.getFirst();
+        Hold hold = new Hold(plan.name(txn), fault.reason, fault.message, fault.row.rel.table,
+                fault.row.key.stream().map(curtain.tables().binding::resolve).toList(), txn.sortable());
+        Held held = new Held(hold, new HashSet<>(), new HashSet<>());
+        treadAll(txn, faults, held);
+        lifted.forEach((other, itsFaults) -> {
+            Held needless = new Held(hold, new HashSet<>(), new HashSet<>());
+            treadAll(other, itsFaults, needless);
+            if (!Collections.disjoint(held.writes, needless.reads) || !Collections.disjoint(held.writes, needless.writes)) {
+                held.reads.addAll(needless.reads);
+                held.writes.addAll(needless.writes);
+            }
+        });
+        standing.put(txn, new Held(hold, Set.copyOf(held.reads), Set.copyOf(held.writes)));
+        held.reads.forEach(slot -> readers.computeIfAbsent(slot, _ -> new HashSet<>(2)).add(txn));
+        held.writes.forEach(slot -> writers.computeIfAbsent(slot, _ -> new HashSet<>(2)).add(txn));
+        if (!released.remove(txn)) {
+            batch.put(Space.HOLD.key().tau(txn), Batch.NOTHING);
+        }
+    }
+
+    private void treadAll(Tau txn, List<Fault> faults, Held held) {
+        for (Fault each : faults) {
+            tread(touch(each.row), held);
+            each.weighed.forEach(row -> held.reads.add(row.id.hash()));
+        }
+        for (Part part : parts(txn)) {
+            part.rows().forEach(id -> treadWithKin(rows.get(id), held));
+            part.counts().forEach(count -> held.reads.add(counting(count.row())));
+            part.counts().stream().map(count -> touch(rows.get(count.row())))
+                    .filter(touch -> touch.row.rel.isBindings || kin.spellings(touch.row).stream().map(this::touch).anyMatch(one -> one.now != one.before || !one.others.isEmpty()))
+                    .forEach(touch -> treadWithKin(touch.row, held));
+        }
+        rows.needing(txn).forEach(row -> held.writes.add(row.id.hash()));
+    }
+
+    private void treadWithKin(Row row, Held held) {
+        tread(touch(row), held);
+        kin.forEach(row, new HashSet<>(), other -> tread(touch(other), held));
+    }
+
+    private void tread(Touch touch, Held held) {
+        held.writes.add(touch.row.id.hash());
+        Rules rules = constraints.of(touch.row.rel);
+        List<Value[]> states = new ArrayList<>(touch.others);
+        Collections.addAll(states, touch.before, touch.now);
+        for (Value[] state : states) {
+            rules.parents().forEach(reference -> note(held.reads, reference.parent(), reference.child().of(state)));
+            rules.uniques().forEach(unique -> note(held.reads, unique, unique.of(state)));
+            for (Columns columns : rules.all()) {
+                if (states.stream().anyMatch(other -> columns.differ(state, other))) {
+                    note(held.writes, columns, columns.of(state));
+                    rules.children().stream().filter(reference -> reference.parent().id() == columns.id())
+                            .forEach(reference -> note(held.reads, reference.child(), columns.of(state)));
+                }
+            }
+        }
+    }
+
+    private static void note(Set<Long> slots, Columns columns, Value[] values) {
+        if (values != null) {
+            slots.add(columns.slot(values));
+        }
+    }
+
+    /** Those of the first kind that there are, among the rows that differ from their {@code sound} values. */
+    private List<Fault> faults(List<Touch> among, Function<Touch, Value[]> sound, int firstKind, boolean blames) {
+        List<Fault> faults = List.of();
+        for (int kind = firstKind; kind <= REFERS && faults.isEmpty(); kind++) {
+            faults = faultsOfKind(among, sound, kind, blames);
+        }
+        return faults;
+    }
+
+    private List<Fault> faultsOfKind(List<Touch> among, Function<Touch, Value[]> sound, int kind, boolean blames) {
+        List<Fault> faults = new ArrayList<>();
+        for (int i = 0; i < among.size(); i++) {
+            Touch touch = among.get(i);
+            Row row = touch.row;
+            Value[] before = sound.apply(touch);
+            if (kind == FOLLOWS && touch.follower.isSome()) {
+                faults.add(new Fault("row_held", "it cannot do without a transaction that is held", row, touch.follower, List.of()));
+            } else if (kind == CLASHES && touch.now != null && plan.owners.contains(row.rel)) {
+                takenId(row, touch.now[row.rel.key[0]], blames, faults);
+            }
+            if (kind == FOLLOWS || touch.now == before && !touch.isUntested) {
+                continue;
+            }
+            if (kind == ALONE) {
+                Flaw flaw = touch.now == null ? null : Constraints.flaw(row.rel.table, touch.now);
+                if (flaw != null) {
+                    faults.add(new Fault(flaw.reason(), flaw.message(), row, blames ? blame.writer(row, flaw.columns()) : Tau.NONE, blame.items(row, flaw.columns())));
+                }
+            } else if (kind == CLASHES) {
+                clashes(row, before, touch.now, blames, faults);
+            } else {
+                orphans(touch, before, blames, faults);
+            }
+        }
+        return faults;
+    }
+
+    private void clashes(Row row, Value[] before, Value[] now, boolean blames, List<Fault> faults) {
+        for (Columns unique : constraints.of(row.rel).uniques()) {
+            Value[] values = unique.differ(before, now) ? unique.of(now) : null;
+            List<Row> rivals = values == null ? List.of() : constraints.having(unique, values, Integer.MAX_VALUE);
+            if (rivals.size() > 1) {
+                Tau worst = Tau.NONE;
+                for (Row rival : blames ? rivals : List.<Row>of()) {
+                    worst = weaker(row.rel, worst, blame.claimant(rival, unique.columns()));
+                }
+                List<Row> weighed = rivals.stream().flatMap(rival -> blame.items(rival, rival.rel.key).stream()).toList();
+                faults.add(new Fault("unique", "another row has " + unique.describe(values), row, worst, weighed));
+            }
+        }
+    }
+
+    /** A row has no id, since another has the one that it was given. */
+    private void takenId(Row row, Value id, boolean blames, List<Fault> faults) {
+        if (Unknown.canBeBound(id) && curtain.tables().binding.clash(id) instanceof Binding.Clash(Rel rel, Value rival, boolean isFault) && isFault) {
+            Row other = rival.isReal() ? rows.get(rel, List.of(rival)) : rows.get(plan.bindings, Binding.keyOf(rival));
+            Tau culprit = !blames ? Tau.NONE : weaker(rel, blame.filler(id), rival.isReal() ? blame.claimant(other, rel.key) : blame.filler(rival));
+            faults.add(new Fault("unique", "another row of " + rel.table.name() + " has the id that was filled in", row, culprit,
+                    List.of(other, rows.get(plan.bindings, Binding.keyOf(id)))));
+        }
+    }
+
+    /** The lower rank, then a remote one, then the later. */
+    private Tau weaker(Rel rel, Tau one, Tau other) {
+        int order = one.isNone() || other.isNone() ? 0 : Integer.compare(rel.rank(one), rel.rank(other));
+        return order == 0 ? blame.worse(one, other) : order < 0 ? one : other;
+    }
+
+    private void orphans(Touch touch, Value[] before, boolean blames, List<Fault> faults) {
+        Rules rules = constraints.of(touch.row.rel);
+        for (Reference reference : rules.parents()) {
+            Value[] values = reference.child().differ(before, touch.now) ? reference.child().of(touch.now) : null;
+            if (values != null && constraints.having(reference.parent(), values, 1).isEmpty() && !(isOwnTrial && willBeMended(touch.row, reference))) {
+                faults.add(orphan(touch.row, reference, values, blames));
+            }
+        }
+        for (Reference reference : rules.children()) {
+            Value[] was = before == null && touch.isUntested ? touch.before : before;
+            Value[] values = reference.parent().differ(was, touch.now) ? reference.parent().of(was) : null;
+            if (values != null && constraints.having(reference.parent(), values, 1).isEmpty()) {
+                for (Row child : constraints.having(reference.child(), values, Integer.MAX_VALUE)) {
+                    if (!(isOwnTrial && isOnlyEcho(child, touch.row))) {
+                        faults.add(orphan(child, reference, values, blames));
+                    }
+                }
+            }
+        }
+    }
+
+    /** What has come back of a row that an own transaction takes away will go too, unless it has been edited here. */
+    private boolean isOnlyEcho(Row child, Row parent) {
+        Image image = curtain.tables().row(child.rel, child.key);
+        Life gone = parent.stateAt(parent.state().txn.previous()).live(parent.rel);
+        return gone != null && image.parts().stream().allMatch(part -> part.life().marks.isEmpty()) && image.witnesses().stream().map(Image.Witness::claim)
+                .allMatch(support -> gone.births.has(support.birth()) && support.route().touches(parent.rel.id)
+                        || support.depth() > 0 && gone.statements.stream().anyMatch(own -> own.isOwn() && own.claim().latest().equals(support.latest())));
+    }
+
+    /** After an own undo, a neighbour's child may lack its parent for a round trip, if that parent is the neighbour's to bring. */
+    private boolean willBeMended(Row child, Reference reference) {
+        Tables shown = curtain.tables();
+        Image image = shown.row(child.rel, child.key);
+        return reference.parent().access().isKey() && Arrays.stream(reference.child().columns()).allMatch(column -> image.winner(column).route().size() > 1)
+                && shown.ghosts(reference.parent().rel(), image.at(reference.child().columns())).stream().noneMatch(ghost -> ghost.life().isDeleted);
+    }
+
+    private Fault orphan(Row child, Reference reference, Value[] values, boolean blames) {
+        Columns parent = reference.parent();
+        Tau culprit = blames ? blame.writer(child, reference.child().columns()) : Tau.NONE;
+        List<Row> weighed = new ArrayList<>(blames ? blame.items(child, reference.child().columns()) : List.of());
+        for (List<Value> spelling : blames ? kin.everSpelled(parent.rel(), parent.access().columns(), Constraints.probe(parent, values)) : List.<List<Value>>of()) {
+            for (Row former : parent.access().isKey() ? List.of(rows.get(parent.rel(), spelling)) : kin.everListed(parent.access(), spelling)) {
+                culprit = blame.worse(culprit, blame.writer(former, parent.columns()));
+                weighed.add(former);
+            }
+        }
+        return new Fault("foreign_key", child.rel.table.name() + " refers to " + parent.describe(values) + ", which is not there", child, culprit, weighed);
+    }
+
+    /** By the keys that readers see, under which one item may take the place of another. */
+    private List<Step.Change> netChanges() {
+        Map<List<Object>, Value[][]> byKey = new LinkedHashMap<>();
+        for (Touch touch : touches) {
+            touch.now = Arrays.equals(touch.before, touch.now) ? touch.before : touch.now;
+            for (int side = 0; side < 2 && touch.now != touch.before; side++) {
+                if ((side == 0 ? touch.before : touch.now) instanceof Value[] values) {
+                    byKey.computeIfAbsent(List.of(touch.row.rel, List.of(constraints.of(touch.row.rel).key().of(values))), _ -> new Value[2][])[side] = values;
+                }
+            }
+        }
+        List<Step.Change> changes = new ArrayList<>();
+        byKey.forEach((place, sides) -> {
+            if (!Arrays.equals(sides[0], sides[1])) {
+                Rel rel = (Rel) place.getFirst();
+                changes.add(new Step.Change(rel.table, List.of(constraints.of(rel).key().of(sides[sides[0] == null ? 1 : 0])), sides[1] == null ? null : List.of(sides[1])));
+                meta.placeholders += placeholders(sides[1]) - placeholders(sides[0]);
+            }
+        });
+        return changes;
+    }
+
+    private void publish(List<Slip> slips) {
+        List<Step.Change> changes = netChanges();
+        SortedSet<Tau> named = new TreeSet<>();
+        for (Slip slip : slips) {
+            for (Part part : slip.parts(batch)) {
+                Tau txn = slip.isRepair ? part.txn() : slip.wave;
+                if (!curtain.isHeld(txn) && (slip.cameLive() || hasChanged(part))) {
+                    named.add(txn);
+                }
+                // A transaction that has waited here may come wholly in the wave that lets it through.
+                if (!part.txn().equals(txn) && slip.needs.contains(part.txn()) && !named.contains(part.txn()) && !curtain.isHeld(part.txn()) && hasChanged(part)
+                        && parts(part.txn()).stream().allMatch(each -> slips.stream().anyMatch(shown -> shown.serials.getFirst() == each.serial()))) {
+                    named.add(part.txn());
+                }
+            }
+        }
+        for (Tau txn : released) {
+            batch.delete(Space.HOLD.key().tau(txn));
+            if (parts(txn).stream().anyMatch(this::hasChanged)) {
+                named.add(txn.txn());
+            }
+        }
+        if (!changes.isEmpty()) {
+            named.addAll(cancelled);
+            cancelled.clear();
+            steps.add(named, changes);
+        } else if (named.size() > 1) {
+            cancelled.addAll(named);
+        }
+    }
+
+    private boolean hasChanged(Part part) {
+        for (Key id : part.rows()) {
+            if (rows.get(id).touch instanceof Touch touch && (touch.now != touch.before || touch.movesOthers)) {
+                return true;
+            }
+        }
+        for (Part.Count count : part.counts()) {
+            if (rows.get(count.row()).touch instanceof Touch touch && (touch.now != touch.before || touch.movesOthers)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int placeholders(Value[] row) {
+        int count = 0;
+        for (int c = 0; row != null && c < row.length; c++) {
+            count += row[c] instanceof Value.Placeholder ? 1 : 0;
+        }
+        return count;
     }
 }

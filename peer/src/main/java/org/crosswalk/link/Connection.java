@@ -35,7 +35,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int HEADER_BYTES = Integer.BYTES + 1;
 
     private static final int PING_AFTER_TICKS = 2;
-    private static final int SILENT_AFTER_TICKS = 10;
+    private static final int SILENT_AFTER_TICKS = Integer.getInteger("crosswalk.silentTicks", 10);
 
     /** A handshake between two cold JVMs on a busy machine takes seconds. */
     private static final int HANDSHAKE_TICKS = 30;

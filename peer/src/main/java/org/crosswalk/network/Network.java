@@ -4,9 +4,19 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.crosswalk.value.Tau;
 
 /** A checked network: peers by name, and mappings in the order of their names, which are unique. */
-public record Network(SortedMap<String, Peer> peers, List<Mapping> mappings) {
+public record Network(SortedMap<String, Peer> peers, List<Mapping> mappings, Edition edition) {
+    /** A first definition. */
+    public Network(SortedMap<String, Peer> peers, List<Mapping> mappings) {
+        this(peers, mappings, null);
+    }
+
+    public Network after(Network earlier, Tau stamp, boolean keepsRows) {
+        return new Network(peers, mappings, new Edition(stamp, earlier, keepsRows));
+    }
+
     public Peer peer(String name) {
         Peer peer = peers.get(name);
         if (peer == null) {
@@ -25,7 +35,7 @@ public record Network(SortedMap<String, Peer> peers, List<Mapping> mappings) {
                 .anyMatch(term -> term.column() == column);
     }
 
-    /** The other peers that share a mapping with this one, in either direction. */
+    /** The other peers that share a mapping with this one, in either direction, or once did. */
     public SortedSet<String> neighbours(String name) {
         SortedSet<String> found = new TreeSet<>();
         for (Mapping mapping : mappings) {
@@ -34,6 +44,9 @@ public record Network(SortedMap<String, Peer> peers, List<Mapping> mappings) {
             } else if (mapping.target().equals(name)) {
                 found.add(mapping.source());
             }
+        }
+        if (edition != null) {
+            edition.earlier().neighbours(name).stream().filter(peers::containsKey).forEach(found::add);
         }
         found.remove(name);
         return found;

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** The store as the current turn sees it. The turn's writes reach the store together, at its end. */
@@ -99,6 +100,15 @@ public final class Batch {
         return trunk == null && counter(counter) == 0;
     }
 
+    /** Taus and counters share their names. */
+    public Tau tau(String name) {
+        return get(Space.COUNTER.key().text(name)) instanceof byte[] stored ? new Decoder(stored).tau() : Tau.NONE;
+    }
+
+    public void setTau(String name, Tau tau) {
+        put(Space.COUNTER.key().text(name), new Encoder().tau(tau));
+    }
+
     public void setCounter(String name, long value) {
         long before = counter(name);
         if (trunk != null) {
@@ -185,7 +195,11 @@ public final class Batch {
         }
     }
 
-    private byte @Nullable [] get(byte[] key) {
+    public void put(byte[] key, byte[] value) {
+        write(key, value);
+    }
+
+    public byte @Nullable [] get(byte[] key) {
         byte[] written = writes.get(key);
         return written == null ? store.get(key) : unlessDeleted(written);
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,33 @@ public final class Decoder {
 
     public long fixed64() {
         return (long) fixed32() << 32 | Integer.toUnsignedLong(fixed32());
+    }
+
+    public Tau tau() {
+        return new Tau(ordered(), (int) ordered(), (int) ordered());
+    }
+
+    public Tau tau(Tau near) {
+        long head = number();
+        return ((head & 1) == 0 ? near : stamp(near)).inRound((int) (head >> 1));
+    }
+
+    public Tau stamp(Tau near) {
+        long head = number();
+        return Tau.stamp(((head & 1) == 0 ? near.clock() : 0) + signed(), (int) (head >> 1));
+    }
+
+    public Tau[] taus() {
+        return list(this::tau).toArray(new Tau[0]);
+    }
+
+    private long ordered() {
+        int head = octet();
+        long number = head <= Encoder.MOST_IN_ONE_BYTE ? head : 0;
+        for (int left = head - Encoder.MOST_IN_ONE_BYTE; left > 0; left--) {
+            number = number << 8 | octet();
+        }
+        return number;
     }
 
     public long number() {

@@ -6,11 +6,14 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Writes keys, records and frames. No encoding is a prefix of another, and fixed-width numbers sort by size. */
 public final class Encoder {
+    static final int MOST_IN_ONE_BYTE = 255 - Long.BYTES;
+
     static final int NULL = 0;
     static final int INT = 1;
     static final int REAL = 2;
@@ -102,6 +105,12 @@ public final class Encoder {
             aside.value(value);
             return octet(ASIDE);
         }
+        // The first compiler makes a slow thing of a switch on types.
+        if (value instanceof Value.Text text) {
+            return octet(TEXT).text(text.value());
+        } else if (value instanceof Value.Int number) {
+            return octet(INT).signed(number.value());
+        }
         return switch (value) {
             case Value.Null _ -> octet(NULL);
             case Value.Int v -> octet(INT).signed(v.value());
@@ -136,6 +145,41 @@ public final class Encoder {
     public <T> Encoder list(Collection<T> items, Consumer<T> each) {
         number(items.size());
         items.forEach(each);
+        return this;
+    }
+
+    /** The bytes sort as the taus do, and none is the beginning of another. A stamp of today takes 10 to 13. */
+    public Encoder tau(Tau tau) {
+        return ordered(tau.clock()).ordered(tau.origin()).ordered(tau.round());
+    }
+
+    /** As a difference, which takes one byte within a transaction's first 64 rounds. */
+    public Encoder tau(Tau tau, Tau near) {
+        number((long) tau.round() << 1 | (tau.isOfSameTxn(near) ? 0 : 1));
+        return tau.isOfSameTxn(near) ? this : stamp(tau, near);
+    }
+
+    /** As a difference, and without its round. A clock is written plain if that is shorter. */
+    public Encoder stamp(Tau stamp, Tau near) {
+        long difference = stamp.clock() - near.clock();
+        boolean isPlain = stamp.clock() < Math.abs(difference);
+        return number((long) stamp.origin() << 1 | (isPlain ? 1 : 0)).signed(isPlain ? stamp.clock() : difference);
+    }
+
+    public Encoder taus(Tau[] taus) {
+        return list(Arrays.asList(taus), this::tau);
+    }
+
+    /** A small number is one byte. Any other is a byte for its length, and then its own. */
+    private Encoder ordered(long number) {
+        if (number <= MOST_IN_ONE_BYTE) {
+            return octet((int) number);
+        }
+        int length = Long.BYTES - Long.numberOfLeadingZeros(number) / 8;
+        octet(MOST_IN_ONE_BYTE + length).reserve(length);
+        while (length > 0) {
+            bytes[size++] = (byte) (number >>> 8 * --length);
+        }
         return this;
     }
 

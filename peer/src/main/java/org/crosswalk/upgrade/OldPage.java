@@ -1,111 +1,118 @@
 package org.crosswalk.upgrade;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
-import org.crosswalk.exchange.Entry;
-import org.crosswalk.exchange.RowId;
+import java.util.stream.IntStream;
 import org.crosswalk.exchange.Stamp;
-import org.crosswalk.exchange.Transaction;
-import org.crosswalk.plan.Identifier;
-import org.crosswalk.plan.Names;
-import org.crosswalk.plan.Relation;
-import org.crosswalk.store.Batch;
+import org.crosswalk.request.Memo;
 import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Value;
 
-/** Converts one page of the log. Its entries name rows as they showed, so its markers become wide ones. */
-record OldPage(Stamp stamp, List<Identifier> identifiers, Stamp referenceOfPatches) {
-    /** The lowest bits of a named placeholder. */
-    private static final long NAMED = 2;
+/** One transaction in a log of formats 6 to 9. Its tables had {@code widths} columns then. {@code memo} is null if its client gave it no id. */
+public record OldPage(Stamp stamp, List<Write> writes, Map<Integer, Integer> widths, Memo memo) {
+    static final int EXISTS = -1;
 
-    static byte[] convert(byte[] page, List<Identifier> identifiers, Batch batch, UnaryOperator<Transaction> amend) {
-        Decoder in = new Decoder(page);
-        OldReader reader = new OldReader(in);
-        Stamp stamp = Stamp.read(in);
-        OldPage old = new OldPage(stamp, identifiers, stamp.max(OldEntry.referenceOfPatches(batch)));
-        List<Transaction.Write> writes = in.list(() -> old.write(OldRow.readId(in), in.list(reader::entry)));
-        Transaction transaction = new Transaction(old.stamp, writes).with(renamed(writes));
-        Encoder out = amend.apply(transaction).write(new Encoder());
-        // The widths of its tables, and its client's memo, are as they were.
-        while (in.hasMore()) {
-            out.octet(in.octet());
+    /** Stored by position. REJECT, ERASE and UNDO are markers, each of which ends what one transaction said in a cell. */
+    public enum Kind { VALUE, DEFAULT, REJECT, ERASE, UNDO, LATE_DEFAULT, RECALLED, MOVE }
+
+    /** With 0 for its table, it says what the placeholder in its key stands for. */
+    public record Write(int table, List<Value> key, List<Entry> entries) {
+        /** Whether it gives the marker's column a value or a NULL, or inserts or deletes its row. */
+        private boolean explains(Entry marker) {
+            return entries.stream().anyMatch(entry -> entry.column == EXISTS ? entry.kind != Kind.RECALLED
+                    : entry.column == marker.column && (entry.isValue() || entry.clears()));
         }
-        return out.toBytes();
+
+        private boolean maySpell(Write other) {
+            return table == other.table
+                    && IntStream.range(0, key.size()).allMatch(i -> key.get(i).equals(other.key.get(i)) || !key.get(i).isReal() || !other.key.get(i).isReal());
+        }
     }
 
-    /** What is computed from a placeholder that may be replaced was loose, and is now named. An edit of such a row goes to both. */
-    private static Map<RowId, List<Entry>> renamed(List<Transaction.Write> writes) {
-        Map<RowId, List<Entry>> renamed = new LinkedHashMap<>();
-        for (Transaction.Write write : writes) {
-            RowId row = write.row();
-            List<Value> key = row.key().stream().map(OldPage::asNamed).toList();
-            if (!key.equals(row.key())) {
-                renamed.put(
-                        new RowId(row.kind(), row.owner(), key),
-                        write.entries().stream()
-                                .filter(entry -> entry.isMarker() || entry.patch())
-                                .toList());
+    /**
+     * @param reference of a marker: the transaction that it ends. Of a patch: the latest insert that its author saw in the row
+     * @param row a hash of the insert that began the row, or 0 to 2 if there is no single one
+     * @param beatsOthers a patch has beaten values for which there is no marker
+     */
+    public record Entry(int column, Kind kind, Value value, Stamp reference, boolean isPatch, boolean isReplacing, long row, boolean beatsOthers) {
+        boolean isValue() {
+            return kind == Kind.VALUE || kind == Kind.MOVE;
+        }
+
+        /** The marker that a NULL was typed. */
+        boolean clears() {
+            return kind == Kind.REJECT && isReplacing && !isPatch;
+        }
+
+        boolean ends() {
+            return kind == Kind.ERASE || kind == Kind.REJECT && !clears();
+        }
+
+        boolean namesRow() {
+            return row < 0 || row > 2;
+        }
+    }
+
+    public static OldPage read(byte[] page) {
+        Decoder in = new Decoder(page);
+        Stamp stamp = Stamp.read(in);
+        List<Write> writes = in.list(() -> {
+            in.octet();
+            Write write = new Write(in.fixed32(), in.values(), in.list(() -> readEntry(in, stamp)));
+            in.octet();
+            return write;
+        });
+        return readRest(stamp, writes, in);
+    }
+
+    static OldPage readRest(Stamp stamp, List<Write> writes, Decoder in) {
+        Map<Integer, Integer> widths = new HashMap<>();
+        in.list(() -> widths.put(in.fixed32(), in.integer()));
+        addNulls(stamp, writes);
+        return new OldPage(stamp, writes, widths, in.hasMore() ? Memo.read(in.text(), in) : null);
+    }
+
+    /**
+     * Up to format 6 a NULL was only markers. So are the values that an edit overrides in another spelling of its row, but then the
+     * page has a value for that column, or deletes a row. A marker of format 4 is flagged as a patch, and is always in the row itself.
+     */
+    private static void addNulls(Stamp stamp, List<Write> writes) {
+        for (Write write : writes) {
+            for (Entry marker : List.copyOf(write.entries)) {
+                if (marker.ends() && !write.explains(marker)
+                        && (marker.isPatch || writes.stream().noneMatch(other -> other.maySpell(write) && other.explains(marker)))) {
+                    write.entries.add(new Entry(marker.column, Kind.REJECT, Value.NULL, stamp, false, true, 0, false));
+                }
             }
         }
-        return renamed;
     }
 
-    private Transaction.Write write(RowId row, List<OldEntry> entries) {
-        return new Transaction.Write(
-                row,
-                entries.stream()
-                        .map(entry -> entry(row, entry, entries))
-                        .distinct()
-                        .toList());
+    private static Entry readEntry(Decoder in, Stamp stamp) {
+        int head = in.octet();
+        Entry entry = new Entry(in.integer() - 1, Kind.values()[head & 7], in.value(), (head & 32) != 0 ? Stamp.read(in) : stamp,
+                (head & 8) != 0, (head & 16) != 0, (head & 64) != 0 ? in.fixed64() : 0, (head & 136) == 136);
+        if (entry.isReplacing && entry.column == EXISTS && entry.kind == Kind.VALUE) {
+            skipAges(in);
+        }
+        return entry;
     }
 
-    private Entry entry(RowId row, OldEntry old, List<OldEntry> all) {
-        checkArgument(old.source().equals(stamp), "an entry is of another transaction");
-        int column = old.column();
-        Stamp reference = old.patch() ? referenceOfPatches : stamp;
-        boolean isWide = old.kind().isMarker() && (isOwn(old.target()) || !unbinds(row, column, all));
-        return switch (old.kind()) {
-            case VALUE -> new Entry(column, Entry.Kind.VALUE, old.value(), reference, old.patch(), false);
-            case DEFAULT -> new Entry(column, Entry.Kind.DEFAULT, old.value(), reference, old.patch(), false);
-            case UNDO -> Entry.of(column, Entry.Kind.UNDO, Value.NULL, old.target());
-            case ERASE -> new Entry(column, Entry.Kind.ERASE, old.value(), old.target(), isWide, false);
-            case REJECT ->
-                new Entry(column, Entry.Kind.REJECT, Value.NULL, old.target(), isWide, isWide && fills(column, all));
-            case FAILED -> throw new IllegalArgumentException("an edit has logged a failure");
-        };
+    private static void skipAges(Decoder in) {
+        if (in.flag()) {
+            Stamp.read(in);
+        }
+        in.list(() -> List.of(in.list(in::integer), Stamp.read(in)));
     }
 
-    /** Whether it takes back an own id, or what that is known by. The row that the id had drawn here then left, and was not cut. */
-    private boolean unbinds(RowId row, int column, List<OldEntry> all) {
-        return identifiers.stream()
-                        .anyMatch(identifier -> identifier.relation().id() == row.owner()
-                                && (column == Relation.EXISTS
-                                        || identifier.columns().contains(column)))
-                && row.key().stream().allMatch(Value::isReal)
-                && all.stream()
-                        .anyMatch(entry ->
-                                entry.column() == column && entry.kind().isMarker() && isOwn(entry.target()));
+    /** What later entries call the row that one of its writes inserts. */
+    long rowOf(int write) {
+        return (long) writes.get(write).table << Integer.SIZE | mix(mix(mix(0, stamp.clock()), stamp.origin()), write) >>> Integer.SIZE;
     }
 
-    static Value asNamed(Value value) {
-        return value instanceof Value.Placeholder loose && !Names.isBindable(loose)
-                ? new Value.Placeholder(loose.high(), loose.low() | NAMED)
-                : value;
-    }
-
-    private boolean isOwn(Stamp other) {
-        return other.origin() == stamp.origin();
-    }
-
-    private static boolean fills(int column, List<OldEntry> all) {
-        return all.stream()
-                .anyMatch(entry -> entry.column() == column
-                        && entry.kind() == OldEntry.Kind.VALUE
-                        && entry.value().isReal());
+    private static long mix(long hash, long more) {
+        long mixed = (hash ^ (more + 0x9e3779b97f4a7c15L + (hash << 6))) * 0xbf58476d1ce4e5b9L;
+        mixed = (mixed ^ (mixed >>> 29)) * 0x94d049bb133111ebL;
+        return mixed ^ (mixed >>> 32);
     }
 }

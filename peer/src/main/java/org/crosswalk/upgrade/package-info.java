@@ -1,5 +1,2 @@
-/** Reads a store of data format 4, and converts it. Nothing here writes that format. */
-@NullMarked
+/** Reads the logs of earlier releases, and translates them to this core's transactions. */
 package org.crosswalk.upgrade;
-
-import org.jspecify.annotations.NullMarked;

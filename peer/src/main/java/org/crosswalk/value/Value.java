@@ -48,7 +48,7 @@ public sealed interface Value {
     record Text(String value) implements Value {
         @Override
         public boolean equals(Object other) {
-            return other instanceof Text text && value.equals(text.value);
+            return this == other || other instanceof Text text && value.equals(text.value);
         }
 
         @Override

@@ -36,6 +36,7 @@ final class EngineBackend implements Backend, Observer {
     private final Timing timing;
     private final Map<String, MemoryStore> backups = new HashMap<>();
     private final Map<String, List<byte[]>> framesTo = new HashMap<>();
+    private final List<List<String>> cuts = new ArrayList<>();
     private long lastStepMs;
     private boolean settled;
 
@@ -88,7 +89,20 @@ final class EngineBackend implements Backend, Observer {
     @Override
     public void setCut(String from, String to, boolean cut) {
         settled = false;
+        cuts.add(List.of(from, to));
         cluster.setCut(from, to, cut);
+    }
+
+    /** Ends every fault, and lets the network come to rest. */
+    Cluster mended() {
+        cuts.forEach(line -> cluster.setCut(line.getFirst(), line.getLast(), false));
+        for (Host host : cluster.hosts()) {
+            host.start();
+            host.resume();
+            host.setOffline(false);
+        }
+        cluster.runUntilQuiet();
+        return cluster;
     }
 
     @Override

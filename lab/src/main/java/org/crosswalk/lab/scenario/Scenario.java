@@ -70,6 +70,36 @@ public final class Scenario {
         }
     }
 
+    /** Each point is just before a commit, or the end. Sentences that fail are passed over. */
+    void dump(int points, Path folder) throws IOException {
+        int[] commits = java.util.stream.IntStream.range(0, plot.size()).filter(i -> plot.get(i).head().matches("\\w+ (commits|undoes).*")).toArray();
+        java.util.Set<Integer> ends = new java.util.TreeSet<>(List.of(plot.size()));
+        for (int point = 1; point < points && commits.length > 1; point++) {
+            ends.add(commits[1 + (commits.length - 1) * point / points]);
+        }
+        for (int end : ends) {
+            Network network = virtualNetwork();
+            History history = new History();
+            EngineBackend backend = new EngineBackend(network, 0, history);
+            Story story = new Story(network);
+            Phrases phrases = new Phrases();
+            Actions.teach(phrases, backend, story);
+            new StateExpectations(phrases, backend, story).teach();
+            new HistoryExpectations(phrases, backend, story, history).teach();
+            backend.befall(setting.peersThatStart(), Backend.Event.START);
+            backend.onceSettled(() -> {});
+            for (Sentence sentence : plot.subList(0, end)) {
+                try {
+                    phrases.understand(sentence).orElseThrow().run();
+                } catch (AssertionError | RuntimeException _) {
+                    // What it expected shows in the dump.
+                }
+            }
+            String name = file.getFileName().toString().replace(".scenario", end == plot.size() ? "" : "@" + plot.get(end).line());
+            org.crosswalk.lab.sim.Dump.write(backend.mended(), setting.files(new AtomicInteger(7000)::incrementAndGet), folder.resolve(name));
+        }
+    }
+
     public void playOnProcesses() throws IOException {
         History history = new History();
         try (ProcessBackend backend = new ProcessBackend(setting.files(Fleet::freePort), history)) {

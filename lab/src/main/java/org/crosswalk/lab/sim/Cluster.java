@@ -32,18 +32,40 @@ public final class Cluster {
     private final Schedule schedule;
     private final Map<String, Host> hosts = new TreeMap<>();
     private final byte[] networkKey = new byte[32];
+    private final Timing timing;
+    private final Observer observer;
     private long connections;
 
     /** No peer is started yet. */
     public Cluster(Network network, long seed, Timing timing, Observer observer) {
+        this(network, seed, new byte[0], timing, observer);
+    }
+
+    /** An empty key is drawn. */
+    public Cluster(Network network, long seed, byte[] key, Timing timing, Observer observer) {
         schedule = new Schedule(seed);
         schedule.random().nextBytes(networkKey);
+        System.arraycopy(key, 0, networkKey, 0, key.length);
+        this.timing = timing;
+        this.observer = observer;
+        add(network);
+    }
+
+    /** Starts the peers that an edition adds, and stops those that it retires for good. The others are not told. */
+    public void extend(Network network) {
+        List<String> added = network.peers().keySet().stream().filter(name -> !hosts.containsKey(name)).toList();
+        add(network);
+        added.forEach(name -> host(name).start());
+        hosts.values().stream().filter(host -> !network.peers().containsKey(host.name())).forEach(Host::retire);
+    }
+
+    private void add(Network network) {
         for (String name : network.peers().keySet()) {
-            hosts.put(name, new Host(network, name, networkKey, schedule, timing, observer));
+            hosts.computeIfAbsent(name, _ -> new Host(network, name, networkKey, schedule, timing, observer));
         }
         for (String one : network.peers().keySet()) {
             for (String other : network.neighbours(one).tailSet(one)) {
-                if (network.peer(one).link() != null || network.peer(other).link() != null) {
+                if (!host(one).hasLink(other) && (network.peer(one).link() != null || network.peer(other).link() != null)) {
                     Link link =
                             new Link(List.of(host(one), host(other)), schedule, timing, observer, () -> ++connections);
                     host(one).attach(other, link);

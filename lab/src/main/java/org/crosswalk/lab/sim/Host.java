@@ -28,6 +28,7 @@ public final class Host {
     private MemoryStore disk = new MemoryStore();
     private @Nullable Run run;
     private boolean hasRun;
+    private boolean isRetired;
     private boolean offline;
     private long skewMs;
     private long lagMs;
@@ -51,6 +52,23 @@ public final class Host {
         return network.neighbours(name);
     }
 
+    public Network network() {
+        return network;
+    }
+
+    boolean hasLink(String neighbour) {
+        return links.containsKey(neighbour);
+    }
+
+    void retire() {
+        isRetired = true;
+        stop(false);
+    }
+
+    public boolean isRetired() {
+        return isRetired;
+    }
+
     public boolean isUp() {
         return run != null;
     }
@@ -60,6 +78,10 @@ public final class Host {
     }
 
     /** For reading its status, holds and explanations. The peer must be up. */
+    public byte[] peerKey() {
+        return peerKey.clone();
+    }
+
     public Engine engine() {
         return running().engine();
     }
@@ -80,7 +102,7 @@ public final class Host {
 
     /** Does nothing if the peer is up. */
     public void start() {
-        if (run != null) {
+        if (run != null || isRetired) {
             return;
         }
         // Opening a store makes what it finds durable.

@@ -94,12 +94,13 @@ final class Reader {
     }
 
     private Runnable startOver(Engine engine) {
-        sameDisk = true;
+        sameDisk = false;
         wasRecovering = isRecovering(engine);
         series = engine.stepSeries();
         long last = engine.lastStep();
         Tables read = Tables.readFrom(engine, peer);
         return () -> {
+            sameDisk = true;
             shown = last;
             tables = read;
             observer.startedOver(peer.name(), read);

@@ -1,0 +1,227 @@
+package org.crosswalk.admission;
+
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.crosswalk.meaning.Binding;
+import org.crosswalk.meaning.Cell;
+import org.crosswalk.meaning.Claim;
+import org.crosswalk.meaning.Image;
+import org.crosswalk.meaning.Life;
+import org.crosswalk.meaning.Plan;
+import org.crosswalk.meaning.State;
+import org.crosswalk.meaning.Unknown;
+import org.crosswalk.replay.Event;
+import org.crosswalk.replay.Row;
+import org.crosswalk.replay.Rows;
+import org.crosswalk.replay.Tally;
+import org.crosswalk.store.Batch;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** Who is to be held for what readers see. A writer is a transaction, or the {@link Curtain#ECHO} of an own one; 0 is nobody. */
+final class Blame {
+    private final Plan plan;
+    private final Batch batch;
+    private final Rows rows;
+    private final Curtain curtain;
+    private final Kin kin;
+
+    Blame(Plan plan, Batch batch, Rows rows, Curtain curtain, Kin kin) {
+        this.plan = plan;
+        this.batch = batch;
+        this.rows = rows;
+        this.curtain = curtain;
+        this.kin = kin;
+    }
+
+    /** A remote writer before an own one, and then the later. */
+    Tau worse(Tau one, Tau other) {
+        return isRemote(one) != isRemote(other) ? isRemote(one) ? one : other : Tau.max(one, other);
+    }
+
+    boolean isRemote(Tau writer) {
+        return writer.isSome() && (writer.origin() != plan.self || writer.round() == Curtain.ECHO);
+    }
+
+    /** The items whose events decide these columns of a row: its parts, and the bindings of its placeholders. */
+    List<Row> items(Row row, int[] columns) {
+        Set<Row> items = new LinkedHashSet<>(kin.spellings(row));
+        Image image = curtain.tables().row(row.rel, row.key);
+        if (image != null) {
+            image.parts().forEach(part -> items.add(rows.get(row.rel, part.key())));
+        }
+        for (int column : columns) {
+            Value spelled = row.rel.keyPlace[column] >= 0 ? row.key.get(row.rel.keyPlace[column]) : image == null ? Value.NULL : image.winner(column).value();
+            for (Value value : Unknown.canBeBound(spelled) ? kin.everSame(spelled) : List.<Value>of()) {
+                if (Unknown.canBeBound(value)) {
+                    items.add(rows.get(plan.bindings, Binding.keyOf(value)));
+                }
+            }
+        }
+        return List.copyOf(items);
+    }
+
+    /** The worst of those who have brought what shows in these columns, or have ended the row. */
+    Tau writer(Row row, int[] columns) {
+        Image image = curtain.tables().row(row.rel, row.key);
+        Tau found = Tau.NONE;
+        for (Row item : items(row, columns)) {
+            rows.reach(item, image == null || image.witnesses().size() > 1 ? Tau.NONE : Tau.NEVER);
+            do {
+                for (Event event : item.events) {
+                    boolean counts = item.rel.isBindings ? event.feed() != 1 : image == null ? ends(event) : gives(event, image, columns);
+                    found = counts ? worse(found, writer(item, event, image != null, false)) : found;
+                }
+            } while (!isRemote(found) && rows.reach(item, item.baseTau));
+        }
+        return found.isSome() || image == null ? found : anyWriter(row, columns);
+    }
+
+    private Tau anyWriter(Row row, int[] columns) {
+        Tau found = Tau.NONE;
+        for (Row item : items(row, columns)) {
+            rows.reach(item, Tau.NONE);
+            for (Event event : item.events) {
+                found = worse(found, event.counted && event.kind == State.START ? anyCounter(item, event) : writer(item, event, true, false));
+            }
+        }
+        return found;
+    }
+
+    /** A match still shows while its retraction is pending, although the tally no longer has it. */
+    private Tau anyCounter(Row item, Event start) {
+        return new Tally(batch, Tally.id(item, start.feed(), start.body)).ever()
+                .map(entry -> curtain.writer(start.body.withMember(entry.member()).heldWith(entry.tau(), entry.sum() < 0), start.feed()))
+                .filter(writer -> !curtain.isHeld(writer) && isShown(writer.txn())).reduce(Tau.NONE, this::worse);
+    }
+
+    /** Since whom a row has had its values in these columns: a fill, the last update, or else the first insert that still counts. */
+    Tau claimant(Row row, int[] columns) {
+        Image image = curtain.tables().row(row.rel, row.key);
+        List<Cell> offers = row.rel.naming == null || !Arrays.equals(row.rel.naming, Arrays.stream(columns).sorted().toArray()) || !Unknown.canBeBound(row.key.getFirst())
+                ? List.of() : curtain.tables().binding.offers(curtain.tables().binding.local(row.key.getFirst()));
+        if (!offers.isEmpty() && !offers.getFirst().isInsert()) {
+            return filler(curtain.tables().binding.local(row.key.getFirst()));
+        }
+        Tau latest = Tau.NONE;
+        for (int column : columns) {
+            Tau first = Tau.NEVER;
+            for (Image.Piece part : image.parts()) {
+                Row item = rows.get(row.rel, part.key());
+                rows.reach(item, image.parts().size() + image.witnesses().size() > 2 ? Tau.NONE : image.winner(column).age());
+                for (Event event : item.events) {
+                    Tau writer = stillGives(item, event, image, column) ? writer(item, event, true, true) : Tau.NONE;
+                    first = writer.isNone() ? first : Tau.min(first, writer);
+                }
+            }
+            latest = first.equals(Tau.NEVER) ? latest : Tau.max(latest, first);
+        }
+        return latest.isSome() ? latest : writer(row, columns);
+    }
+
+    /** Who has brought the fill of an id. */
+    Tau filler(Value id) {
+        Row item = rows.get(plan.bindings, Binding.keyOf(id));
+        rows.reach(item, Tau.NONE);
+        return item.events.stream().filter(event -> event.feed() != 1).map(event -> writer(item, event, true, true)).max(Tau::compareTo).orElse(Tau.NONE);
+    }
+
+    private boolean stillGives(Row item, Event event, Image image, int column) {
+        if (event.kind == State.END || event.kind == State.ERASE || event.source != State.OWN && curtain.state(item).statementOf(event.source) == null) {
+            return false;
+        } else if (item.rel.keyPlace[column] >= 0) {
+            return event.kind == State.START && event.body.exists() && image.witnesses().stream().anyMatch(witness -> witness.claim().birth().equals(event.body.birth()));
+        }
+        return event.body.cells().length > column && event.body.cell(column) instanceof Cell given && image.cells().get(column).stream()
+                .anyMatch(cell -> cell.value().equals(image.winner(column).value()) && isSame(given, cell));
+    }
+
+    private static boolean ends(Event event) {
+        return event.counted || event.kind == State.END && event.body.exists() || event.kind == State.ERASE || event.kind == State.UNDO;
+    }
+
+    private static boolean gives(Event event, Image image, int[] columns) {
+        for (int column : columns) {
+            Cell shown = image.winner(column);
+            Cell given = event.body.cells().length > column ? event.body.cell(column) : null;
+            boolean isBare = image.rel().keyPlace[column] >= 0 || shown.kind().compareTo(Cell.Kind.DEFAULT) <= 0 && given == null;
+            boolean uncovers = image.rel().keyPlace[column] < 0 && !event.counted && event.tau.isAfter(shown.age()) && shown.kind() == Cell.Kind.NULL
+                    && (given == Cell.GONE || event.kind == State.ERASE || event.kind == State.END);
+            if (uncovers || (isBare ? event.kind == State.START && event.body.exists() && isCurrent(event.body, image) : isSame(given, shown))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isCurrent(Claim support, Image image) {
+        return image.witnesses().stream().anyMatch(witness -> witness.claim().birth().equals(support.birth()));
+    }
+
+    private static boolean isSame(Cell chain, Cell shown) {
+        for (Cell given = chain; given != null; given = given.next()) {
+            if (given.value().equals(shown.value()) && (given.age().equals(shown.age()) || given.age().clock() == 1)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** 0 if it does not show. For a counted claim it is the worst, or the first, of those who have added matches, or removed them. */
+    private Tau writer(Row item, Event event, boolean adds, boolean isFirst) {
+        if (event.counted ? event.kind != State.START : !curtain.shows(event)) {
+            return Tau.NONE;
+        } else if (!event.counted) {
+            return curtain.writer(event);
+        }
+        Tau found = Tau.NONE;
+        for (Tally.Entry entry : new Tally(batch, Tally.id(item, event.feed(), event.body)).all()) {
+            Tau by = curtain.writer(event.body.withMember(entry.member()).heldWith(entry.tau(), entry.sum() < 0), event.feed());
+            if (entry.sum() > 0 == adds && !curtain.isHeld(by) && (isFirst ? found.isNone() : worse(found, by).equals(by)) && isShown(by.txn())) {
+                found = by;
+            }
+        }
+        return found;
+    }
+
+    private boolean isShown(Tau txn) {
+        return !curtain.pending.containsValue(txn) || Part.allOf(batch, txn).stream().anyMatch(part -> !curtain.isPending(part.serial()));
+    }
+
+    /**
+     * The first remote transaction that shows in an item and cannot do without a held one, or 0. It updates a row that only that one
+     * supports, brings a value that was computed from it, or takes a key that only its hold keeps.
+     */
+    Tau follower(Row row) {
+        Tau[] first = {Tau.NONE};
+        curtain.fold(row, (shown, event) -> {
+            if (first[0].isNone() && !event.counted && event.txn.origin() != plan.self && follows(row, shown, event)) {
+                first[0] = event.txn;
+            }
+        });
+        return first[0];
+    }
+
+    private boolean follows(Row row, State shown, Event event) {
+        if (event.body.needs(event.txn).any(curtain::isHeld)) {
+            return true;
+        } else if (row.rel.isBindings || event.kind != State.START && event.kind != State.CHANGE || !event.body.isForReaders()
+                || row.shownBase == row.base && row.events.stream().noneMatch(other -> other.tau.isBefore(event.tau) && curtain.isHeld(curtain.writer(other)))) {
+            return false;
+        }
+        Life visible = shown.live(row.rel);
+        Life before = row.stateAt(event.tau.txn().previous()).live(row.rel);
+        if (event.kind == State.START && event.body.exists()) {
+            return visible != null && !visible.births.has(event.body.birth()) && (before == null || !before.births.has(visible.birth))
+                    && visible.since.isBefore(event.tau.txn());
+        }
+        return before != null && (visible == null || !visible.births.any(before.births::has)) && Arrays.stream(event.body.cells()).anyMatch(cell -> cell != null && cell != Cell.GONE)
+                && (event.body.birth().isNone() || before.births.has(event.body.birth())) && !startsToo(row, event.tau.txn());
+    }
+
+    private boolean startsToo(Row row, Tau txn) {
+        return row.events.stream().anyMatch(other -> other.tau.txn().equals(txn) && other.kind == State.START && other.body.exists() && curtain.shows(other));
+    }
+}

@@ -1,0 +1,157 @@
+package org.crosswalk.admission;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.crosswalk.meaning.Plan;
+import org.crosswalk.meaning.Rel;
+import org.crosswalk.meaning.Tables;
+import org.crosswalk.meaning.Unknown;
+import org.crosswalk.network.Table;
+import org.crosswalk.replay.Row;
+import org.crosswalk.replay.Rows;
+import org.crosswalk.value.*;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.ValueException;
+
+/** The schema's rules, and the visible rows that have given values. */
+public final class Constraints {
+    /** Some columns of a table: its key, a UNIQUE rule, or a foreign key. */
+    public record Columns(Rel rel, int[] columns, Rel.Access access, long id) {
+        /** Null if one is NULL. */
+        public Value[] of(Value[] row) {
+            if (row == null) {
+                return null;
+            }
+            Value[] values = new Value[columns.length];
+            for (int i = 0; i < values.length; i++) {
+                if ((values[i] = row[columns[i]]) instanceof Value.Null) {
+                    return null;
+                }
+            }
+            return values;
+        }
+
+        public boolean differ(Value[] a, Value[] b) {
+            for (int i = 0; i < columns.length && a != null && b != null; i++) {
+                if (!a[columns[i]].equals(b[columns[i]])) {
+                    return true;
+                }
+            }
+            return a == null != (b == null);
+        }
+
+        long slot(Value[] values) {
+            long hash = id;
+            for (Value value : values) {
+                hash = (hash + value.hashCode()) * 0x9E3779B97F4A7C15L;
+            }
+            return hash;
+        }
+
+        String describe(Value[] values) {
+            return rel.table.describe(Arrays.stream(columns).boxed().toList(), Arrays.asList(values));
+        }
+    }
+
+    public record Reference(Columns child, Columns parent, Table.ForeignKey declared) {}
+
+    public record Rules(Columns key, List<Columns> uniques, List<Reference> parents, List<Reference> children, List<Columns> all) {}
+
+    record Flaw(String reason, String message, int[] columns) {}
+
+    private static final int PAGE = 32;
+
+    private final List<Rules> rules = new ArrayList<>();
+    private final Rows rows;
+    private final Curtain curtain;
+
+    public Constraints(Plan plan, Rows rows, Curtain curtain) {
+        this.rows = rows;
+        this.curtain = curtain;
+        List<Rel> tables = plan.rels.stream().filter(rel -> rel.table != null).toList();
+        for (Rel rel : tables) {
+            List<Columns> uniques = rel.table.uniques().stream().map(unique -> columns(rel, unique, 0)).toList();
+            rules.add(new Rules(columns(rel, rel.table.key(), 0), uniques, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(uniques)));
+            of(rel).all.add(of(rel).key);
+        }
+        for (Rel rel : tables) {
+            for (Table.ForeignKey key : rel.table.foreignKeys()) {
+                Reference reference = new Reference(columns(rel, key.columns(), 1), columns(plan.rel(key.parent()), key.parentColumns(), 0), key);
+                of(rel).parents.add(reference);
+                of(rel).all.add(reference.child);
+                of(reference.parent.rel).children.add(reference);
+            }
+        }
+    }
+
+    private static Columns columns(Rel rel, List<Integer> columns, int role) {
+        return new Columns(rel, Rel.ints(columns), rel.access(columns), Rel.hash((rel.index + " " + columns + role).getBytes()));
+    }
+
+    public Rules of(Rel rel) {
+        return rules.get(rel.index);
+    }
+
+    static List<Value> probe(Columns by, Value[] values) {
+        Value[] probe = new Value[by.access.columns().length];
+        for (int i = 0; i < probe.length; i++) {
+            for (int j = 0; j < values.length; j++) {
+                probe[i] = by.columns[j] == by.access.columns()[i] ? values[j] : probe[i];
+            }
+        }
+        return List.of(probe);
+    }
+
+    /** At least so many of the items that show a row with these values, if there are that many. */
+    public List<Row> having(Columns by, Value[] values, int enough) {
+        Set<Row> found = new LinkedHashSet<>(2);
+        Tables shown = curtain.tables();
+        for (List<Value> spelling : shown.spellings(by.rel, by.access.columns(), probe(by, values))) {
+            List<Row> page = null;
+            while (found.size() < enough && (page == null || page.size() == PAGE)) {
+                page = rows.find(by.access, spelling, page == null ? null : page.getLast().id, PAGE);
+                for (Row item : page) {
+                    boolean isMerged = curtain.view(item) == null && curtain.state(item).live(by.rel) != null;
+                    Row first = isMerged ? rows.get(by.rel, shown.row(by.rel, item.key).parts().getFirst().key()) : item;
+                    if (Arrays.equals(by.of(curtain.view(first)), values)) {
+                        found.add(first);
+                    }
+                }
+            }
+        }
+        return List.copyOf(found);
+    }
+
+    /** What is wrong with a row by itself, or null. */
+    static Flaw flaw(Table table, Value[] row) {
+        for (int c = 0; c < row.length; c++) {
+            Table.Column column = table.columns().get(c);
+            try {
+                if (Unknown.ERROR.is(row[c])) {
+                    throw new ValueException("it cannot be computed");
+                }
+                column.type().fit(row[c]);
+            } catch (ValueException e) {
+                return new Flaw("type", table.name() + "." + column.name() + ": " + e.getMessage(), new int[] {c});
+            }
+            if (column.notNull() && row[c] instanceof Value.Null) {
+                return new Flaw("not_null", table.name() + "." + column.name() + " must not be NULL", new int[] {c});
+            }
+        }
+        for (int i = 0; i < table.checks().size(); i++) {
+            Table.Check check = table.checks().get(i);
+            try {
+                if (!(check.condition().evaluate(row) instanceof Value.Bool(boolean holds)) || holds) {
+                    continue;
+                }
+            } catch (ValueException e) {
+                // It is broken too if it cannot be computed.
+            }
+            return new Flaw("check", table.name() + " breaks CHECK (" + check.text() + ")", Rel.ints(check.condition().slots()));
+        }
+        return null;
+    }
+}

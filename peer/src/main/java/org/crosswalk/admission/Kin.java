@@ -1,0 +1,115 @@
+package org.crosswalk.admission;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.crosswalk.meaning.Binding;
+import org.crosswalk.meaning.Plan;
+import org.crosswalk.meaning.Rel;
+import org.crosswalk.meaning.Tables;
+import org.crosswalk.meaning.Unknown;
+import org.crosswalk.replay.Event;
+import org.crosswalk.replay.Row;
+import org.crosswalk.replay.Rows;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** Which items' visible rows may change with an item. It goes by all that has ever been bound, so it does not depend on what shows. */
+final class Kin {
+    private final Plan plan;
+    private final Rows rows;
+    private final Curtain curtain;
+    /** One index for each column that can hold a placeholder. */
+    private final List<Rel.Access> mentions = new ArrayList<>();
+
+    Kin(Plan plan, Rows rows, Curtain curtain) {
+        this.plan = plan;
+        this.rows = rows;
+        this.curtain = curtain;
+        for (Rel rel : plan.rels) {
+            IntStream.range(0, rel.width).filter(column -> rel.mayBeUnknown[column]).forEach(column -> mentions.add(rel.access(List.of(column))));
+        }
+    }
+
+    /** {@code seen} are the values whose rows were given before. */
+    void forEach(Row row, Set<Value> seen, Consumer<Row> visitor) {
+        if (row.rel.isBindings || mayVoidAFill(row)) {
+            for (Value value : seen.contains(row.key.getFirst()) ? List.<Value>of() : everSame(row.key.getFirst())) {
+                seen.add(value);
+                mentions.forEach(access -> rows.find(access, List.of(value), null, Integer.MAX_VALUE).forEach(visitor));
+            }
+        }
+        if (!row.rel.isBindings) {
+            spellings(row).forEach(visitor);
+            movedWith(row).forEach(moved -> spellings(moved).forEach(visitor));
+        }
+    }
+
+    /** Whether a fill counts depends on the rows that have, or are given, its id. */
+    private boolean mayVoidAFill(Row row) {
+        if (!plan.owners.contains(row.rel) || rows.isEmpty(plan.byBoundValue)) {
+            return false;
+        }
+        List<Value> same = everSame(row.key.getFirst());
+        long fills = same.stream().filter(value -> Unknown.canBeBound(value) && !Unknown.CODE.is(value)).map(value -> rows.get(plan.bindings, List.of(value)))
+                .filter(item -> item.events.stream().anyMatch(event -> event.body.cells().length > Binding.OFFER && event.body.cell(Binding.OFFER) != null)).count();
+        return fills > 1 || fills == 1 && row.key.getFirst().isReal();
+    }
+
+    List<Row> spellings(Row row) {
+        List<List<Value>> keys = everSpelled(row.rel, row.rel.key, row.key);
+        return keys.size() == 1 ? List.of(row) : keys.stream().filter(key -> rows.mayHave(row.rel, key)).map(key -> rows.get(row.rel, key)).toList();
+    }
+
+    List<List<Value>> everSpelled(Rel rel, int[] columns, List<Value> values) {
+        return Tables.product(rel, columns, values, this::everSame);
+    }
+
+    private List<Row> movedWith(Row row) {
+        Set<Tau> births = new HashSet<>();
+        if (rows.hasMoves(row.rel)) {
+            row.events.forEach(event -> births.add(event.body.birth()));
+            row.state().lives(row.rel).forEach(life -> births.add(life.birth));
+        }
+        return births.isEmpty() ? List.of()
+                : births.stream().flatMap(birth -> rows.find(row.rel.byBirth, List.of(Rel.entryOfBirth(birth)), null, Integer.MAX_VALUE).stream()).toList();
+    }
+
+    /** The items whose timelines have these values. The index also has those that got them by events which were taken back, and that depends on arrival. */
+    List<Row> everListed(Rel.Access access, List<Value> values) {
+        List<Row> all = rows.find(access, values, null, Integer.MAX_VALUE);
+        return all.isEmpty() ? all : all.stream().filter(item -> values.stream().allMatch(value -> !item.rel.isBindings && item.key.contains(value) || everGiven(item).contains(value))).toList();
+    }
+
+    private List<Value> everGiven(Row item) {
+        List<Value> values = new ArrayList<>();
+        rows.reach(item, Tau.NONE);
+        for (Event event : item.events) {
+            if (!event.isAnti() && (event.died == 0 || curtain.isPending(event.died))) {
+                values.addAll(Plan.valuesOf(event.body));
+            }
+        }
+        return values;
+    }
+
+    /** All values that may at some time, for some reader, stand for the same as this one. */
+    List<Value> everSame(Value value) {
+        List<Value> found = new ArrayList<>(List.of(value));
+        for (int i = 0; i < found.size(); i++) {
+            Value next = found.get(i);
+            List<Value> more = Binding.everBoundTo(Unknown.usual(next), bound -> everListed(plan.byBoundValue, bound).stream().map(item -> item.key).toList());
+            if (Unknown.canBeBound(next) && !Unknown.CODE.is(next) && !rows.isEmpty(plan.byBoundValue)) {
+                more.addAll(everGiven(rows.get(plan.bindings, List.of(next))));
+            }
+            for (Value other : more) {
+                if (!(other instanceof Value.Null) && !found.contains(other)) {
+                    found.add(other);
+                }
+            }
+        }
+        return found;
+    }
+}

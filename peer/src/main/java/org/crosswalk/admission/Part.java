@@ -1,0 +1,78 @@
+package org.crosswalk.admission;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.crosswalk.meaning.Claim;
+import org.crosswalk.replay.Key;
+import org.crosswalk.store.*;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Tau;
+
+/** The rows in which one arrival has brought or taken back events of one transaction. It is written once, and kept for later holds. */
+record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
+    /** The claim is kept only if matches went, since then the row may no longer have it. */
+    record Count(Key row, long tally, int feed, int more, Claim claim) {}
+
+    Part(Tau txn, long serial) {
+        this(txn, serial, new LinkedHashSet<>(), new ArrayList<>());
+    }
+
+    void save(Batch batch) {
+        Encoder out = new Encoder(32 * (rows.size() + counts.size() + 1)).number(rows.size());
+        for (Key row : rows) {
+            out.bytes(row.bytes());
+        }
+        for (Count count : counts) {
+            out.bytes(count.row.bytes()).fixed64(count.tally).number(count.feed).signed(count.more);
+            if (count.more < 0) {
+                count.claim.write(out, txn);
+            }
+        }
+        batch.put(Space.PART.key().tau(txn).number(serial), out);
+    }
+
+    static Part of(Batch batch, Tau txn, long serial) {
+        return read(txn, serial, batch.get(Space.PART.key().tau(txn).number(serial)));
+    }
+
+    static List<Part> allOf(Batch batch, Tau txn) {
+        List<Part> parts = new ArrayList<>();
+        Encoder prefix = Space.PART.key().tau(txn);
+        batch.forEach(prefix, (key, value) -> parts.add(read(txn, new Decoder(key, prefix.size()).number(), value)));
+        return parts;
+    }
+
+    /** The later transactions of one origin that have come here. */
+    static Set<Tau> laterOfOrigin(Batch batch, Tau txn) {
+        Set<Tau> later = new TreeSet<>();
+        batch.scan(Space.PART.key(), Space.PART.key().tau(txn.next()), (key, _) -> {
+            if (Decoder.ofKey(key).tau().origin() == txn.origin()) {
+                later.add(Decoder.ofKey(key).tau());
+            }
+            return true;
+        });
+        return later;
+    }
+
+    private static Part read(Tau txn, long serial, byte[] record) {
+        Part part = new Part(txn, serial);
+        Decoder in = new Decoder(record);
+        for (int left = in.count(); left > 0; left--) {
+            part.rows.add(new Key(in.bytes()));
+        }
+        while (in.hasMore()) {
+            Key row = new Key(in.bytes());
+            long tally = in.fixed64();
+            int feed = in.integer();
+            int more = (int) in.signed();
+            part.counts.add(new Count(row, tally, feed, more, more < 0 ? Claim.read(in, txn) : null));
+        }
+        return part;
+    }
+}

@@ -1,0 +1,109 @@
+package org.crosswalk.delivery;
+
+import java.util.*;
+import org.crosswalk.meaning.*;
+import org.crosswalk.replay.Change;
+import org.crosswalk.store.*;
+import org.crosswalk.value.Tau;
+
+/**
+ * Some changes of one wave, for one link.
+ *
+ * @param launched from a peer with one neighbour: all of its transactions up to this one have been queued. To a laptop: likewise
+ *     those of the wave's origin
+ * @param rests unsettled transactions that brought the rows which were looked up
+ */
+public record Message(int flags, Tau wave, Tau launched, Collection<Tau> rests, List<Change> changes) {
+    public static final int REPAIR = 1;
+    /** In a frame: it has been stuck on this link. */
+    static final int LATE = 2;
+    /** In a body: its changes are not to be applied. They are {@link Rewrites} of its wave, which the timelines already have. */
+    public static final int CREDIT = 2;
+    /** It comes straight from a commit at a peer that its neighbour seals for. */
+    static final int FIRST = 4;
+    /** All of the sender's timelines have been sent again. */
+    public static final int SUPPLIED = 8;
+    /** What the sender's earlier lives have said is to be taken back. */
+    public static final int SWEEP = 16;
+
+    /** Three bits count the rewrites in its chain of causes. With all of them set, what it causes keeps behind the {@link Horizon}. */
+    public static final int REWRITE = 32, PACED = 7 * REWRITE;
+
+    /** How often a peer on its way has changed what it had said before. */
+    public static int rewrites(int flags) {
+        return (flags & PACED) / REWRITE;
+    }
+
+    public static boolean isPaced(int flags) {
+        return (flags & PACED) == PACED;
+    }
+
+    /** The link on which it, or what caused it, was last stuck; or 0. */
+    public static int via(int flags) {
+        return flags >> 8;
+    }
+
+    Message lateOn(int link) {
+        return new Message(flags & 255 | link << 8, wave, launched, rests, changes);
+    }
+
+    /** What the messages that it causes inherit. */
+    public int inherited() {
+        return flags & (~255 | REPAIR | PACED);
+    }
+
+    public boolean is(int flag) {
+        return (flags & flag) != 0;
+    }
+
+    /** It begins with the latest stamp that it mentions of each origin, whose seals must follow it. */
+    byte[] encode() {
+        Tau[] stamps = mention(new Tau[0], wave);
+        for (Tau rest : rests) {
+            stamps = mention(stamps, rest);
+        }
+        for (Change change : changes) {
+            stamps = mention(mention(stamps, change.tau.txn()), change.body.root());
+            stamps = mention(stamps, (change.body.birth().isSome() ? change.body.birth() : change.body.member()).txn());
+            for (Cell first : change.body.cells()) {
+                for (Cell cell = first; cell != null; cell = cell.next()) {
+                    stamps = mention(stamps, cell.author().clock() == 1 ? change.body.member().txn() : cell.author());
+                }
+            }
+        }
+        Encoder out = new Encoder(64 + 80 * changes.size()).number(flags).tau(wave).tau(launched).taus(stamps).number(rests.size());
+        for (Tau rest : rests) {
+            out.tau(rest);
+        }
+        for (Change change : changes) {
+            change.write(out, wave);
+        }
+        return out.toBytes();
+    }
+
+    private static Tau[] mention(Tau[] stamps, Tau stamp) {
+        if (stamp.clock() <= 1 || stamp.isEdition()) {
+            return stamps;
+        }
+        int at = 0;
+        while (at < stamps.length && stamps[at].origin() != stamp.origin()) {
+            at++;
+        }
+        Tau[] all = at < stamps.length ? stamps : Arrays.copyOf(stamps, at + 1);
+        all[at] = all == stamps ? Tau.max(all[at], stamp) : stamp;
+        return all;
+    }
+
+    static Message decode(byte[] body) {
+        Decoder in = new Decoder(body);
+        Message message = new Message(in.integer(), in.tau(), in.tau(), new ArrayList<>(), new ArrayList<>());
+        in.taus();
+        for (Tau rest : in.taus()) {
+            message.rests.add(rest);
+        }
+        while (in.hasMore()) {
+            message.changes.add(Change.read(in, message.wave));
+        }
+        return message;
+    }
+}

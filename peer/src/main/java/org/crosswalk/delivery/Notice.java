@@ -1,0 +1,124 @@
+package org.crosswalk.delivery;
+
+import java.util.*;
+import org.crosswalk.meaning.*;
+import org.crosswalk.replay.Change;
+import org.crosswalk.store.*;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/**
+ * One stuck change, without its values.
+ *
+ * @param insert of a {@linkplain Riders rider}: the transaction that entered its row. Else 0
+ * @param birth of its row, or 0. Of a binding: the transaction that binds
+ * @param tested the tag of its key if the addressee's mappings test what it changes, or 0
+ * @param subject the tag of its subject, or 0
+ * @param constants the tags of the constants of the sender's guard rows for the subject, unless all of those are settled
+ * @param placeholder of a binding, or null
+ * @param isPutOff its addressee has it, and only what follows from it may be stuck, in that peer's repair
+ */
+public record Notice(int from, int to, Tau insert, int head, int edit, Tau birth, int tested, int subject, Set<Integer> constants,
+        List<Effect> effects, Value placeholder, boolean isPutOff) {
+    /** One of {@link Reach}'s, with the route of the row or of the value. */
+    public record Effect(int kind, Route route) {}
+
+    /** One group with no notice. */
+    static final byte[] NONE = new Encoder().fixed64(0).bytes(new Encoder().number(0).number(0).tau(Tau.NONE).number(0).toBytes()).toBytes();
+
+    /** The token of a message that has gone into its addressee's repair. A repair that waited for those would wait for itself. */
+    static final long PUT_OFF = 1;
+    /** The token of riders, which no answer replaces. */
+    static final long RIDER = 2;
+
+    private static final long UNSEALED = 3;
+
+    /** Begins a repair's notices. It brings, or takes back, all of its origin's transactions after this mark. */
+    static byte[] after(Tau mark, byte[] notices) {
+        return new Encoder().fixed64(UNSEALED).bytes(new Encoder().number(0).number(0).tau(mark).number(0).toBytes()).raw(notices).toBytes();
+    }
+
+    /** The mark with which a repair's notices begin. */
+    public static Tau markOf(byte[] notices) {
+        Decoder in = new Decoder(notices, Long.BYTES);
+        in.count();
+        in.number();
+        in.number();
+        return in.tau();
+    }
+
+    static boolean isAllPutOff(byte[] bytes) {
+        for (Decoder in = new Decoder(bytes); in.hasMore(); in.bytes()) {
+            if (in.fixed64() != PUT_OFF) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public static long link(int from, int to) {
+        return (long) from << 32 | to;
+    }
+
+    /** A link in the 23 bits that a message's flags have for it. If two get the same, a wave only waits longer. */
+    public static int via(int from, int to) {
+        return Math.max(1, (int) (link(from, to) * 0x9E3779B97F4A7C15L >>> 41));
+    }
+
+    /** Names a message in the whole network. */
+    static long token(int from, int to, long life, long seq) {
+        return Rel.hash(new Encoder().number(link(from, to)).number(life).number(seq).toBytes());
+    }
+
+    /** With the notices of one message replaced, or null if it has none of that. */
+    static byte[] replace(byte[] bytes, long token, byte[] by) {
+        Encoder out = new Encoder();
+        boolean isFound = false;
+        for (Decoder in = new Decoder(bytes); in.hasMore(); ) {
+            long each = in.fixed64();
+            byte[] group = in.bytes();
+            isFound |= each == token;
+            out = each == token ? out.raw(by) : out.fixed64(each).bytes(group);
+        }
+        return isFound ? out.toBytes() : null;
+    }
+
+    static void write(Pages.Listener describer, int from, int to, long token, Tau insert, Message message, Encoder all) {
+        Set<Notice> notices = new LinkedHashSet<>();
+        for (Change change : message.changes()) {
+            if (describer.describe(to, message.wave(), insert, change) instanceof Notice notice) {
+                notices.add(notice);
+            }
+        }
+        if (!notices.isEmpty() || message.is(Message.REPAIR)) {
+            Encoder out = new Encoder().number(from).number(to).tau(insert);
+            all.fixed64(token).bytes(out.list(notices, notice -> notice.write(out)).toBytes());
+        }
+    }
+
+    private void write(Encoder out) {
+        out.number(head).number(edit).tau(birth).signed(tested).fixed32(subject).list(constants, out::fixed32);
+        out.list(effects, effect -> effect.route.write(out.signed(effect.kind)));
+        out.flag(placeholder != null);
+        if (placeholder != null) {
+            out.value(placeholder);
+        }
+    }
+
+    public static List<Notice> read(byte[] bytes) {
+        List<Notice> notices = new ArrayList<>();
+        Decoder in = new Decoder(bytes);
+        while (in.hasMore()) {
+            boolean isPutOff = in.fixed64() == PUT_OFF;
+            in.count();
+            int from = in.integer();
+            int to = in.integer();
+            Tau insert = in.tau();
+            for (int left = in.count(); left > 0; left--) {
+                notices.add(new Notice(from, to, insert, in.integer(), in.integer(), in.tau(), (int) in.signed(), in.fixed32(), Set.copyOf(in.list(in::fixed32)),
+                        in.list(() -> new Effect((int) in.signed(), Route.read(in))), in.flag() ? in.value() : null, isPutOff));
+            }
+        }
+        return notices;
+    }
+}

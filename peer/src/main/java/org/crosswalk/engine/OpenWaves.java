@@ -1,0 +1,119 @@
+package org.crosswalk.engine;
+
+import java.util.*;
+import org.crosswalk.admission.Arrival;
+import org.crosswalk.delivery.*;
+import org.crosswalk.replay.Change;
+import org.crosswalk.replay.Firing;
+import org.crosswalk.value.Tau;
+
+/**
+ * A recovery files each event under the transaction of its tau, which is wrong for what an open wave has rewritten. So at its end it takes
+ * the open waves back, and runs them again one by one. No timeline changes by that, but readers get each rewrite only with its wave,
+ * and this peer has its {@link Rewrites} again.
+ */
+final class OpenWaves {
+    /** Timelines do not say which edit caused an event. */
+    private static final int NO_EDIT = Integer.MAX_VALUE;
+
+    private record Input(int feed, int via, Change change) {}
+
+    private static final class Wave {
+        final Map<Input, Integer> counts = new LinkedHashMap<>();
+        final Set<Tau> rests = new TreeSet<>();
+    }
+
+    private final Core core;
+    /** What each has brought at its own taus; and at those of others, in the order of arrival. */
+    private final SequencedMap<Tau, Wave> own = new TreeMap<>(), rewritten = new LinkedHashMap<>();
+    /** By peer. It sums to nothing, unless a speaker breaks an invariant. */
+    private final Map<Integer, Map<Change, Integer>> unsent = new TreeMap<>();
+
+    OpenWaves(Core core) {
+        this.core = core;
+    }
+
+    /** Until a neighbour has supplied all, it keeps the rewrites itself. */
+    void note(Link link, Message message) {
+        if (!message.is(Message.CREDIT)) {
+            message.changes().forEach(this::note);
+        }
+        if (message.is(Message.CREDIT) || link.hasSupplied) {
+            for (Change change : Rewrites.among(message.changes(), link.peer, message.wave())) {
+                add(rewritten, message.wave(), Message.via(message.flags()), change).rests.addAll(message.rests());
+            }
+        }
+    }
+
+    void note(Change change) {
+        if (isOpen(change.tau.txn())) {
+            add(own, change.tau.txn(), 0, change.counted(change.count).at(change.rel, change.feed, NO_EDIT));
+        }
+    }
+
+    private static Wave add(Map<Tau, Wave> waves, Tau stamp, int via, Change change) {
+        Wave wave = waves.computeIfAbsent(stamp, _ -> new Wave());
+        wave.counts.merge(new Input(change.feed, via, change), change.count, (some, more) -> some + more == 0 ? null : some + more);
+        return wave;
+    }
+
+    private boolean isOpen(Tau wave) {
+        return core.gate.isOpen(wave) || !core.post.pages.isSealed(wave) || core.post.pages.isStuck(wave);
+    }
+
+    /** There must be no jobs. */
+    void runAgain() {
+        runAgain(own);
+        runAgain(rewritten);
+        unsent.forEach((peer, counts) -> {
+            if (!counts.isEmpty()) {
+                core.post.outboxes.send(core.post.byPeer[peer], core.post.outboxes.root(core.meta.repair), Message.REPAIR, core.meta.repair, Set.of(),
+                        counts.entrySet().stream().map(each -> each.getKey().counted(each.getValue())).toList());
+            }
+        });
+        unsent.clear();
+    }
+
+    private void runAgain(SequencedMap<Tau, Wave> waves) {
+        waves.keySet().removeIf(wave -> !isOpen(wave));
+        waves.reversed().forEach((_, wave) -> byVia(wave, -1).values().forEach(changes -> run(Tau.NONE, 0, changes, Set.of())));
+        waves.forEach((stamp, wave) -> byVia(wave, 1).forEach((via, changes) -> run(stamp, via, changes, wave.rests)));
+        waves.clear();
+    }
+
+    private static Map<Integer, List<Change>> byVia(Wave wave, int sign) {
+        Map<Integer, List<Change>> changes = new TreeMap<>();
+        wave.counts.forEach((input, count) -> {
+            boolean isCounted = input.change.kind == Change.COUNT;
+            changes.computeIfAbsent(input.via, _ -> new ArrayList<>())
+                    .addAll(Collections.nCopies(isCounted ? 1 : Math.abs(count), input.change.counted(sign * (isCounted ? count : Integer.signum(count)))));
+        });
+        return changes;
+    }
+
+    /** Without a wave, the changes are filed as all others were. So are those of this peer's transactions, which show at once. */
+    private void run(Tau wave, int via, List<Change> changes, Set<Tau> rests) {
+        boolean waits = wave.isSome() && (wave.origin() != core.plan.self || wave.equals(core.meta.repair));
+        Arrival arrival = new Arrival(core.gate, core.replay, waits ? wave : core.meta.repair,
+                !waits ? Arrival.Kind.SUPPLY : wave.isRepair() ? Arrival.Kind.REPAIR : Arrival.Kind.REMOTE, via);
+        Firing firing = core.replay.apply(changes, arrival);
+        arrival.restsOn(rests);
+        core.gate.file(arrival, waits);
+        if (!waits) {
+            arrival.main().uncover(core.curtain, core.batch);
+        }
+        // Nothing is sent meanwhile, so what a recursion puts off need not wait for a lull.
+        for (Firing next = firing; next != null; next = next.putOff) {
+            speak(next, wave);
+        }
+    }
+
+    private void speak(Firing firing, Tau wave) {
+        firing.run(Integer.MAX_VALUE, Horizon.NONE);
+        firing.output.forEach((peer, output) -> {
+            core.jobs.keepRewrites(core.post.byPeer[peer], firing, 0, wave, output);
+            Map<Change, Integer> counts = unsent.computeIfAbsent(peer, _ -> new LinkedHashMap<>());
+            output.forEach(change -> counts.merge(change, change.count, (some, more) -> some + more == 0 ? null : some + more));
+        });
+    }
+}

@@ -1,0 +1,290 @@
+package org.crosswalk.engine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.crosswalk.admission.Constraints;
+import org.crosswalk.admission.Constraints.Columns;
+import org.crosswalk.admission.Constraints.Reference;
+import org.crosswalk.meaning.Image;
+import org.crosswalk.meaning.KeyedEdit;
+import org.crosswalk.meaning.Plan;
+import org.crosswalk.meaning.Rel;
+import org.crosswalk.meaning.Tables;
+import org.crosswalk.meaning.Unknown;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.replay.Row;
+import org.crosswalk.value.Value;
+
+/** Plain SQL on what a peer shows: runs the edits of one transaction with their actions, and keeps the net result of each row. */
+final class Sheet {
+    static final class Draft {
+        Rel rel;
+        /** Null if this transaction inserts it. */
+        Image base;
+
+        Value[] values;
+        /** As they are to be logged: a reference to a row that has no id of its own is that row's placeholder. */
+        Value[] spelled;
+
+        final BitSet typed = new BitSet();
+        final Map<Table.ForeignKey, Draft> parents = new HashMap<>();
+        /** How the children that its delete has acted on had spelled it. */
+        final Set<Value> released = new HashSet<>();
+
+        boolean isDeleted;
+        boolean isDeletedByAction;
+        boolean isFilled;
+
+        boolean hasTyped(int[] columns) {
+            return Arrays.stream(columns).anyMatch(typed::get);
+        }
+    }
+
+    private record Place(long columns, List<Value> values) {}
+
+    final List<Draft> drafts = new ArrayList<>();
+
+    private final Plan plan;
+    private final Constraints constraints;
+    private final Tables shown;
+    private final Tables all;
+    private final Set<Row> drafted = new HashSet<>();
+    private final Set<Place> searched = new HashSet<>();
+    /** The drafts that have, or have had, these values. */
+    private final Map<Place, Set<Draft>> places = new HashMap<>();
+
+    private final Map<Value, Value> fills = new HashMap<>();
+    private final List<Runnable> restrictions = new ArrayList<>();
+
+    Sheet(Plan plan, Constraints constraints, Tables shown, Tables all) {
+        this.plan = plan;
+        this.constraints = constraints;
+        this.shown = shown;
+        this.all = all;
+    }
+
+    void run(Edit.OfRow edit) {
+        Rel rel = plan.rel(edit.table().name());
+        switch (edit) {
+            case Edit.Insert insert -> insert(rel, insert.cells());
+            case Edit.Upsert upsert -> upsert(rel, upsert.cells());
+            case Edit.Update update -> update(existing(rel, update.key(), find(rel, update.key())), update.cells());
+            case Edit.Delete delete -> {
+                Draft draft = find(rel, delete.key());
+                draft = existing(rel, delete.key(), draft != null ? draft : places.getOrDefault(new Place(key(rel).id(), delete.key()), Set.of()).stream()
+                        .filter(gone -> gone.isDeletedByAction).findFirst().orElse(null));
+                draft.isDeletedByAction = false;
+                change(draft, null);
+            }
+        }
+    }
+
+    /** After the last edit. A typed reference is spelled as its parent is. */
+    void finish() {
+        restrictions.forEach(Runnable::run);
+        for (Draft child : List.copyOf(drafts)) {
+            for (Reference reference : constraints.of(child.rel).parents()) {
+                int[] columns = reference.child().columns();
+                if (!child.isDeleted && child.hasTyped(columns) && Arrays.stream(columns).anyMatch(column -> child.rel.mayBeUnknown[column])) {
+                    for (Draft parent : find(reference.parent(), reference.child().of(child.values))) {
+                        IntStream.range(0, columns.length).forEach(i -> child.spelled[columns[i]] = parent.spelled[reference.parent().columns()[i]]);
+                    }
+                }
+            }
+        }
+    }
+
+    private Columns key(Rel rel) {
+        return constraints.of(rel).key();
+    }
+
+    private static Draft existing(Rel rel, List<Value> key, Draft draft) {
+        Editor.require(draft != null, "missing_row", () -> rel.table.describe(rel.table.key(), key) + " does not exist");
+        return draft;
+    }
+
+    Draft find(Rel rel, List<Value> key) {
+        Value[] values = new Value[key.size()];
+        Arrays.setAll(values, i -> resolve(key.get(i)));
+        List<Draft> found = find(key(rel), values);
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    private List<Draft> find(Columns by, Value[] values) {
+        if (values == null) {
+            return List.of();
+        }
+        Place place = new Place(by.id(), List.of(values));
+        for (Row row : searched.add(place) ? constraints.having(by, values, Integer.MAX_VALUE) : List.<Row>of()) {
+            if (drafted.add(row)) {
+                draft(shown.row(row.rel, row.key));
+            }
+        }
+        List<Draft> found = new ArrayList<>(places.getOrDefault(place, Set.of()));
+        found.removeIf(draft -> draft.isDeleted || !Arrays.equals(by.of(draft.values), values));
+        return found;
+    }
+
+    private void draft(Image base) {
+        Draft draft = draft(base.rel(), base.values().clone());
+        draft.base = base;
+        for (int c = 0; c < draft.spelled.length; c++) {
+            int place = base.rel().keyPlace[c];
+            if (!base.winner(c).value().isReal() && (place < 0 || base.witnesses().stream().noneMatch(witness -> witness.part().key().get(place).isReal()))) {
+                draft.spelled[c] = shown.binding.local(base.winner(c).value());
+            }
+        }
+    }
+
+    private Draft draft(Rel rel, Value[] values) {
+        Draft draft = new Draft();
+        draft.rel = rel;
+        draft.spelled = values.clone();
+        drafts.add(draft);
+        set(draft, values);
+        return draft;
+    }
+
+    private void set(Draft draft, Value[] values) {
+        draft.values = values;
+        for (Columns columns : constraints.of(draft.rel).all()) {
+            if (columns.of(values) instanceof Value[] some) {
+                places.computeIfAbsent(new Place(columns.id(), List.of(some)), _ -> new LinkedHashSet<>(2)).add(draft);
+            }
+        }
+    }
+
+    private Value resolve(Value value) {
+        boolean isOldName = Unknown.NAMED.is(value) && plan.owners.stream().allMatch(owner -> shown.row(owner, List.of(value)) == null);
+        Value name = isOldName ? KeyedEdit.named(shown, value) : value;
+        return name.isReal() ? name : fills.getOrDefault(name, shown.binding.resolve(name));
+    }
+
+    private Value[] widen(Rel rel, Map<Integer, Value> cells) {
+        Value[] values = new Value[rel.width];
+        Arrays.setAll(values, c -> resolve(cells.getOrDefault(c, rel.table.columns().get(c).defaultValue())));
+        return values;
+    }
+
+    static List<Value> pick(Value[] values, int[] columns) {
+        Value[] some = new Value[columns.length];
+        Arrays.setAll(some, i -> values[columns[i]]);
+        return List.of(some);
+    }
+
+    /** It also corrects an own row that is held. */
+    private void upsert(Rel rel, Map<Integer, Value> cells) {
+        List<Value> key = pick(widen(rel, cells), rel.key);
+        if (find(rel, key) == null && shown.row(rel, key) == null && all.row(rel, key) instanceof Image held && held.own() != null) {
+            draft(held);
+        }
+        if (find(rel, key) instanceof Draft draft) {
+            update(draft, cells);
+        } else {
+            insert(rel, cells);
+        }
+    }
+
+    private void insert(Rel rel, Map<Integer, Value> cells) {
+        Value[] values = widen(rel, cells);
+        requireFree(rel, values, null);
+        pinChildren(rel, values);
+        cells.keySet().forEach(draft(rel, values).typed::set);
+        for (Reference reference : constraints.of(rel).parents()) {
+            Editor.require(reference.parent().access().isKey() || find(reference.parent(), reference.child().of(values)).size() < 2, "foreign_key",
+                    () -> "two rows of " + reference.declared().parent() + " have the values that a new row refers to");
+        }
+    }
+
+    private void requireFree(Rel rel, Value[] values, Draft but) {
+        Draft other = find(rel, pick(values, rel.key));
+        Editor.require(other == null || other == but, "duplicate_key", () -> rel.table.describe(rel.table.key(), pick(values, rel.key)) + " already exists");
+    }
+
+    private void update(Draft draft, Map<Integer, Value> cells) {
+        Value[] values = draft.values.clone();
+        cells.forEach((column, typed) -> {
+            Value value = resolve(typed);
+            boolean isKey = draft.rel.keyPlace[column] >= 0;
+            boolean isReference = draft.rel.isReference[column];
+            if (Unknown.BLANK.is(value) || (isKey || isReference) && value.equals(values[column])) {
+                return;
+            }
+            values[column] = value;
+            if (isKey && !isReference && value.isReal() && Unknown.canBeBound(draft.spelled[column])) {
+                draft.isFilled = true;
+                fills.put(draft.spelled[column], value);
+            } else {
+                draft.typed.set(column);
+                draft.spelled[column] = value;
+            }
+        });
+        requireFree(draft.rel, values, draft);
+        if (constraints.of(draft.rel).uniques().stream().anyMatch(unique -> unique.differ(values, draft.values))) {
+            pinChildren(draft.rel, values);
+        }
+        change(draft, values);
+    }
+
+    /** Before a second row gets these UNIQUE values, the children of the first are told whose they are. */
+    private void pinChildren(Rel rel, Value[] values) {
+        for (Reference reference : constraints.of(rel).children()) {
+            Value[] wanted = reference.parent().id() == key(rel).id() ? null : reference.parent().of(values);
+            for (Draft parent : find(reference.parent(), wanted)) {
+                find(reference.child(), wanted).forEach(child -> child.parents.putIfAbsent(reference.declared(), parent));
+            }
+        }
+    }
+
+    /** Gives a row these values, or with null deletes it, and acts on its children. */
+    private void change(Draft parent, Value[] values) {
+        Value[] old = parent.values;
+        parent.isDeleted = values == null;
+        set(parent, values == null ? old : values);
+        for (Reference reference : constraints.of(parent.rel).children()) {
+            for (Draft child : find(reference.child(), reference.parent().differ(old, values) ? reference.parent().of(old) : null)) {
+                if (child.parents.getOrDefault(reference.declared(), parent) == parent && !child.isDeleted) {
+                    act(parent, reference, child);
+                }
+            }
+        }
+    }
+
+    /** SQL's ON DELETE and ON UPDATE. A child that refers only by a placeholder follows by itself. */
+    private void act(Draft parent, Reference reference, Draft child) {
+        Table.ForeignKey declared = reference.declared();
+        Table.Action action = parent.isDeleted ? declared.onDelete() : declared.onUpdate();
+        int[] columns = reference.child().columns();
+        List<Value> spelled = pick(child.spelled, columns);
+        List<Value> old = pick(child.values, columns);
+        boolean isFill = !parent.hasTyped(reference.parent().columns()) || spelled.equals(old);
+        boolean hasOwnId = child.base != null && parent.hasTyped(reference.parent().columns())
+                && child.base.cells().get(columns[0]).stream().anyMatch(cell -> cell.route().size() == 1 && cell.value().isReal() && cell.value().equals(old.getFirst()));
+        if (!parent.isDeleted && !hasOwnId && !spelled.stream().allMatch(Value::isReal) && (isFill || action == Table.Action.CASCADE)) {
+            Value[] values = child.values.clone();
+            IntStream.range(0, columns.length).forEach(i -> values[columns[i]] = parent.values[reference.parent().columns()[i]]);
+            change(child, values);
+        } else if (action == Table.Action.RESTRICT || action == Table.Action.NO_ACTION && !spelled.equals(old)) {
+            restrictions.add(() -> Editor.require(child.isDeleted || !pick(child.values, columns).equals(old), "foreign_key",
+                    () -> child.rel.table.describe(declared.columns(), old) + " still refers to " + declared.parent()));
+        } else if (action != Table.Action.NO_ACTION) {
+            parent.released.addAll(spelled);
+            if (parent.isDeleted && action == Table.Action.CASCADE) {
+                child.isDeletedByAction = true;
+                change(child, null);
+            } else {
+                update(child, declared.cellsOfChild(child.rel.table, parent.isDeleted ? null : List.of(parent.values)));
+                child.parents.compute(declared, (_, _) -> action == Table.Action.CASCADE ? parent : null);
+            }
+        }
+    }
+}

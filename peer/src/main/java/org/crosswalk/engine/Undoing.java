@@ -1,0 +1,141 @@
+package org.crosswalk.engine;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.crosswalk.admission.Constraints;
+import org.crosswalk.admission.Constraints.Reference;
+import org.crosswalk.meaning.Cell;
+import org.crosswalk.meaning.Claim;
+import org.crosswalk.meaning.Image;
+import org.crosswalk.meaning.Life;
+import org.crosswalk.meaning.Mark;
+import org.crosswalk.meaning.Plan;
+import org.crosswalk.meaning.Rel;
+import org.crosswalk.meaning.State;
+import org.crosswalk.meaning.Statement;
+import org.crosswalk.meaning.Tables;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.replay.Change;
+import org.crosswalk.replay.Event;
+import org.crosswalk.replay.Row;
+import org.crosswalk.replay.Rows;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** Turns an undo into own events, or refuses it. It reads what the transaction did from the log, and what that replaced from timelines. */
+final class Undoing {
+    private final Plan plan;
+    private final Rows rows;
+    private final Constraints constraints;
+    private final Tables shown;
+    private final Edit.Undo undo;
+    private final Tau target;
+
+    Undoing(Plan plan, Rows rows, Constraints constraints, Tables shown, Edit.Undo undo) {
+        this.plan = plan;
+        this.rows = rows;
+        this.constraints = constraints;
+        this.shown = shown;
+        this.undo = undo;
+        String[] parts = undo.transaction().split(":");
+        require(parts.length == 2 && parts[0].equals(plan.peers.get(plan.self)) && parts[1].matches("[0-9]{1,18}"), "it is no transaction of this peer");
+        target = Tau.stamp(Long.parseLong(parts[1]), plan.self);
+    }
+
+    private void require(boolean holds, String why) {
+        Editor.require(holds, "cannot_undo", () -> undo.transaction() + " cannot be undone: " + why);
+    }
+
+    List<Change> changes(Tau stamp) {
+        byte[] entry = rows.batch.get(Space.LOG.key().tau(target));
+        require(entry != null, "it is no transaction of this peer");
+        List<Change> logged = Change.readLogged(plan, target, entry).stream().flatMap(change -> change.asApplied(plan, rows)).toList();
+        require(logged.stream().noneMatch(change -> change.kind == State.UNDO), "it is an undo");
+        logged.forEach(this::requireNotAccepted);
+        List<Change> taken = logged.stream().filter(change -> isChosen(change) && !isUndone(item(change), target)).toList();
+        require(!taken.isEmpty(), "nothing of it is left");
+        taken.forEach(change -> requireNothingSince(change, taken));
+        Set<Change> changes = new LinkedHashSet<>();
+        for (Change change : taken) {
+            changes.add(Change.own(change.rel, change.row, stamp, State.UNDO, new Claim(Tau.NONE, null, List.of(), target, 0, 0, Tau.NONE, new Cell[0]), change.edit));
+            for (Mark mark : change.kind == State.EDIT ? item(change).stateAt(target.previous()).marks : List.<Mark>of()) {
+                if (change.body.cell(mark.column()) != null && !item(change).state().marks.contains(mark)) {
+                    changes.add(Change.own(change.rel, change.row, stamp, State.EDIT, mark.asClaim(change.rel.width, Tau.NONE), change.edit));
+                }
+            }
+        }
+        return List.copyOf(changes);
+    }
+
+    private Row item(Change change) {
+        Row row = rows.get(change.rel, change.row);
+        rows.reach(row, target);
+        return row;
+    }
+
+    private List<Value> resolved(List<Value> key) {
+        return key.stream().map(shown.binding::resolve).toList();
+    }
+
+    private boolean isChosen(Change change) {
+        if (undo.table() == null) {
+            return true;
+        }
+        Rel rel = plan.rel(undo.table().name());
+        return !change.rel.isBindings ? change.rel == rel && resolved(change.row).equals(resolved(undo.key()))
+                : shown.row(rel, undo.key()) instanceof Image row && row.parts().stream().anyMatch(part -> part.key().stream().map(shown.binding::local).toList().equals(change.row));
+    }
+
+    private static boolean isUndone(Row row, Tau txn) {
+        return row.events.stream().anyMatch(event -> event.kind == State.UNDO && event.body.latest().equals(txn));
+    }
+
+    private void requireNotAccepted(Change change) {
+        Life life = change.body.is(Claim.STAYS_HERE) ? null : item(change).stateAt(target.previous()).live(change.rel);
+        for (Statement statement : life == null ? List.<Statement>of() : life.statements) {
+            boolean isAccepted = change.kind == State.ERASE && plan.atlas.isErasable(statement.claim().support(), plan.self);
+            for (int c = 0; change.kind == State.EDIT && c < change.rel.width; c++) {
+                isAccepted |= change.body.cell(c) instanceof Cell typed && typed.kind() == Cell.Kind.NULL
+                        && statement.claim().cell(c) instanceof Cell theirs && plan.atlas.isErasable(theirs, plan.self);
+            }
+            require(!isAccepted, "the origin of a row accepts its deletes");
+        }
+    }
+
+    private void requireNothingSince(Change change, List<Change> taken) {
+        Rel rel = change.rel;
+        for (List<Value> spelling : shown.spellings(rel, rel.key, change.row)) {
+            Row row = rows.get(rel, spelling);
+            rows.reach(row, target);
+            require(row.events.stream().noneMatch(event -> event.source == State.OWN && event.tau.txn().isAfter(target) && overlaps(event, change) && !isUndone(row, event.tau.txn())
+                    && row.events.stream().noneMatch(other -> other.tau.equals(event.tau) && other.kind == State.UNDO)), "a later transaction has edited the same cells");
+        }
+        if (rel.isBindings || change.kind == State.START && taken.stream().anyMatch(other -> other.kind == State.ERASE)) {
+            (rel.isBindings ? plan.owners : List.of(rel)).forEach(parent -> requireNoReferenceSince(parent, change));
+        }
+        if (change.kind == State.ERASE && shown.row(rel, change.row) instanceof Image now) {
+            require(now.own() == null && rel.naming != null && now.parts().stream().noneMatch(part -> part.key().equals(change.row) && part.life().isLive())
+                    || taken.stream().anyMatch(other -> other.rel == rel && now.parts().stream().anyMatch(part -> part.life().births.has(other.body.birth()))),
+                    "its key is in use again");
+        }
+    }
+
+    private static boolean overlaps(Event event, Change change) {
+        return event.kind != State.EDIT || change.kind != State.EDIT
+                || IntStream.range(0, change.rel.width).anyMatch(c -> event.body.cell(c) != null && change.body.cell(c) != null);
+    }
+
+    private void requireNoReferenceSince(Rel parent, Change change) {
+        for (Reference reference : constraints.of(parent).children()) {
+            boolean isByKey = reference.parent().id() == constraints.of(parent).key().id();
+            for (Row child : isByKey ? constraints.having(reference.child(), resolved(change.row).toArray(Value[]::new), Integer.MAX_VALUE) : List.<Row>of()) {
+                Cell cell = shown.row(child.rel, child.key).winner(reference.child().columns()[0]);
+                require(cell.age().isAtMost(target) || !shown.binding.local(cell.value()).equals(change.row.getFirst())
+                        || change.rel.isBindings && cell.author().origin() != plan.self, "a later transaction refers to its new id");
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package org.crosswalk.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.crosswalk.admission.Arrival;
+import org.crosswalk.delivery.Debt;
+import org.crosswalk.delivery.Link;
+import org.crosswalk.meaning.Concern;
+import org.crosswalk.meaning.Numbers.Fate;
+import org.crosswalk.meaning.Numbers;
+import org.crosswalk.meaning.Plan;
+import org.crosswalk.meaning.Rel;
+import org.crosswalk.replay.Change;
+import org.crosswalk.replay.Firing;
+import org.crosswalk.replay.Key;
+import org.crosswalk.replay.Row;
+import org.crosswalk.value.Tau;
+
+/** Takes up the editions that are new to this disk. They are late input like any other: speakers are stepped again from the first one's stamp. */
+final class Uptake {
+    private static final String TAKEN = "edition";
+
+    private final Core core;
+    private final Plan plan;
+    private final Tau taken;
+    private final Concern concern;
+
+    Uptake(Core core) {
+        this.core = core;
+        plan = core.plan;
+        taken = core.meta.wasBlank || core.meta.isRecovering ? plan.since : core.batch.tau(TAKEN);
+        concern = Concern.of(plan, taken);
+    }
+
+    /** Before anybody reads: new indexes list the old rows, and no checkpoint has folded a later event under an earlier edition. */
+    void prepare() {
+        for (Rel rel : plan.rels) {
+            if (concern.rereads() || rel.accesses.size() > plan.at(taken).rels.get(rel.index).accesses.size()) {
+                forEachRow(rel, core.rows::review);
+            }
+        }
+    }
+
+    void finish() {
+        core.batch.setTau(TAKEN, plan.since);
+        core.meta.clock = Math.max(core.meta.clock, plan.since.clock());
+        Plan old = plan.at(taken);
+        if (concern.rereads() || plan.rels.stream().anyMatch(rel -> rel.width > old.rels.get(rel.index).width)) {
+            core.meta.series += 2;
+        }
+        if (concern.rereads()) {
+            core.admission.showAndCheckAll(List.of());
+        }
+        List<Link> closed = core.post.links.stream().filter(link -> link.isClosed && old.atlas.numbers.fate(link.peer) == Fate.IN_FORCE).toList();
+        if (taken.equals(plan.since) || concern.tables().isEmpty() && closed.isEmpty() && !core.replay.hasGuessed()) {
+            return;
+        }
+        Tau wave = core.drawStamp(false);
+        Debt root = core.post.outboxes.newRoot(wave);
+        for (Link link : closed) {
+            core.post.close(link);
+            if (plan.atlas.numbers.fate(link.peer) == Fate.DROPPED) {
+                core.jobs.sweep(link, root, wave);
+            }
+        }
+        // Also if it is empty, since only what is logged is sealed.
+        core.log(wave, adopted(closed.stream().filter(link -> plan.atlas.numbers.fate(link.peer) == Fate.KEPT).toList()), null);
+        List<Key> speakers = new ArrayList<>();
+        concern.tables().stream().forEach(table -> forEachRow(plan.rels.get(table), row -> speakers.add(row.id)));
+        Arrival arrival = new Arrival(core.gate, core.replay, wave, Arrival.Kind.REMOTE, 0);
+        Firing firing = core.replay.step(speakers, Numbers.DROPS_PAST ? Tau.stamp(2, 0) : plan.editionAfter(taken), arrival);
+        core.gate.file(arrival, true);
+        core.jobs.fire(firing, root, 0, wave, 0);
+        core.post.outboxes.announce(root);
+        core.post.saveLinks();
+    }
+
+    /** Nobody will send a retired neighbour's events again, so they go into this peer's log. An old copy must not add its own. */
+    private List<Change> adopted(List<Link> kept) {
+        List<Change> changes = new ArrayList<>();
+        for (Link link : core.isRestored ? List.<Link>of() : kept) {
+            plan.rels.forEach(rel -> forEachRow(rel, row -> core.replay.retract(row, feed -> (link.feed - feed) % Link.MOST == 0, link.feed, changes)));
+        }
+        return changes.stream().map(Change::adopted).toList();
+    }
+
+    private void forEachRow(Rel rel, Consumer<Row> visitor) {
+        List<Row> page;
+        for (Key after = null; !(page = core.rows.page(rel, after, 256)).isEmpty(); after = page.getLast().id) {
+            page.forEach(visitor);
+        }
+    }
+}

@@ -1,0 +1,224 @@
+package org.crosswalk.meaning;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+
+/** What placeholders stand for. Each has an item in a hidden table, whose cells merge like any others. */
+public final class Binding {
+    /** The directory: the id that a code stands for, and then those that it stood for, each with the stamp until which. */
+    static final int ID = 1;
+    /** Fills, and what neighbours have bound it to. */
+    public static final int OFFER = 2;
+    /** What {@link Directory} has bound it to. */
+    static final int FOUND = 3;
+
+    public static final int WIDTH = 4;
+    /** Of rows that nobody has inserted. */
+    public static final Tau BIRTH = Tau.stamp(1, 0);
+
+    private static final int MOST_HOPS = 256;
+
+    /** Real values, then named placeholders, then the rest. One without a name is only bound to what comes before it, and so never in a circle. */
+    static final Comparator<Value> FIRMEST_FIRST = Comparator.comparing((Value value) -> !value.isReal()).thenComparing(Unknown::isNameless)
+            .thenComparing(value -> value.isReal() ? "" : Values.text(value));
+
+    /** A fill whose id another row, or an earlier fill, has. It is a fault unless its own row was away when the two met. */
+    public record Clash(Rel rel, Value rival, boolean isFault) {}
+
+    private final Plan plan;
+    private final World world;
+    /** Whether only the directory counts. */
+    private final boolean isUnbound;
+
+    private final Map<Value, Value> resolved = new HashMap<>();
+    private final Map<Value, List<Value>> spelled = new HashMap<>();
+
+    Binding(Plan plan, World world, boolean isUnbound) {
+        this.plan = plan;
+        this.world = world;
+        this.isUnbound = isUnbound;
+    }
+
+    public static List<Value> keyOf(Value placeholder) {
+        return List.of(Unknown.usual(placeholder));
+    }
+
+    private Life item(Value placeholder) {
+        return world.state(plan.bindings, keyOf(placeholder)).live(plan.bindings);
+    }
+
+    /** The chain of the first local claim of this column, or null. */
+    private Cell decided(Value placeholder, int column) {
+        Life item = item(placeholder);
+        for (int i = 0; item != null && i < item.patches.size(); i++) {
+            if (item.patches.get(i).cell(column) != null) {
+                return item.patches.get(i).cell(column);
+            }
+        }
+        return null;
+    }
+
+    /** A code's id. Any other value is itself. */
+    public Value local(Value value) {
+        return Unknown.CODE.is(value) ? world.about(value, () -> localAt(value, Life.NOW)) : value;
+    }
+
+    /** The id of a row that left at this time. */
+    Value localAt(Value value, Tau left) {
+        Value id = Unknown.usual(value);
+        Cell first = Unknown.CODE.is(value) ? decided(value, ID) : null;
+        for (Cell entry = first; entry != null && (entry == first || entry.age().isAtLeast(left)); entry = entry.next()) {
+            id = entry.value();
+        }
+        return id;
+    }
+
+    public Value resolve(Value value) {
+        if (!Unknown.canBeBound(value)) {
+            return value;
+        }
+        Value known = resolved.get(value);
+        if (known == null) {
+            resolved.put(value, known = world.about(value, () -> follow(localAt(value, Life.NOW))));
+        }
+        return known;
+    }
+
+    private Value follow(Value start) {
+        Value value = start;
+        for (int hops = 0; !isUnbound && hops < MOST_HOPS && Unknown.canBeBound(value) && item(value) != null; hops++) {
+            List<Cell> offers = offers(value);
+            if (offers.isEmpty() || !offers.getFirst().isInsert() && clash(value) != null) {
+                break;
+            }
+            value = offers.getFirst().value();
+        }
+        return value;
+    }
+
+    /** What it is said to stand for, the strongest first. */
+    public List<Cell> offers(Value id) {
+        if (decided(id, FOUND) != null) {
+            return found(item(id)).subList(0, 1);
+        }
+        List<Cell> fills = fills(id);
+        return !fills.isEmpty() && clash(id) instanceof Clash clash && !clash.isFault ? List.of() : fills;
+    }
+
+    /** All that it has been found to be, the firmest first. */
+    static List<Cell> found(Life item) {
+        return item.patches.stream().map(patch -> patch.cells()[FOUND]).filter(Objects::nonNull).sorted(Comparator.comparing(Cell::value, FIRMEST_FIRST)).toList();
+    }
+
+    /** They are judged by the trust of the table whose id it is. */
+    List<Cell> fills(Value id) {
+        Life item = item(id);
+        if (item == null || item.marks.isEmpty() && item.patches.stream().allMatch(patch -> patch.cell(OFFER) == null)) {
+            return List.of();
+        }
+        return Merge.cell(Objects.requireNonNullElse(owner(id), plan.bindings), List.of(new Image.Piece(keyOf(id), item)), List.of(), OFFER);
+    }
+
+    private Rel owner(Value id) {
+        for (Rel rel : plan.owners) {
+            for (Value spelling : unbound().spellings(id)) {
+                State state = world.state(rel, List.of(spelling));
+                if (!state.lives(rel).isEmpty() || state.name() != null) {
+                    return rel;
+                }
+            }
+        }
+        return null;
+    }
+
+    private Binding unbound() {
+        return isUnbound ? this : new Binding(plan, world, true);
+    }
+
+    /** Null if it has no fill, or its fill counts. */
+    public Clash clash(Value id) {
+        List<Cell> fills = fills(id);
+        Rel rel = fills.isEmpty() || fills.getFirst().isInsert() ? null : owner(id);
+        if (rel == null) {
+            return null;
+        }
+        Cell fill = fills.getFirst();
+        if (world.state(rel, List.of(fill.value())).live(rel) instanceof Life other) {
+            return new Clash(rel, fill.value(), isInUse(rel, id, fill, other.statements.getFirst().claim().support().age()));
+        }
+        Clash clash = null;
+        Tau earliest = Tau.max(shownSince(rel, id), fill.age());
+        Value first = id;
+        for (List<Value> key : world.find(plan.byBoundValue, List.of(fill.value()))) {
+            Value rival = key.getFirst();
+            List<Cell> theirs = rival.equals(id) ? List.of() : fills(rival);
+            if (!theirs.isEmpty() && !theirs.getFirst().isInsert() && theirs.getFirst().value().equals(fill.value()) && owner(rival) == rel) {
+                Tau since = Tau.max(shownSince(rel, rival), theirs.getFirst().age());
+                if (since.isBefore(earliest) || since.equals(earliest) && rival.hashCode() < first.hashCode()) {
+                    earliest = since;
+                    first = rival;
+                    clash = new Clash(rel, rival, isInUse(rel, id, fill, theirs.getFirst().age()));
+                }
+            }
+        }
+        return clash;
+    }
+
+    /** Whether the filled row was there when the fill met a rival of this age. */
+    boolean isInUse(Rel rel, Value id, Cell fill, Tau age) {
+        return !fill.isInsert() && shownSince(rel, id).isBefore(Tau.max(fill.age(), age));
+    }
+
+    private Tau shownSince(Rel rel, Value id) {
+        Image row = new Tables(plan, world, true).row(rel, List.of(id));
+        return row == null ? Life.NOW : row.parts().stream().map(part -> part.life().since).min(Tau::compareTo).orElseThrow();
+    }
+
+    /** All values that stand for the same as this one, in a fixed order. */
+    List<Value> spellings(Value value) {
+        if (value instanceof Value.Null || !value.isReal() && !Unknown.canBeBound(value)) {
+            return List.of(value);
+        }
+        Value meant = resolve(value);
+        List<Value> known = spelled.get(meant);
+        if (known == null) {
+            spelled.put(meant, known = world.about(value, () -> searchSpellings(meant)));
+        }
+        return known.contains(value) ? known : State.plus(known, value);
+    }
+
+    private List<Value> searchSpellings(Value meant) {
+        List<Value> found = everBoundTo(meant);
+        found.removeIf(candidate -> candidate != meant && !resolve(candidate).equals(meant));
+        found.sort(Comparator.comparingInt(Value::hashCode));
+        return found;
+    }
+
+    /** The value, and all that are offered it. */
+    public List<Value> everBoundTo(Value value) {
+        return everBoundTo(value, bound -> world.find(plan.byBoundValue, bound));
+    }
+
+    public static List<Value> everBoundTo(Value value, java.util.function.Function<List<Value>, List<List<Value>>> index) {
+        List<Value> found = new ArrayList<>(List.of(value));
+        for (int i = 0; i < found.size(); i++) {
+            Value next = found.get(i);
+            if (Unknown.isFirstOfItsCode(next) && !found.contains(Unknown.CODE.like(next, 0))) {
+                found.add(Unknown.CODE.like(next, 0));
+            }
+            for (List<Value> key : Unknown.CODE.is(next) ? List.<List<Value>>of() : index.apply(List.of(next))) {
+                if (!found.contains(key.getFirst())) {
+                    found.add(key.getFirst());
+                }
+            }
+        }
+        return found;
+    }
+}

@@ -1,0 +1,108 @@
+package org.crosswalk.meaning;
+
+import java.util.List;
+import java.util.Objects;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+
+/**
+ * A value, or a row's existence, with its provenance.
+ *
+ * @param author the transaction whose origin is ranked
+ * @param age by which it competes: its author, or the later move that chose its parent
+ * @param causes the edit that it translates, and the one that chose its parent
+ * @param needs all edits that it was computed from. It is held with them
+ * @param taint a bit for each of its authors that some peer distrusts
+ * @param saw of an own value: it replaces others' values up to this age. Of a binding: the birth of the row that it has found
+ * @param next in a claim: the value of the next class, or null
+ */
+public record Cell(Value value, Kind kind, Verb verb, Tau author, Tau age, Stamps causes, Stamps needs, long taint, Route route,
+        Tau saw, Cell next) {
+    /** From the weakest to the strongest. */
+    public enum Kind { NULL, PLACEHOLDER, DEFAULT, REPLACED, ENTERED }
+
+    /** A correction is an update of a row that its author did not insert. */
+    public enum Verb { INSERT, UPDATE, CORRECTION }
+
+    /** In a change: the cell is no longer given. */
+    public static final Cell GONE = bare(Value.NULL, Tau.NONE.next(), Route.EMPTY);
+
+    /** What a rule has decided, and nobody has entered. */
+    static Cell bare(Value value, Tau age, Route route) {
+        return new Cell(value, Kind.ENTERED, Verb.INSERT, Tau.min(age, Tau.NONE), age, Stamps.NONE, Stamps.NONE, 0, route, Tau.NONE, null);
+    }
+
+    public boolean isInsert() {
+        return verb == Verb.INSERT;
+    }
+
+    public boolean isCorrection() {
+        return verb == Verb.CORRECTION;
+    }
+
+    /** In a late patch: the correction of this age has been undone. */
+    boolean isTombstone() {
+        return kind == Kind.ENTERED && value instanceof Value.Null;
+    }
+
+    public Cell with(Value other, Kind otherKind) {
+        return new Cell(other, otherKind, verb, author, age, causes, needs, taint, route, saw, null);
+    }
+
+    Cell replaced() {
+        return kind == Kind.ENTERED ? with(value, Kind.REPLACED) : this;
+    }
+
+    Cell by(Route other, long otherTaint) {
+        return new Cell(value, kind, verb, author, age, causes, needs, otherTaint, other, Tau.NONE, null);
+    }
+
+    Cell seeing(Tau upTo) {
+        return upTo.isAtMost(saw) ? this : new Cell(value, kind, verb, author, age, causes, needs, taint, route, upTo, null);
+    }
+
+    Cell before(Cell other) {
+        return other == next ? this : new Cell(value, kind, verb, author, age, causes, needs, taint, route, saw, other);
+    }
+
+    /** With one stamp in the place of another, in the whole chain. */
+    Cell redated(Tau old, Tau by) {
+        return !author.equals(old) && !age.equals(old) && next == null ? this : new Cell(value, kind, verb, author.equals(old) ? by : author,
+                age.equals(old) ? by : age, causes.replacing(old, by), needs, taint, route, saw, next == null ? null : next.redated(old, by));
+    }
+
+    /** A value that is gathered back into a parent forgets which child has carried it. Else no two children would say the same. */
+    Cell lessChoosers() {
+        Stamps own = causes.size() > 1 && causes.has(age) ? Stamps.of(age) : causes;
+        return own == causes && next == null ? this : new Cell(value, kind, verb, author, age, own, needs.only(need -> own.has(need) || !causes.has(need)),
+                taint, route, saw, next == null ? null : next.lessChoosers());
+    }
+
+    static Cell chain(List<Cell> cells) {
+        Cell first = null;
+        for (int i = cells.size() - 1; i >= 0; i--) {
+            first = cells.get(i).before(first);
+        }
+        return first;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return this == other || other instanceof Cell c && age.equals(c.age) && author.equals(c.author) && kind == c.kind && verb == c.verb
+                && taint == c.taint && saw.equals(c.saw) && value.equals(c.value) && route.equals(c.route) && causes.equals(c.causes)
+                && needs.equals(c.needs) && Objects.equals(next, c.next);
+    }
+
+    /** The same in every run, since it breaks ties. */
+    @Override
+    public int hashCode() {
+        long hash = (((value.hashCode() * 31L + route.hashCode()) * 31 + causes.hashCode()) * 31 + needs.hashCode()) * 31 + Objects.hashCode(next);
+        return Long.hashCode((((hash * 31 + age.hash()) * 31 + author.hash()) * 31 + taint + saw.hash()) * 0x9E3779B97F4A7C15L) + kind.ordinal() * 3 + verb.ordinal();
+    }
+
+    @Override
+    public String toString() {
+        return Values.text(value) + " " + kind + " " + verb + " " + age + route + (next == null ? "" : " | " + next);
+    }
+}

@@ -1,0 +1,171 @@
+package org.crosswalk.meaning;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/**
+ * What one source says of a row. The machinery only compares, subtracts and stores claims.
+ *
+ * @param birth the insert that the row goes back to: its stamp, with a number in the place of the round. 0 if its member says that
+ * @param support of its existence; null for a patch, which gives only cells
+ * @param latest the last insert that said something new of it, or 0 if it is gathered. In an own edit: since when its author saw the row
+ * @param depth 0 for an own insert
+ * @param member of a counted claim: the birth of the row that repeats it, or 0. Claims that differ only in this are counted together
+ * @param cells by column; null where nothing is said
+ */
+public record Claim(Tau birth, Cell support, List<Home> homes, Tau latest, int depth, int flags, Tau member, Cell[] cells) {
+    /** The row has had another key, and takes the edits that were made under that. */
+    public static final int MOVED = 1;
+    /** A patch for a row that has left. No reader sees it. */
+    static final int LATE = 2;
+    /** It only says which UNIQUE values the placeholder in its key stands for. */
+    static final int NAME = 4;
+    /** Its source has left and is there only for a child, or rests on another insert than its birth. It does not end with that birth. */
+    static final int LINGERS = 8;
+    /** In a change: it is of a patch, and so counts also without its start. */
+    static final int OF_PATCH = 16;
+    /** In an own delete: the row has only moved, so nothing is to be deleted elsewhere. */
+    public static final int STAYS_HERE = 32;
+    /** In a support: its anchor only refers to the row, and so means whoever has that key now. */
+    static final int MENTION = 32;
+    /** It is a {@link Deduction}. */
+    static final int DEDUCED = 64;
+
+    public static final Claim NOTHING = patch(Tau.NONE, 0, new Cell[0]);
+
+    public static Claim patch(Tau birth, int flags, Cell[] cells) {
+        return new Claim(birth, null, List.of(), Tau.NONE, 0, flags, Tau.NONE, cells);
+    }
+
+    /** A claim does not know the columns that its table has gained since. */
+    public Cell cell(int column) {
+        return column < cells.length ? cells[column] : null;
+    }
+
+    public boolean exists() {
+        return support != null;
+    }
+
+    /** The transaction that entered the row. */
+    public Tau root() {
+        return exists() ? support.author() : birth.txn();
+    }
+
+    public Route route() {
+        return exists() ? support.route() : null;
+    }
+
+    public boolean is(int flag) {
+        return (flags & flag) != 0;
+    }
+
+    /** The other transactions with which its values are held. */
+    public Stamps needs(Tau but) {
+        Stamps needs = Stamps.NONE;
+        for (int c = 0; isForReaders() && c < cells.length; c++) {
+            for (Cell cell = cells[c]; cell != null; cell = cell.next()) {
+                needs = needs.with(cell.needs());
+            }
+        }
+        return !needs.has(but) ? needs : needs.size() == 1 ? Stamps.NONE : needs.only(need -> !need.equals(but));
+    }
+
+    /**
+     * The transaction with which an event of this claim is held. An edition is not held as a whole: what it brings goes with the last
+     * that wrote it, and what it takes back with a stamp of its own for each such transaction.
+     */
+    public Tau heldWith(Tau tau, boolean ends) {
+        if (!tau.isEdition()) {
+            return tau.txn();
+        }
+        Tau last = Tau.max(root(), member.txn());
+        for (Cell cell : cells) {
+            last = cell == null ? last : Tau.max(last, cell.author());
+        }
+        return last.isBefore(Tau.stamp(2, 0)) ? tau.txn() : ends ? Tau.stamp(last.clock(), Tau.EDITIONS) : last;
+    }
+
+    /** Whether readers can see what it gives. */
+    public boolean isForReaders() {
+        return !is(LATE | NAME);
+    }
+
+    /** The body of this claim's end. It keeps the route, for notices, and the root only if that was deleted. */
+    public Claim ended(boolean isDeleted) {
+        return !exists() ? NOTHING
+                : new Claim(isDeleted ? birth : Tau.NONE, isDeleted ? support : Cell.bare(Value.NULL, Tau.NONE, route()), List.of(), Tau.NONE, 0, 0, Tau.NONE, NOTHING.cells);
+    }
+
+    /** The cells that differ, and the support if that does. Both have one birth, and both or neither exist. */
+    public Claim changeTo(Claim next) {
+        Cell[] changed = new Cell[next.cells.length];
+        for (int c = 0; c < changed.length; c++) {
+            if (!Objects.equals(cell(c), next.cells[c])) {
+                changed[c] = next.cells[c] == null ? Cell.GONE : next.cells[c];
+            }
+        }
+        return !exists() ? patch(birth, next.flags | OF_PATCH, changed) : hasSupportOf(next) ? patch(birth, 0, changed) : next.withCells(changed);
+    }
+
+    Claim with(Claim change) {
+        Cell[] next = Arrays.copyOf(cells, change.cells.length);
+        for (int c = 0; c < next.length; c++) {
+            if (change.cells[c] != null) {
+                next[c] = change.cells[c] == Cell.GONE ? null : change.cells[c];
+            }
+        }
+        return change.is(OF_PATCH) ? patch(change.birth, change.flags & ~OF_PATCH, next) : (change.exists() ? change : this).withCells(next);
+    }
+
+    Claim withCells(Cell[] others) {
+        return new Claim(birth, support, homes, latest, depth, flags, member, others);
+    }
+
+    public Claim withMember(Tau other) {
+        return other.equals(member) ? this : new Claim(birth, support, homes, latest, depth, flags, other, cells);
+    }
+
+    /** A counted claim, as if this member alone had said it. */
+    Claim datedBy(Tau by) {
+        Tau stamp = by.txn();
+        Cell[] dated = new Cell[cells.length];
+        for (int c = 0; c < dated.length; c++) {
+            dated[c] = cells[c] == null ? null : cells[c].redated(stamp.ageless(), stamp);
+        }
+        return new Claim(birth, exists() ? support.redated(stamp.ageless(), stamp) : null, homes, latest, depth, flags, by, dated);
+    }
+
+    boolean hasSupportOf(Claim other) {
+        return birth.equals(other.birth) && latest.equals(other.latest) && depth == other.depth && flags == other.flags
+                && Objects.equals(support, other.support) && homes.equals(other.homes);
+    }
+
+    public Encoder write(Encoder out, Tau txn) {
+        new Packing(txn).write(out, this);
+        return out;
+    }
+
+    public static Claim read(Decoder in, Tau txn) {
+        return new Packing(txn).readClaim(in);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return this == other || other instanceof Claim c && member.equals(c.member) && hasSupportOf(c) && Arrays.equals(cells, c.cells);
+    }
+
+    @Override
+    public int hashCode() {
+        return ((Arrays.hashCode(cells) * 31 + Objects.hashCode(support)) * 31 + homes.hashCode()) * 31 + Long.hashCode(birth.hash() + member.hash() + latest.hash() + flags);
+    }
+
+    @Override
+    public String toString() {
+        return birth + " " + support + " " + homes + "/" + flags + "/" + depth + Arrays.toString(cells);
+    }
+}

@@ -1,0 +1,18 @@
+package org.crosswalk.meaning;
+
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+
+/** A delete, or a NULL that travels. It ends what this peer has entered in a row or a cell until then. An own one also hides claims. */
+public record Erasure(Tau birth, int column, Tau until, Tau stamp, boolean isOwn) {
+    public static final int ROW = -1;
+
+    void write(Encoder out) {
+        out.tau(birth).signed(column).tau(until).tau(stamp).flag(isOwn);
+    }
+
+    static Erasure read(Decoder in) {
+        return new Erasure(in.tau(), (int) in.signed(), in.tau(), in.tau(), in.flag());
+    }
+}

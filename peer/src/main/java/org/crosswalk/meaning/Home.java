@@ -1,0 +1,39 @@
+package org.crosswalk.meaning;
+
+import java.util.List;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/**
+ * A row that another came from. A return is addressed to it.
+ *
+ * @param key as it is stored there, or sealed by {@link Seal} if no mapping has selected it
+ * @param isOriginal the other row is a copy of it, and was not gathered from it
+ */
+public record Home(int table, Tau birth, List<Value> key, boolean isOriginal) {
+    /** In the place of a table: the key is the hashes of the guard rows that the other rests on. */
+    static final int GUARDS = 1 << 18;
+
+    static Home in(List<Home> homes, int table) {
+        for (int i = 0; i < homes.size(); i++) {
+            if (homes.get(i).table == table) {
+                return homes.get(i);
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return this == other || other instanceof Home home && table == home.table && birth.equals(home.birth) && isOriginal == home.isOriginal && key.equals(home.key);
+    }
+
+    @Override
+    public int hashCode() {
+        return ((table * 31 + birth.hashCode()) * 31 + key.hashCode()) * 31 + Boolean.hashCode(isOriginal);
+    }
+
+    Home asSource() {
+        return isOriginal ? new Home(table, birth, key, false) : this;
+    }
+}

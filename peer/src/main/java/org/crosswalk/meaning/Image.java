@@ -1,0 +1,75 @@
+package org.crosswalk.meaning;
+
+import java.util.List;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/**
+ * A merged row.
+ *
+ * @param parts the lives that it is made of, the oldest live one first. A ghost among live ones gives only its edits
+ * @param cells each with its winner first
+ * @param values the winners, with their placeholders resolved
+ */
+public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<List<Cell>> cells, Value[] values) {
+    /** A life, and the key that it is stored under. */
+    public record Piece(List<Value> key, Life life) {}
+
+    /** One support. */
+    public record Witness(Piece part, Statement statement) {
+        public Claim claim() {
+            return statement.claim();
+        }
+
+        Tau latest() {
+            Tau latest = claim().latest();
+            for (int c = 0; claim().latest().isNone() && c < claim().cells().length; c++) {
+                latest = claim().cell(c) instanceof Cell cell && cell.isInsert() ? Tau.max(latest, cell.age()) : latest;
+            }
+            return latest;
+        }
+    }
+
+    public Life life() {
+        return parts.getFirst().life;
+    }
+
+    public Cell winner(int column) {
+        return cells.get(column).getFirst();
+    }
+
+    public Claim support() {
+        return witnesses.getFirst().claim();
+    }
+
+    /** The part that was inserted here, or null. */
+    public Piece own() {
+        for (Witness witness : witnesses) {
+            if (witness.statement.isOwn()) {
+                return witness.part;
+            }
+        }
+        return null;
+    }
+
+    public List<Value> at(int[] columns) {
+        Value[] some = new Value[columns.length];
+        for (int i = 0; i < some.length; i++) {
+            some[i] = values[columns[i]];
+        }
+        return List.of(some);
+    }
+
+    /** Of the inserts that agree on the winning value, children read the one that came first. Another changes nothing in them. */
+    Cell face(int column) {
+        Cell winner = winner(column);
+        Cell first = winner;
+        for (Cell cell : cells.get(column)) {
+            if (!cell.isInsert() || cell.kind() != winner.kind() || !cell.value().equals(winner.value()) || cell.taint() != winner.taint()) {
+                break;
+            }
+            first = cell.age().isBefore(first.age()) ? cell : first;
+        }
+        return first;
+    }
+}

@@ -1,0 +1,33 @@
+package org.crosswalk.meaning;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.crosswalk.value.Value;
+
+/** What the remote speakers of one table can tell of another table's rows. So a student's new name wakes no exam. */
+final class Interest {
+    final boolean[] isRead;
+    /** Pairs of a place in the key and a text. Unless {@link #isInAll}, only the rows that have one of them are joined. */
+    final Set<List<Object>> constants = new HashSet<>();
+
+    boolean isInAll;
+
+    /** Whoever meets a placeholder may look at the row whose id it is. */
+    Interest(Rel in) {
+        isRead = in.mayBeUnknown.clone();
+        isInAll = in.key.length == 1;
+        for (int column : in.naming == null ? new int[0] : in.naming) {
+            isRead[column] = true;
+        }
+    }
+
+    boolean isIn(List<Value> key) {
+        for (int i = 0; i < key.size() && !isInAll; i++) {
+            if (constants.contains(List.of(i, key.get(i)))) {
+                return true;
+            }
+        }
+        return isInAll;
+    }
+}

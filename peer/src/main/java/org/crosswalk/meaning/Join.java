@@ -1,0 +1,148 @@
+package org.crosswalk.meaning;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.crosswalk.network.Mapping.Atom;
+import org.crosswalk.network.Mapping.Term;
+import org.crosswalk.value.Call;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Expression.Literal;
+import org.crosswalk.value.Expression.Variable;
+import org.crosswalk.value.Junction;
+import org.crosswalk.value.Operator;
+import org.crosswalk.value.Value;
+
+/** How a rule's matches are found from a row of its driver. Each step uses all that is known by then, conditions included. */
+final class Join {
+    /** Finds an atom's rows under the values of these terms. */
+    record Step(int atom, Rel.Access access, List<Expression> probes) {}
+
+    /** A first step that rules share which differ only in their guard's constant. It finds the guards by a column of the driver. */
+    record Switch(Rel.Access access, int driverColumn, int constantColumn) {}
+
+    final Rule rule;
+    /** The atom that it starts from: the driver, or for ghosts another twin. */
+    final int start;
+
+    final List<Step> steps = new ArrayList<>();
+    /** For each body atom, whether each column of its key stands in the head. */
+    final boolean[][] isKeySelected;
+    /** Null unless a guard's constant picks this rule. */
+    Switch guard;
+
+    Value guardConstant;
+
+    private final Set<Integer> known;
+    private final List<List<Expression>> equations = new ArrayList<>();
+
+    Join(Rule rule, int start, Plan plan) {
+        this.rule = rule;
+        this.start = start;
+        known = Head.slots(rule.body.get(start));
+        rule.mapping.conditions().forEach(this::findEquations);
+        isKeySelected = new boolean[rule.body.size()][];
+        for (int a = 0; a < isKeySelected.length; a++) {
+            Atom atom = rule.body.get(a);
+            isKeySelected[a] = new boolean[atom.table().key().size()];
+            for (int i = 0; i < isKeySelected[a].length; i++) {
+                isKeySelected[a][i] = Atlas.isSelected(rule, Head.term(atom, atom.table().key().get(i)));
+            }
+        }
+        List<Integer> open = new ArrayList<>(rule.atoms().filter(atom -> atom != start).toList());
+        while (!open.isEmpty()) {
+            Integer next = Collections.max(open, Comparator.comparingInt(this::promise).thenComparing(Comparator.reverseOrder()));
+            open.remove(next);
+            Rel rel = plan.rel(rule.body.get(next).table().name());
+            steps.add(isSwitch(next) && steps.isEmpty() ? switchStep(next, rel) : step(next, rel));
+            steps.getLast().access.isWatched = true;
+            known.addAll(Head.slots(rule.body.get(next)));
+        }
+    }
+
+    private void findEquations(Expression condition) {
+        if (condition instanceof Junction(boolean isOr, List<Expression> operands) && !isOr) {
+            operands.forEach(this::findEquations);
+        } else if (condition instanceof Call(Operator operator, List<Expression> sides) && operator == Operator.EQUAL) {
+            equations.add(sides);
+            equations.add(sides.reversed());
+        }
+    }
+
+    /** The guard first, since it rejects most; then whole keys; then the most columns. */
+    private int promise(int position) {
+        Atom atom = rule.body.get(position);
+        Map<Integer, Expression> probes = probes(atom);
+        int joined = (int) probes.values().stream().filter(probe -> !probe.slots().isEmpty()).count() + computed(atom).size();
+        return isSwitch(position) ? 2000 : probes.keySet().containsAll(atom.table().key()) ? 1000 : joined;
+    }
+
+    /** Its key is a variable of the driver, and the name of the mapping's target. */
+    private boolean isSwitch(int position) {
+        Atom atom = rule.body.get(position);
+        List<Expression> key = atom.table().key().stream().map(column -> Head.term(atom, column)).toList();
+        return key.size() == 2 && !rule.isImplied[position] && key.contains(new Literal(new Value.Text(rule.mapping.target())))
+                && key.stream().anyMatch(term -> term instanceof Variable(int slot) && Head.slots(rule.body.get(start)).contains(slot));
+    }
+
+    private Step switchStep(int position, Rel rel) {
+        Atom atom = rule.body.get(position);
+        int constant = Head.term(atom, rel.key[0]) instanceof Literal ? 0 : 1;
+        Expression subject = Head.term(atom, rel.key[1 - constant]);
+        int driverColumn = rule.body.get(start).terms().stream().filter(term -> term.value().equals(subject)).findFirst().orElseThrow().column();
+        guard = new Switch(rel.access(List.of(rel.key[1 - constant])), driverColumn, rel.key[constant]);
+        guardConstant = ((Literal) Head.term(atom, rel.key[constant])).value();
+        return new Step(position, guard.access, List.of(subject));
+    }
+
+    private Step step(int position, Rel rel) {
+        Atom atom = rule.body.get(position);
+        Map<Integer, Expression> probes = probes(atom);
+        for (List<Integer> unique : atom.table().uniques()) {
+            if (probes.keySet().containsAll(unique) && !probes.keySet().containsAll(atom.table().key())) {
+                probes.keySet().retainAll(unique);
+            }
+        }
+        Map<Integer, List<Expression>> computed = computed(atom);
+        computed.keySet().removeIf(column -> probes.containsKey(column) || rel.mayBeUnknown[column]);
+        if (computed.isEmpty() || probes.keySet().containsAll(atom.table().key())) {
+            Rel.Access access = rel.access(probes.keySet());
+            return new Step(position, access, Arrays.stream(access.columns()).mapToObj(probes::get).toList());
+        }
+        computed.forEach((column, sides) -> probes.put(column, sides.getLast()));
+        List<Expression> functions = probes.keySet().stream().map(column -> computed.containsKey(column) ? computed.get(column).getFirst() : null).toList();
+        return new Step(position, rel.access(Rel.ints(probes.keySet()), functions, false), List.copyOf(probes.values()));
+    }
+
+    /** By column: a term that is known, and that the column must equal. */
+    private Map<Integer, Expression> probes(Atom atom) {
+        Map<Integer, Expression> probes = new TreeMap<>();
+        for (Term term : atom.terms()) {
+            if (known.containsAll(term.value().slots())) {
+                probes.put(term.column(), term.value());
+            }
+            equations.stream().filter(sides -> sides.getFirst().equals(term.value()) && known.containsAll(sides.getLast().slots()))
+                    .forEach(sides -> probes.putIfAbsent(term.column(), sides.getLast()));
+        }
+        return probes;
+    }
+
+    /** By column: a function of it, and a known term that this must equal. */
+    private Map<Integer, List<Expression>> computed(Atom atom) {
+        Map<Integer, List<Expression>> computed = new TreeMap<>();
+        for (Term term : atom.terms()) {
+            for (List<Expression> sides : known.containsAll(term.value().slots()) ? List.<List<Expression>>of() : equations) {
+                if (!(sides.getFirst() instanceof Variable) && sides.getFirst().slots().equals(term.value().slots())
+                        && !sides.getLast().slots().isEmpty() && known.containsAll(sides.getLast().slots())) {
+                    computed.putIfAbsent(term.column(), sides);
+                }
+            }
+        }
+        return computed;
+    }
+}

@@ -1,0 +1,127 @@
+package org.crosswalk.meaning;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/**
+ * An own edit that knows its row only by a key, or a placeholder only by an old name. It is an item of a hidden table, whose rule
+ * looks these up and passes the edit on. So replay addresses it anew whenever the past changes.
+ *
+ * @param asOf the transaction before which the key is looked up
+ * @param seen the latest insert that its author saw in the row. A fill has 0 if it is for any row that gets its placeholder
+ * @param body its birth is 0 unless it is an own row's or a binding's
+ */
+public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, Claim body) {
+    /** What it passes on counts as entered here. All other sources are odd. */
+    public static final int SOURCE = 2;
+
+    public Claim asClaim(Tau stamp) {
+        Cell support = Cell.bare(new Value.Int(kind), asOf, Route.EMPTY).seeing(body.latest()).before(body.support());
+        List<Home> address = List.of(new Home(rel.index, body.birth(), key, false), new Home(rel.index, seen, List.of(), false));
+        return new Claim(stamp, support, address, stamp, 0, body.flags(), Tau.NONE, body.cells());
+    }
+
+    private static KeyedEdit of(Plan plan, Claim claim) {
+        Home row = claim.homes().getFirst();
+        Cell support = claim.support();
+        return new KeyedEdit(plan.rels.get(row.table()), row.key(), support.age(), claim.homes().getLast().birth(), (int) ((Value.Int) support.value()).value(),
+                new Claim(row.birth(), support.next(), List.of(), support.saw(), 0, claim.flags(), Tau.NONE, claim.cells()));
+    }
+
+    static void speak(Speaker speaker) {
+        if (speaker.tables.world.sibling(speaker.rel, speaker.key).live(speaker.rel) instanceof Life life) {
+            KeyedEdit edit = of(speaker.plan, life.statements.getFirst().claim());
+            if (life.birth.equals(speaker.txn)) {
+                edit.passOn(speaker);
+            }
+            if (edit.rel.isBindings && edit.kind == State.EDIT && edit.seen.isSome()) {
+                edit.endFillWithItsRow(speaker);
+            }
+        }
+    }
+
+    /** Without a row it stays under its key, where a correction is listed as an orphan. */
+    private void passOn(Speaker speaker) {
+        Tables then = speaker.tables.before(asOf);
+        List<Value> spelled = IntStream.range(0, key.size()).mapToObj(i -> respelled(then, rel.key[i], key.get(i))).toList();
+        List<Image.Piece> parts = body.birth().isNone() ? meant(then, spelled) : List.of();
+        Cell[] cells = body.cells().clone();
+        for (int c = 0; c < cells.length; c++) {
+            if (cells[c] instanceof Cell cell) {
+                cells[c] = cell.with(respelled(speaker.tables.before(cell.age()), c, cell.value()), cell.kind()).seeing(saw(parts, c));
+            }
+        }
+        parts.forEach(part -> send(speaker, part.key(), kind, new Claim(part.life().birth, null, List.of(), body.latest(), 0, body.flags(), Tau.NONE, cells)));
+        if (parts.isEmpty()) {
+            send(speaker, spelled, kind, body.withCells(cells));
+        }
+    }
+
+    /** A reference to a row that has its id only by a binding goes by the placeholder. */
+    private Value respelled(Tables then, int column, Value value) {
+        if (value.isReal() && then.plan.parentWithId(rel, column) instanceof Rel table && then.row(table, List.of(value)) instanceof Image parent
+                && parent.witnesses().stream().noneMatch(witness -> witness.part().key().getFirst().isReal())) {
+            return then.binding.local(parent.parts().getFirst().key().getFirst());
+        }
+        return named(then, value);
+    }
+
+    /** An old name stands for the row that had certain UNIQUE values. Any other value is itself. */
+    public static Value named(Tables tables, Value name) {
+        if (!Unknown.NAMED.is(name)) {
+            return name;
+        }
+        List<Value> ids = idsOfRowsNamed(tables, name, Rel.entryOf(name));
+        if (ids.isEmpty() && tables.plan.owners.stream().allMatch(owner -> tables.row(owner, List.of(name)) == null)) {
+            ids = idsOfRowsNamed(tables, name, Value.NULL);
+        }
+        return ids.isEmpty() || ids.contains(name) ? name : ids.getFirst();
+    }
+
+    private static List<Value> idsOfRowsNamed(Tables tables, Value name, Value entry) {
+        return tables.plan.owners.stream()
+                .flatMap(owner -> tables.world.find(owner.byOldName, List.of(entry)).stream().map(key -> tables.row(owner, key)))
+                .filter(row -> row != null && row.rel().oldNames(row.values()).contains(name))
+                .flatMap(row -> row.parts().stream())
+                .sorted(Comparator.comparing((Image.Piece part) -> part.life().since).thenComparingInt(part -> part.key().hashCode()))
+                .map(part -> tables.binding.local(part.key().getFirst()))
+                .toList();
+    }
+
+    /** The latest row that its author can have seen, or else the earliest. */
+    private List<Image.Piece> meant(Tables then, List<Value> spelled) {
+        Image row = then.row(rel, spelled);
+        List<Image.Piece> meant = row == null ? List.of() : row.parts().stream().filter(part -> part.life().isLive()).toList();
+        List<Image.Piece> ghosts = then.ghosts(rel, spelled);
+        for (Image.Piece ghost : ghosts) {
+            if (meant.stream().noneMatch(part -> seen.isNone() || part.life().births.get(0).txn().isAtMost(seen))) {
+                meant = ghosts.stream().filter(other -> other.life().left.equals(ghost.life().left)).toList();
+            }
+        }
+        return meant;
+    }
+
+    /** An old marker names one input of a computed value, and not always the latest. */
+    private Tau saw(List<Image.Piece> parts, int column) {
+        return parts.stream().flatMap(part -> Merge.of(rel, part.key(), part.life()).cells().get(column).stream())
+                .filter(cell -> cell.needs().size() > 1 && cell.needs().get(0).isAtMost(body.cells()[column].saw())).map(Cell::age).max(Tau::compareTo).orElse(Tau.NONE);
+    }
+
+    /** An old name goes by the key of its source, which a later row may take. */
+    private void endFillWithItsRow(Speaker speaker) {
+        World world = speaker.tables.world;
+        for (Rel.Access byId : speaker.plan.byIds) {
+            if (world.find(byId, key).stream().map(row -> world.state(byId.rel(), row).live(byId.rel())).toList().stream()
+                    .anyMatch(now -> now != null && now.since.equals(speaker.txn) && now.births.get(0).txn().isAfter(asOf))) {
+                send(speaker, key, State.UNDO, new Claim(Tau.NONE, null, List.of(), asOf, 0, 0, Tau.NONE, new Cell[0]));
+            }
+        }
+    }
+
+    private void send(Speaker speaker, List<Value> spelling, int event, Claim claim) {
+        speaker.erase(new Given(speaker.plan.self, Plan.SCOUT, spelling, List.of(new Value.Int(rel.index), Value.NULL), event, SOURCE, claim));
+    }
+}

@@ -1,0 +1,129 @@
+package org.crosswalk.meaning;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** One of the rows that have had a key: the one that is there, or a ghost. It does not change once {@link Lives} has made it. */
+public final class Life {
+    public static final Tau NOW = Tau.NEVER;
+
+    /** The oldest birth, which mappings pass on, and all that it answers to. */
+    public Tau birth = Tau.NONE;
+
+    public Stamps births;
+    public Tau since = Tau.NONE;
+    public Tau left = NOW;
+    /** Its supports, the best first. A ghost keeps the last that it had. */
+    public List<Statement> statements = List.of();
+
+    public List<Claim> patches = List.of();
+    public List<Mark> marks = List.of();
+    /** It was deleted here, as opposed to having lost its support. */
+    public boolean isDeleted;
+    /** A ghost that neighbours still claim. */
+    public boolean isHidden;
+    /** It was deleted at its origin. */
+    boolean isDead;
+    /** Those that it began with. */
+    List<Home> homes = List.of();
+
+    Route route = Route.EMPTY;
+    /** Its merge, kept for when no other life joins it. */
+    Image alone;
+
+    public boolean isLive() {
+        return left.equals(NOW);
+    }
+
+    boolean isMoved() {
+        for (int i = 0; i < statements.size(); i++) {
+            if (statements.get(i).claim().is(Claim.MOVED)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Only then does it matter to a child which of the counted statements is its own. A name is never in dispute. */
+    boolean isDisputed(Rel rel) {
+        for (Statement one : statements) {
+            for (int c = 0; one.members().size() > 0 && c < one.claim().cells().length; c++) {
+                for (int i = 0; rel.inheritors[c].length > 0 && one.claim().cell(c) instanceof Cell mine && i < statements.size(); i++) {
+                    if (statements.get(i).claim().cell(c) instanceof Cell theirs && (theirs.route().isCopy || !theirs.value().equals(mine.value()))) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Whether no rule can tell the two apart. */
+    boolean looksLike(Life other, Rel rel, boolean[] isRead) {
+        if (!birth.equals(other.birth) || !since.equals(other.since) || !left.equals(other.left) || isDeleted != other.isDeleted || isDead != other.isDead
+                || isHidden != other.isHidden || statements.size() != other.statements.size() || !homes.equals(other.homes) || !route.equals(other.route)) {
+            return false;
+        }
+        for (int i = 0; i < statements.size(); i++) {
+            Statement mine = statements.get(i);
+            Statement theirs = other.statements.get(i);
+            if (mine != theirs && !(mine.claim().hasSupportOf(theirs.claim()) && readsAlike(mine.claim(), theirs.claim(), mine.claim().latest().isNone() ? rel.isRead : isRead)
+                    && (mine.members().equals(theirs.members()) || !isDisputed(rel)))) {
+                return false;
+            }
+        }
+        return (isLive() || births.equals(other.births) && rel.isListedByBirth(this) == rel.isListedByBirth(other))
+                && edits(isRead).equals(other.edits(isRead)) && isDisputed(rel) == other.isDisputed(rel);
+    }
+
+    private static boolean readsAlike(Claim one, Claim other, boolean[] isRead) {
+        for (int c = 0; c < isRead.length; c++) {
+            if (isRead[c] && !Objects.equals(one.cell(c), other.cell(c))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private List<Cell> edits(boolean[] isRead) {
+        List<Cell> cells = new ArrayList<>();
+        for (int i = 0; i < patches.size(); i++) {
+            for (int c = 0; c < isRead.length; c++) {
+                if (isRead[c] && patches.get(i).cell(c) != null) {
+                    cells.add(patches.get(i).cell(c));
+                }
+            }
+        }
+        for (int i = 0; i < marks.size(); i++) {
+            if (isRead[marks.get(i).column()]) {
+                cells.add(marks.get(i).cell());
+            }
+        }
+        return cells;
+    }
+
+    void write(Encoder out, Tau txn) {
+        out.taus(births.stream().toArray(Tau[]::new)).tau(left).flag(isDead);
+        new Claim(birth, Cell.bare(Value.NULL, Tau.NONE, route), homes, since, 0, 0, Tau.NONE, new Cell[0]).write(out, txn);
+        out.list(statements, statement -> statement.write(out, txn));
+    }
+
+    static Life read(Decoder in, Tau txn) {
+        Life life = new Life();
+        life.births = new Stamps(in.taus());
+        life.left = in.tau();
+        life.isDead = in.flag();
+        Claim start = Claim.read(in, txn);
+        life.birth = start.birth();
+        life.homes = start.homes();
+        life.route = start.route();
+        life.since = start.latest();
+        life.statements = in.list(() -> Statement.read(in, txn));
+        return life;
+    }
+}

@@ -1,0 +1,133 @@
+package org.crosswalk.meaning;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Value;
+
+/** The stateless merge of some lives into one row. Placeholders stay as they are spelled. */
+final class Merge {
+    private Merge() {}
+
+    static Image of(Rel rel, List<Value> key, Life life) {
+        return life.alone != null ? life.alone : (life.alone = of(rel, List.of(new Image.Piece(key, life)), 1));
+    }
+
+    /** Only the first {@code stating} parts give their statements. */
+    static Image of(Rel rel, List<Image.Piece> parts, int stating) {
+        List<Image.Witness> witnesses = new ArrayList<>(2);
+        for (int p = 0; p < stating; p++) {
+            for (Statement statement : parts.get(p).life().statements) {
+                witnesses.add(new Image.Witness(parts.get(p), statement));
+            }
+        }
+        if (stating > 1) {
+            witnesses.sort(Comparator.comparing(Image.Witness::statement, Statement.ORDER));
+        }
+        Image.Witness first = witnesses.getFirst();
+        Cell exists = first.claim().support();
+        List<List<Cell>> cells = new ArrayList<>(rel.width);
+        Value[] values = new Value[rel.width];
+        for (int c = 0; c < rel.width; c++) {
+            List<Cell> cell = rel.keyPlace[c] >= 0 ? List.of(exists.with(first.part().key().get(rel.keyPlace[c]), Cell.Kind.ENTERED))
+                    : cell(rel, parts, witnesses, c);
+            cells.add(cell.isEmpty() ? List.of(exists.with(Value.NULL, Cell.Kind.NULL).by(Route.of(rel.place(c)), exists.taint())) : cell);
+            values[c] = cells.getLast().getFirst().value();
+        }
+        return new Image(rel, parts, witnesses, cells, values);
+    }
+
+    /** All values of a column, the strongest first, by the trust of this table. */
+    static List<Cell> cell(Rel rel, List<Image.Piece> parts, List<Image.Witness> witnesses, int column) {
+        List<Cell> cells = new ArrayList<>(2);
+        List<Cell> typed = new ArrayList<>();
+        Cell filler = null;
+        for (Image.Witness witness : witnesses) {
+            Cell said = witness.claim().cell(column);
+            if (said == null) {
+                filler = filler != null ? filler : filler(rel, parts.getFirst().key(), column, witness.claim().support());
+            } else if (witness.statement().isOwn() && said.kind() == Cell.Kind.ENTERED) {
+                typed.add(said);
+            } else {
+                hear(rel, said, cells);
+            }
+        }
+        hear(rel, filler, cells);
+        for (Image.Piece part : parts) {
+            for (Claim patch : part.life().patches) {
+                hear(rel, patch.is(Claim.LATE) && parts.getFirst().life().isLive() ? null : patch.cell(column), cells);
+            }
+            for (Mark mark : part.life().marks) {
+                if (mark.column() == column) {
+                    typed.add(mark.cell());
+                }
+            }
+        }
+        for (int i = 0; i < cells.size(); i++) {
+            if (cells.get(i) instanceof Cell tombstone && tombstone.isTombstone()) {
+                cells.removeIf(cell -> cell.age().equals(tombstone.age()));
+                i = -1;
+            }
+        }
+        if (!typed.isEmpty()) {
+            type(typed, cells, filler);
+        }
+        if (cells.size() > 1) {
+            dropResultsOfOperands(cells);
+            cells.sort(rel::compareStrength);
+        }
+        return cells;
+    }
+
+    private static void hear(Rel rel, Cell chain, List<Cell> cells) {
+        for (Cell cell = chain; cell != null; cell = cell.next()) {
+            Cell alone = cell.before(null);
+            if (rel.trusts(alone) && !cells.contains(alone)) {
+                cells.add(alone);
+            }
+        }
+    }
+
+    /** An own value replaces what its author saw. A NULL hides that, and this peer's earlier values. */
+    private static void type(List<Cell> typed, List<Cell> cells, Cell filler) {
+        typed.sort(Comparator.comparing(Cell::age));
+        int first = 0;
+        for (int i = 0; i < typed.size(); i++) {
+            Cell edit = typed.get(i);
+            if (edit.kind() == Cell.Kind.NULL) {
+                cells.removeIf(cell -> cell.age().isAtMost(edit.saw()) || cell == filler);
+                first = i;
+            }
+            cells.replaceAll(cell -> cell.age().isAtMost(edit.saw()) ? cell.replaced() : cell);
+        }
+        cells.addAll(typed.subList(first, typed.size()));
+    }
+
+    /** A computed value never replaces its own operand. */
+    private static void dropResultsOfOperands(List<Cell> cells) {
+        List<Cell> results = List.of();
+        for (Cell cell : cells) {
+            if (cell.needs().size() > 1 && !cell.route().isCopy && cells.stream().anyMatch(
+                    operand -> cell.needs().hasAll(operand.causes()) && cell.age().isAfter(operand.age()) && cell.route().hasReadBeside(operand.route()))) {
+                results = State.plus(results, cell);
+            }
+        }
+        cells.removeAll(results);
+    }
+
+    /** What a column shows that a support leaves out, or null. */
+    private static Cell filler(Rel rel, List<Value> key, int position, Cell exists) {
+        Table.Column column = rel.table.columns().get(position);
+        if (!column.defaultValue().isReal() && !column.notNull()) {
+            return null;
+        }
+        Cell here = exists.by(Route.of(rel.place(position)), exists.taint());
+        if (column.defaultValue().isReal()) {
+            return here.with(column.defaultValue(), Cell.Kind.DEFAULT);
+        }
+        boolean isOwnParent = Unknown.SHARED.is(key.getFirst()) && rel.table.foreignKeys().stream()
+                .anyMatch(reference -> reference.columns().contains(position) && reference.parent().equals(rel.table.name()));
+        return here.with(isOwnParent ? key.getFirst() : rel.blank(position, key), Cell.Kind.PLACEHOLDER);
+    }
+}

@@ -1,0 +1,191 @@
+package org.crosswalk.meaning;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** Writes or reads the claims of one record. A stamp, a route or a value that the record has had before takes one byte. */
+public final class Packing {
+    private static final Cell.Kind[] KINDS = Cell.Kind.values();
+    private static final Cell.Verb[] VERBS = Cell.Verb.values();
+    private static final int MOST_REMEMBERED = 24;
+    private static final int ABSENT = 7;
+    private static final int GONE = 6;
+    private static final int HAS_NEXT = 32;
+    private static final int IS_PLAIN = 64;
+    private static final int HAS_NEEDS = 128;
+
+    private final Tau txn;
+    private final Tau[] stamps = new Tau[12];
+    private int stampCount = 2;
+    private final List<Route> routes = new ArrayList<>();
+    private final List<Value> values = new ArrayList<>();
+
+    public Packing(Tau txn) {
+        stamps[0] = Tau.NONE;
+        this.txn = stamps[1] = txn;
+    }
+
+    public void write(Encoder out, Claim claim) {
+        out.number(claim.flags() << 1 | (claim.exists() ? 1 : 0));
+        writeStamp(out, claim.birth());
+        writeStamp(out, claim.latest());
+        writeStamp(out, claim.member());
+        if (claim.exists()) {
+            write(out, claim.support());
+            out.number(claim.depth()).number(claim.homes().size());
+            for (Home home : claim.homes()) {
+                writeStamp(out.number(home.table() << 1 | (home.isOriginal() ? 1 : 0)), home.birth());
+                write(out, home.key());
+            }
+        }
+        out.number(claim.cells().length);
+        for (Cell cell : claim.cells()) {
+            write(out, cell);
+        }
+    }
+
+    public Claim readClaim(Decoder in) {
+        int head = in.integer();
+        Tau birth = readStamp(in);
+        Tau latest = readStamp(in);
+        Tau member = readStamp(in);
+        Cell support = (head & 1) != 0 ? readCell(in) : null;
+        int depth = support == null ? 0 : in.integer();
+        Home[] homes = new Home[support == null ? 0 : in.count()];
+        for (int i = 0; i < homes.length; i++) {
+            int table = in.integer();
+            homes[i] = new Home(table >> 1, readStamp(in), readKey(in), (table & 1) != 0);
+        }
+        Cell[] cells = new Cell[in.count()];
+        for (int c = 0; c < cells.length; c++) {
+            cells[c] = readCell(in);
+        }
+        return new Claim(birth, support, List.of(homes), latest, depth, head >> 1, member, cells);
+    }
+
+    private void write(Encoder out, Cell cell) {
+        if (cell == null || cell == Cell.GONE) {
+            out.octet(cell == null ? ABSENT : GONE);
+            return;
+        }
+        boolean hasNeeds = cell.needs().size() > 0;
+        boolean isPlain = cell.age().equals(cell.author()) && cell.causes().size() == 1 && cell.causes().last().equals(cell.age())
+                && (!hasNeeds || cell.needs().equals(cell.causes())) && cell.taint() == 0 && cell.saw().isNone();
+        out.octet(cell.kind().ordinal() | cell.verb().ordinal() << 3 | (cell.next() != null ? HAS_NEXT : 0) | (isPlain ? IS_PLAIN : 0)
+                | (hasNeeds ? HAS_NEEDS : 0));
+        write(out, cell.value());
+        writeStamp(out, cell.author());
+        if (!isPlain) {
+            writeStamp(out, cell.age());
+            write(out, cell.causes());
+            write(out, cell.needs());
+            writeStamp(out.number(cell.taint()), cell.saw());
+        }
+        int known = routes.lastIndexOf(cell.route());
+        out.number(known + 1);
+        if (known < 0) {
+            cell.route().write(out, routes.isEmpty() ? Route.EMPTY : routes.getLast());
+            remember(routes, cell.route());
+        }
+        if (cell.next() != null) {
+            write(out, cell.next());
+        }
+    }
+
+    private Cell readCell(Decoder in) {
+        int head = in.octet();
+        if (head == ABSENT || head == GONE) {
+            return head == ABSENT ? null : Cell.GONE;
+        }
+        boolean isPlain = (head & IS_PLAIN) != 0;
+        Value value = readValue(in);
+        Tau author = readStamp(in);
+        Tau age = isPlain ? author : readStamp(in);
+        Stamps causes = isPlain ? Stamps.of(author) : readStamps(in);
+        Stamps needs = !isPlain ? readStamps(in) : (head & HAS_NEEDS) != 0 ? causes : Stamps.NONE;
+        long taint = isPlain ? 0 : in.number();
+        Tau saw = isPlain ? Tau.NONE : readStamp(in);
+        int known = in.integer();
+        Route route = known > 0 ? routes.get(known - 1) : remember(routes, Route.read(in, routes.isEmpty() ? Route.EMPTY : routes.getLast()));
+        return new Cell(value, KINDS[head & 7], VERBS[head >> 3 & 3], author, age, causes, needs, taint, route, saw,
+                (head & HAS_NEXT) != 0 ? readCell(in) : null);
+    }
+
+    public void write(Encoder out, List<Value> key) {
+        out.number(key.size());
+        for (int i = 0; i < key.size(); i++) {
+            write(out, key.get(i));
+        }
+    }
+
+    public List<Value> readKey(Decoder in) {
+        Value[] key = new Value[in.count()];
+        for (int i = 0; i < key.length; i++) {
+            key[i] = readValue(in);
+        }
+        return List.of(key);
+    }
+
+    private void write(Encoder out, Value value) {
+        int known = values.indexOf(value);
+        if (known >= 0) {
+            out.octet(128 + known);
+        } else {
+            out.value(remember(values, value));
+        }
+    }
+
+    private Value readValue(Decoder in) {
+        int tag = in.octet();
+        return tag >= 128 ? values.get(tag - 128) : remember(values, in.value(tag));
+    }
+
+    private static <T> T remember(List<T> known, T item) {
+        if (known.size() < MOST_REMEMBERED) {
+            known.add(item);
+        }
+        return item;
+    }
+
+    private void write(Encoder out, Stamps some) {
+        out.number(some.size());
+        for (int i = 0; i < some.size(); i++) {
+            writeStamp(out, some.get(i));
+        }
+    }
+
+    private Stamps readStamps(Decoder in) {
+        Tau[] sorted = new Tau[in.count()];
+        Arrays.setAll(sorted, _ -> readStamp(in));
+        return new Stamps(sorted);
+    }
+
+    private void writeStamp(Encoder out, Tau tau) {
+        int known = 0;
+        while (known < stampCount && !stamps[known].isOfSameTxn(tau)) {
+            known++;
+        }
+        out.number((long) tau.round() << 4 | known);
+        if (known == stampCount) {
+            out.stamp(rememberStamp(tau), txn);
+        }
+    }
+
+    private Tau readStamp(Decoder in) {
+        long head = in.number();
+        int known = (int) head & 15;
+        return (known < stampCount ? stamps[known] : rememberStamp(in.stamp(txn))).inRound((int) (head >> 4));
+    }
+
+    private Tau rememberStamp(Tau stamp) {
+        if (stampCount < stamps.length) {
+            stamps[stampCount++] = stamp;
+        }
+        return stamp;
+    }
+}

@@ -1,0 +1,385 @@
+package org.crosswalk.meaning;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.crosswalk.network.Table;
+import org.crosswalk.network.Trust;
+import org.crosswalk.plan.OldNames;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Type;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+
+/** A kind of item at this peer: a table, the bindings, or the open guards. */
+public final class Rel {
+    private static final com.dynatrace.hash4j.hashing.Hasher64 HASH = com.dynatrace.hash4j.hashing.Hashing.komihash5_0();
+
+    /** A way to find items: by the whole key, by a prefix of it (number -1), or by the index with this number. */
+    public static final class Access {
+        /** Whether rules use it, and not only constraints. */
+        public boolean isWatched;
+
+        private final Rel rel;
+        private final int[] columns;
+        private final int number;
+        /** For each column a function of its value that is listed instead, or null. */
+        private List<Expression> functions = List.of();
+        /** For an index that is not by columns. */
+        private Function<State, List<Value>> lister;
+
+        private Access earlier;
+
+        public Access(Rel rel, int[] columns, int number) {
+            this.rel = rel;
+            this.columns = columns;
+            this.number = number;
+        }
+
+        public Rel rel() {
+            return rel;
+        }
+
+        public int[] columns() {
+            return columns;
+        }
+
+        public int number() {
+            return number;
+        }
+
+        public boolean isKey() {
+            return number < 0 && columns.length == rel.key.length;
+        }
+
+        /** The one entry that follows from the key alone, or null. */
+        public List<Value> entryOf(List<Value> key) {
+            Value[] values = new Value[columns.length];
+            for (int i = 0; i < values.length; i++) {
+                if (rel.keyPlace[columns[i]] < 0) {
+                    return null;
+                }
+                values[i] = listed(i, key.get(rel.keyPlace[columns[i]]));
+            }
+            return lister != null ? null : List.of(values);
+        }
+
+        /** The values under which an item in this state is to be found. Losers count, since they may win in a merge. */
+        public List<List<Value>> entries(List<Value> key, State state) {
+            return state.txn.isAtLeast(rel.since) || earlier == null ? entriesNow(key, state)
+                    : java.util.stream.Stream.concat(entriesNow(key, state).stream(), earlier.entries(key, state).stream()).distinct().toList();
+        }
+
+        private List<List<Value>> entriesNow(List<Value> key, State state) {
+            if (lister != null) {
+                List<Value> listed = lister.apply(state);
+                return listed.isEmpty() ? List.of() : listed.stream().map(List::of).toList();
+            }
+            List<List<Value>> all = new ArrayList<>(1);
+            for (Life life : state.lives(rel)) {
+                combine(Merge.of(rel, key, life), new Value[columns.length], 0, all);
+            }
+            return all;
+        }
+
+        /** Whether {@link #entries} has these values, for an item that has been listed under them at some time. */
+        public boolean lists(List<Value> key, State state, List<Value> values) {
+            return entryOf(key) != null ? !state.lives(rel).isEmpty() : entries(key, state).contains(values);
+        }
+
+        private void combine(Image row, Value[] values, int at, List<List<Value>> all) {
+            if (at < values.length) {
+                for (Cell cell : row.cells().get(columns[at])) {
+                    if (!((values[at] = listed(at, cell.value())) instanceof Value.Null)) {
+                        combine(row, values, at + 1, all);
+                    }
+                }
+            } else if (!all.contains(Arrays.asList(values))) {
+                all.add(List.of(values));
+            }
+        }
+
+        private Value listed(int at, Value value) {
+            if (functions.isEmpty() || functions.get(at) == null) {
+                return value;
+            }
+            Value[] slots = new Value[functions.get(at).slots().getFirst() + 1];
+            Arrays.fill(slots, value);
+            return comparable(Match.compute(functions.get(at), slots));
+        }
+
+        /** A value to look for, as it would be listed. */
+        Value probe(int at, Value value) {
+            boolean isPlain = functions.isEmpty() || functions.get(at) == null;
+            return isPlain ? rel.table.columns().get(columns[at]).type().fitOrKeep(value) : comparable(value);
+        }
+    }
+
+    public final int index;
+    /** Null for the open guards. */
+    public final Table table;
+
+    public final int[] key;
+    public final int width;
+    /** For each column its place in the key, or -1. */
+    public final int[] keyPlace;
+    /** The columns that can hold a placeholder which may get bound. */
+    public final boolean[] mayBeUnknown;
+
+    public final boolean[] isReference;
+    public final List<Access> accesses = new ArrayList<>();
+    public final Access byKey;
+    /** The rows that have moved, or have something to leave to one that has. */
+    public final Access byBirth;
+    /** Its number in routes. */
+    public final int id;
+
+    public boolean isBindings;
+    /** The UNIQUE columns that say who a row with an invented id is, or null. */
+    public int[] naming;
+
+    public Access byName;
+    /** Whether its items have rules that lead to this peer, and to others. */
+    public boolean speaksHere, speaksAbroad;
+
+    /** It drives a recursion through other peers, to which it therefore speaks in every round. */
+    public boolean isEager;
+
+    /** Its edition's stamp, and the same kind of item in the edition before, or null. */
+    final Tau since;
+
+    public final Rel earlier;
+    final Atlas atlas;
+    final int peer;
+    /** The columns that rules read, and that those on a cycle read. */
+    final boolean[] isRead, isCircling;
+    /** The tables that its rules lead to. */
+    int[] targets = {};
+
+    OldNames names;
+    /** The rows of earlier releases, by the lower halves of their names, which for one real value are the same at all peers. */
+    Access byOldName;
+
+    /** By column: the tables to which children take it as their own. */
+    final int[][] inheritors;
+
+    /** By the index of the reading table; null for this one, and for those that never speak abroad. */
+    Interest[] interests;
+
+    /** In a table without a naming: the UNIQUE rules by which placeholders in two keys are found to be one. */
+    final List<Access> sameRows = new ArrayList<>();
+
+    boolean isParent;
+    /** The tables of this peer whose rows get out only as copies in this one. */
+    final BitSet soleSources = new BitSet();
+
+    /** What each index is by, in the order in which editions have first asked for them. */
+    private final List<Object> indexes;
+
+    private final BitSet heeded;
+    private int[] ranks;
+    private long distrusted;
+    private final BitSet acceptedDeleters = new BitSet();
+
+    Rel(Atlas atlas, int peer, int index, int id, Table table, int[] key, int width, Tau since, Rel earlier) {
+        this.since = since;
+        heeded = atlas.heededAt(peer);
+        this.earlier = earlier;
+        indexes = new ArrayList<>(earlier == null ? List.of() : earlier.indexes);
+        this.atlas = atlas;
+        this.peer = peer;
+        this.index = index;
+        this.id = id;
+        this.table = table;
+        this.key = key;
+        this.width = width;
+        keyPlace = new int[width];
+        Arrays.fill(keyPlace, -1);
+        for (int i = 0; i < key.length; i++) {
+            keyPlace[key[i]] = i;
+        }
+        mayBeUnknown = new boolean[width];
+        isReference = new boolean[width];
+        isRead = new boolean[width];
+        isCircling = new boolean[width];
+        inheritors = new int[width][0];
+        byKey = new Access(this, key, -1);
+        byBirth = listing("birth", state -> {
+            List<Value> births = List.of();
+            for (Life life : state.lives(this)) {
+                births = isListedByBirth(life) ? State.plus(births, Rel.entryOfBirth(life.birth)) : births;
+            }
+            return births;
+        });
+    }
+
+    /** A bit for each table, by its index modulo 64, whose remote speakers may tell these states of an item apart. */
+    public long concerned(List<Value> key, State one, State other) {
+        long tables = interests == null ? -1 : 1L << index;
+        for (int reader = 0; interests != null && reader < interests.length; reader++) {
+            if (interests[reader] instanceof Interest interest && interest.isIn(key) && !one.looksLike(other, this, interest.isRead)) {
+                tables |= 1L << reader;
+            }
+        }
+        return earlier == null || Tau.max(one.txn, other.txn).isAtLeast(since) ? tables : tables | earlier.concerned(key, one, other);
+    }
+
+    /** What an earlier release may have called the id of a row. */
+    List<Value> oldNames(Value[] row) {
+        return names.ofRow(atlas.peerName(peer), table, Arrays.stream(row).map(Unknown::usual).toArray(Value[]::new));
+    }
+
+    /** A name that is made from a placeholder changes with its binding. Such rows are also listed under NULL. */
+    List<Value> oldNameEntries(State state) {
+        if (!state.txn.isOld() || table.uniques().isEmpty() || !(state.live(this) instanceof Life life)) {
+            return List.of();
+        }
+        Value[] row = Merge.of(this, List.of(new Image.Piece(List.of(Value.NULL), life)), 1).values();
+        List<Value> entries = oldNames(row).stream().map(Rel::entryOf).distinct().toList();
+        return table.uniques().stream().flatMap(List::stream).anyMatch(c -> row[c] instanceof Value.Placeholder) ? State.plus(entries, Value.NULL) : entries;
+    }
+
+    static Value entryOf(Value oldName) {
+        return new Value.Int(((Value.Placeholder) oldName).low());
+    }
+
+    /** The placeholder of a column that is left out. */
+    Value blank(int column, List<Value> rowKey) {
+        return names.ofCell(atlas.peerName(peer), table, column, rowKey.stream().map(Unknown::usual).toList());
+    }
+
+    /** Two births can share it, so callers test what they find. */
+    public static Value entryOfBirth(Tau birth) {
+        return new Value.Int(birth.hash());
+    }
+
+    boolean isListedByBirth(Life life) {
+        return !isBindings && (naming != null || life.isMoved() || !life.patches.isEmpty()
+                || life.statements.getFirst().claim().birth().isNone() && !life.statements.getFirst().claim().is(Claim.DEDUCED) && key.length < width
+                || !life.marks.isEmpty() && life.marks.stream().anyMatch(mark -> mark.cell().isCorrection()));
+    }
+
+    /** Only to be asked before the first row is stored. It uses all the columns that are offered. */
+    public Access access(Collection<Integer> bound) {
+        int prefix = 0;
+        while (prefix < key.length && bound.contains(key[prefix])) {
+            prefix++;
+        }
+        return prefix == key.length ? byKey : prefix == bound.size() ? access(Arrays.copyOf(key, prefix), List.of(), true)
+                : access(ints(new TreeSet<>(bound)), List.of(), false);
+    }
+
+    Access access(int[] columns, List<Expression> functions, boolean isPrefix) {
+        for (Access known : accesses) {
+            if (known.lister == null && Arrays.equals(known.columns, columns) && known.functions.equals(functions)) {
+                return known;
+            }
+        }
+        accesses.add(new Access(this, columns, isPrefix ? -1 : number(List.of(Arrays.toString(columns), functions))));
+        accesses.getLast().functions = functions;
+        return accesses.getLast();
+    }
+
+    private int number(Object index) {
+        if (!indexes.contains(index)) {
+            indexes.add(index);
+        }
+        return indexes.indexOf(index);
+    }
+
+    /** A late transaction still runs under an earlier edition. */
+    void keepEarlierIndexes() {
+        for (Access old : earlier == null ? List.<Access>of() : earlier.accesses) {
+            Access same = old.lister == null ? access(old.columns, old.functions, old.number < 0)
+                    : accesses.stream().filter(access -> access.number == old.number).findFirst().orElseThrow();
+            same.isWatched |= old.isWatched;
+            same.earlier = old;
+            speaksHere |= earlier.speaksHere;
+            speaksAbroad |= earlier.speaksAbroad;
+        }
+    }
+
+    public Rel at(Tau tau) {
+        return tau.isAtLeast(since) || earlier == null ? this : earlier.at(tau);
+    }
+
+    /** All that decides which rows its events make. */
+    Object reading() {
+        return Arrays.asList(IntStream.range(0, ranks == null ? 0 : ranks.length).filter(peer -> ranks[peer] != 0).mapToObj(peer -> List.of(peer, ranks[peer])).toList(),
+                distrusted, acceptedDeleters, Arrays.toString(naming), isParent ? Arrays.stream(targets).sorted().boxed().toList() : null,
+                IntStream.range(0, width).filter(c -> mayBeUnknown[c]).boxed().toList(), IntStream.range(0, width).filter(c -> isCircling[c]).boxed().toList());
+    }
+
+    Access listing(String name, Function<State, List<Value>> lister) {
+        accesses.add(new Access(this, new int[0], number(name)));
+        accesses.getLast().lister = lister;
+        accesses.getLast().isWatched = true;
+        return accesses.getLast();
+    }
+
+    void trust(Trust trust, List<String> peers) {
+        int[] all = peers.stream().mapToInt(origin -> trust.rank(table.name(), origin)).toArray();
+        for (int origin : earlier == null ? new int[0] : atlas.kept().toArray()) {
+            all[origin] = earlier.rank(Tau.stamp(2, origin));
+            distrusted |= earlier.distrusted & atlas.taint(origin);
+        }
+        ranks = Arrays.stream(all).anyMatch(rank -> rank != 0) ? all : null;
+        for (int origin = 0; origin < all.length; origin++) {
+            distrusted |= trust.distrusts(table.name(), peers.get(origin)) ? atlas.taint(origin) : 0;
+            acceptedDeleters.set(origin, trust.acceptsDeletes(table.name(), peers.get(origin)));
+        }
+    }
+
+    public int rank(Tau author) {
+        return ranks == null ? 0 : author.isNone() ? Integer.MIN_VALUE : author.origin() < ranks.length ? ranks[author.origin()] : 0;
+    }
+
+    boolean trusts(Cell cell) {
+        return (cell.taint() & distrusted) == 0;
+    }
+
+    /** Whether anybody further on may accept the deletes of this transaction's origin. */
+    boolean isHeeded(Tau stamp) {
+        return heeded.get(stamp.origin());
+    }
+
+    boolean acceptsDeletesOf(Tau stamp) {
+        return acceptedDeleters.get(stamp.origin());
+    }
+
+    /** A total order, the strongest first. */
+    int compareStrength(Cell one, Cell other) {
+        int order = other.kind().compareTo(one.kind());
+        order = order != 0 ? order : Boolean.compare(Unknown.BLANK.is(one.value()), Unknown.BLANK.is(other.value()));
+        order = order != 0 ? order : Integer.compare(rank(other.author()), rank(one.author()));
+        order = order != 0 ? order : other.age().compareTo(one.age());
+        order = order != 0 ? order : Boolean.compare(one.route().isCopy, other.route().isCopy);
+        order = order != 0 ? order : one.route().size() - other.route().size();
+        order = order != 0 ? order : one.route().recentSize() - other.route().recentSize();
+        order = order != 0 || one.value().equals(other.value()) ? order : Values.text(one.value()).compareTo(Values.text(other.value()));
+        return order != 0 ? order : Integer.compare(one.hashCode(), other.hashCode());
+    }
+
+    public int place(int column) {
+        return Route.place(id, keyPlace[column] >= 0 ? -1 : column);
+    }
+
+    /** Numbers of different types join. */
+    static Value comparable(Value value) {
+        return value instanceof Value.Real || value instanceof Value.Decimal || value instanceof Value.Int ? Type.of(Type.Kind.DECIMAL).fit(value) : value;
+    }
+
+    public static int[] ints(Collection<Integer> numbers) {
+        return numbers.stream().mapToInt(Integer::intValue).toArray();
+    }
+
+    public static long hash(byte[] bytes) {
+        return HASH.hashBytesToLong(bytes);
+    }
+}

@@ -1,0 +1,221 @@
+package org.crosswalk.meaning;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+
+/** The set of places that something has been in. A place is a column, or a table, which stands for its key columns too. */
+public final class Route {
+    public static final Route EMPTY = new Route(new int[0], false, false);
+
+    /** The place was passed before the value was last read from a parent. */
+    private static final int OLD = 1;
+    /** The place was only read beside it. */
+    private static final int BESIDE = 2;
+
+    private static final int TABLE_SHIFT = 13;
+
+    /** Its last hop was into a home. */
+    final boolean isReturned;
+    /** It has entered some column twice. */
+    public final boolean isCopy;
+
+    /** Places with their marks, sorted. */
+    private final int[] steps;
+
+    private Route(int[] steps, boolean isReturned, boolean isCopy) {
+        this.steps = steps;
+        this.isReturned = isReturned;
+        this.isCopy = isCopy;
+    }
+
+    /** Column -1 is the table itself. */
+    static int place(int table, int column) {
+        return table << TABLE_SHIFT | column + 1 << 2;
+    }
+
+    static int beside(int place) {
+        return place | BESIDE;
+    }
+
+    public static Route of(int place) {
+        return new Route(new int[] {place}, false, false);
+    }
+
+    public int size() {
+        return steps.length;
+    }
+
+    /** The places that it has been in since it was last read from a parent. */
+    int recentSize() {
+        int size = 0;
+        for (int step : steps) {
+            size += 1 - (step & OLD);
+        }
+        return size;
+    }
+
+    /** Whether it was in or beside this place: ever, or since it was last read from a parent. */
+    boolean visited(int place, boolean ever) {
+        for (int step : steps) {
+            if ((step & ~(ever ? BESIDE | OLD : BESIDE)) == place) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean wasIn(int place) {
+        for (int step : steps) {
+            if ((step & ~OLD) == place) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether it was ever in any place of this table. */
+    public boolean touches(int table) {
+        return touches(table, BESIDE);
+    }
+
+    /** Whether anchors alone have carried it from this table. */
+    public boolean has(int table) {
+        return touches(table, BESIDE | OLD);
+    }
+
+    private boolean touches(int table, int without) {
+        for (int step : steps) {
+            if (step >> TABLE_SHIFT == table && (step & without) == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public IntStream tables() {
+        return Arrays.stream(steps).filter(step -> (step & BESIDE) == 0).map(step -> step >> TABLE_SHIFT).distinct();
+    }
+
+    /** Whether it has all of the other's places. */
+    boolean covers(Route other) {
+        for (int step : other.steps) {
+            if (!wasIn(step & ~OLD)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean hasReadBeside(Route operand) {
+        return Arrays.stream(operand.steps).anyMatch(step -> (step & 3) == 0 && Arrays.binarySearch(steps, step | BESIDE) >= 0);
+    }
+
+    /** A place that is passed again is no longer old. */
+    Route plus(int step) {
+        int at = 0;
+        while (at < steps.length && (steps[at] | OLD) < (step | OLD)) {
+            at++;
+        }
+        boolean isKnown = at < steps.length && (steps[at] | OLD) == (step | OLD);
+        if (isKnown && steps[at] <= step) {
+            return flagged(false, isCopy);
+        }
+        int[] more = Arrays.copyOf(steps, steps.length + (isKnown ? 0 : 1));
+        if (!isKnown) {
+            System.arraycopy(steps, at, more, at + 1, steps.length - at);
+        }
+        more[at] = step;
+        return new Route(more, false, isCopy);
+    }
+
+    /** With the other's columns, but not its tables. */
+    Route plusColumnsOf(Route other) {
+        Route both = this;
+        for (int step : other.steps) {
+            both = (step & (1 << TABLE_SHIFT) - 4) == 0 ? both : both.plus(step & ~OLD);
+        }
+        return both;
+    }
+
+    /** The route of a parent's value that goes on as this child's. */
+    Route under(Route parents) {
+        Route both = flagged(false, parents.isCopy);
+        for (int step : parents.steps) {
+            both = both.plus(step | OLD);
+        }
+        return both;
+    }
+
+    /** With all its places old, or none. */
+    Route aged(boolean areOld) {
+        int[] marked = new int[steps.length];
+        for (int i = 0; i < marked.length; i++) {
+            marked[i] = areOld ? steps[i] | OLD : steps[i] & ~OLD;
+        }
+        return new Route(marked, false, isCopy);
+    }
+
+    Route flagged(boolean returned, boolean copy) {
+        return returned == isReturned && copy == isCopy ? this : new Route(steps, returned, copy);
+    }
+
+    public void write(Encoder out) {
+        write(out, EMPTY);
+    }
+
+    /** A step in the table that follows in {@code like} takes one byte. */
+    void write(Encoder out, Route like) {
+        out.number(steps.length << 2 | (isReturned ? 2 : 0) | (isCopy ? 1 : 0));
+        int table = -1;
+        for (int step : steps) {
+            boolean isForeseen = step >> TABLE_SHIFT == like.tableAfter(table);
+            out.number((step & (1 << TABLE_SHIFT) - 1) << 1 | (isForeseen ? 1 : 0));
+            if (!isForeseen) {
+                out.number((step >> TABLE_SHIFT) - table);
+            }
+            table = step >> TABLE_SHIFT;
+        }
+    }
+
+    private int tableAfter(int table) {
+        for (int step : steps) {
+            if (step >> TABLE_SHIFT > table && (step & BESIDE) == 0) {
+                return step >> TABLE_SHIFT;
+            }
+        }
+        return table;
+    }
+
+    public static Route read(Decoder in) {
+        return read(in, EMPTY);
+    }
+
+    static Route read(Decoder in, Route like) {
+        int head = in.integer();
+        int[] steps = new int[in.within(head >> 2)];
+        for (int i = 0, table = -1; i < steps.length; i++) {
+            int step = in.integer();
+            table = (step & 1) != 0 ? like.tableAfter(table) : table + in.integer();
+            steps[i] = table << TABLE_SHIFT | step >> 1;
+        }
+        return new Route(steps, (head & 2) != 0, (head & 1) != 0);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return this == other || other instanceof Route route && isReturned == route.isReturned && isCopy == route.isCopy && Arrays.equals(steps, route.steps);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(steps) * 4 + (isReturned ? 2 : 0) + (isCopy ? 1 : 0);
+    }
+
+    @Override
+    public String toString() {
+        return Arrays.stream(steps).mapToObj(step -> ((step & BESIDE) != 0 ? "~" : "") + (step >> TABLE_SHIFT) + "." + (step >> 2 & 2047)
+                + ((step & OLD) != 0 ? "'" : "")).toList() + (isReturned ? "R" : "") + (isCopy ? "C" : "");
+    }
+}

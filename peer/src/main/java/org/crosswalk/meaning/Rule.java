@@ -1,0 +1,271 @@
+package org.crosswalk.meaning;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Mapping.Atom;
+import org.crosswalk.network.Mapping.Term;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Expression.Variable;
+import org.crosswalk.value.Tau;
+
+/** What can be told about a mapping from its text alone. */
+final class Rule {
+    final int number;
+    final Mapping mapping;
+    /** The editions that added it, and that last changed its text. */
+    final Tau added, changed;
+
+    final List<Atom> body;
+    /** The number in routes of each body atom's table. */
+    final int[] tables;
+
+    /** Of each body atom. */
+    final Term[][] terms;
+
+    final List<Target> targets = new ArrayList<>();
+    final Set<Integer> bound = new HashSet<>();
+    /** The atoms that a foreign key of another leads to. */
+    final boolean[] isImplied;
+    /** The atom whose rows find the matches, and remember what those gave: one that decides as many others as any. */
+    final int driver;
+    /** All its heads give deductions. */
+    final boolean deduces;
+
+    private final Map<Integer, List<Integer>> namings = new HashMap<>();
+    private final Map<Integer, Optional<Atom>> owners = new HashMap<>();
+    private final List<Set<Integer>> reaches = new ArrayList<>();
+    private final Map<Integer, List<Integer>> valuesRead = new HashMap<>();
+    private final Map<Integer, Set<Integer>> sharedKeys = new HashMap<>();
+    private Map<Integer, Set<Integer>> frontiers;
+
+    Rule(int number, Mapping mapping, Atlas atlas) {
+        this.number = number;
+        this.mapping = mapping;
+        added = atlas.numbers.mappings.get(number).added();
+        changed = atlas.numbers.mappings.get(number).changed();
+        body = mapping.body();
+        tables = body.stream().mapToInt(atom -> atlas.id(mapping.source(), atom.table())).toArray();
+        terms = body.stream().map(atom -> atom.terms().toArray(Term[]::new)).toArray(Term[][]::new);
+        isImplied = new boolean[body.size()];
+        for (int a = 0; a < body.size(); a++) {
+            Atom atom = body.get(a);
+            bound.addAll(Head.slots(atom));
+            isImplied[a] = body.stream().anyMatch(child -> reference(child, atom) != null);
+            reaches.add(new HashSet<>(decided(Head.slots(atom)).keySet()));
+            reaches.getLast().add(a);
+        }
+        mapping.head().forEach(atom -> targets.add(new Target(this, targets.size(), atlas.id(mapping.target(), atom.table()))));
+        targets.forEach(Target::findGuards);
+        // The atlas has no use for the drivers of the rules that it makes for itself.
+        deduces = atlas.recursion != null && targets.stream().allMatch(target -> atlas.recursion.deduces(target.id));
+        driver = atoms().max(Comparator.comparingInt((Integer atom) -> reach(atom).size() + (!deduces && decidesAllAnchors(atom) ? body.size() : 0))
+                .thenComparing(atom -> deduces && atlas.recursion.feeds(targets.getFirst().table, tables[atom]))
+                .thenComparing(atom -> targets.stream().anyMatch(target -> target.anchor == atom))
+                .thenComparing(Comparator.reverseOrder())).orElseThrow();
+    }
+
+    private boolean decidesAllAnchors(int atom) {
+        return targets.stream().allMatch(target -> reach(atom).contains(target.anchor));
+    }
+
+    static Set<Integer> variables(Atom atom, List<Integer> columns) {
+        Set<Integer> variables = new TreeSet<>();
+        for (Term term : atom.terms()) {
+            if (columns.contains(term.column())) {
+                variables.addAll(term.value().slots());
+            }
+        }
+        return variables;
+    }
+
+    static Set<Integer> keyOf(Atom atom) {
+        return variables(atom, atom.table().key());
+    }
+
+    /** The foreign key that leads from the one's row to the other's, or null. */
+    static Table.ForeignKey reference(Atom child, Atom parent) {
+        for (Table.ForeignKey key : child == parent ? List.<Table.ForeignKey>of() : child.table().foreignKeys()) {
+            if (key.parent().equals(parent.table().name()) && IntStream.range(0, key.columns().size()).allMatch(
+                    i -> Head.term(child, key.columns().get(i)) instanceof Expression term && term.equals(Head.term(parent, key.parentColumns().get(i))))) {
+                return key;
+            }
+        }
+        return null;
+    }
+
+    static boolean isReference(Table table, int column) {
+        return table.foreignKeys().stream().anyMatch(key -> key.columns().contains(column));
+    }
+
+    Stream<Integer> atoms() {
+        return IntStream.range(0, body.size()).boxed();
+    }
+
+    boolean isInvented(Expression term) {
+        return term instanceof Variable(int slot) && !bound.contains(slot);
+    }
+
+    /** The head atom whose own column an invented variable is, as opposed to those that refer to it; or null. */
+    Atom owner(int variable) {
+        return owners.computeIfAbsent(variable, _ -> mapping.head().stream()
+                .filter(atom -> atom.terms().stream().anyMatch(term -> term.value().slots().contains(variable) && !isReference(atom.table(), term.column())))
+                .min(Comparator.comparing(atom -> keyOf(atom).contains(variable) ? atom.table().key().size() : Integer.MAX_VALUE))).orElse(null);
+    }
+
+    /** The head atom for whose row a variable outside all keys is invented. */
+    Atom holder(int variable) {
+        return owner(variable) != null ? owner(variable) : mapping.head().stream().filter(atom -> Head.slots(atom).contains(variable)).findFirst().orElseThrow();
+    }
+
+    boolean isInAKey(int variable) {
+        return mapping.head().stream().anyMatch(atom -> keyOf(atom).contains(variable));
+    }
+
+    /** The UNIQUE columns that say who the row with this invented id is. If the best are made from the id itself, only the body's values will do. */
+    List<Integer> naming(int variable) {
+        return namings.computeIfAbsent(variable, _ -> bestUnique(variable, isMadeFromItself(variable) ? bound::containsAll : _ -> true));
+    }
+
+    /** The first that is given in full. Keys of the body come first, then NOT NULL ones. */
+    private List<Integer> bestUnique(int variable, Predicate<Set<Integer>> mayName) {
+        Atom atom = owner(variable);
+        if (atom == null || atom.table().key().size() > 1 || !keyOf(atom).contains(variable)) {
+            return List.of();
+        }
+        return atom.table().uniques().stream()
+                .filter(unique -> unique.stream().allMatch(column -> Head.term(atom, column) != null) && !variables(atom, unique).contains(variable))
+                .filter(unique -> mayName.test(variables(atom, unique)))
+                .min(Comparator.comparing((List<Integer> unique) -> decided(variables(atom, unique)).isEmpty())
+                        .thenComparing(unique -> !unique.stream().allMatch(column -> atom.table().columns().get(column).notNull())))
+                .orElse(List.of());
+    }
+
+    private boolean isMadeFromItself(int variable) {
+        List<Integer> open = new ArrayList<>(partsOf(variable));
+        for (int i = 0; i < open.size(); i++) {
+            partsOf(open.get(i)).stream().filter(part -> !open.contains(part)).forEach(open::add);
+        }
+        return open.contains(variable);
+    }
+
+    /** The variables whose values would go into this one's placeholder. */
+    private Set<Integer> partsOf(int variable) {
+        return bound.contains(variable) ? Set.of() : isInAKey(variable) ? variables(holder(variable), bestUnique(variable, _ -> true)) : keyOf(holder(variable));
+    }
+
+    /** The variables of the body that these stand for. An id without a name stands for the head rows that it ties. */
+    Set<Integer> ground(Set<Integer> variables) {
+        List<Integer> open = new ArrayList<>(variables);
+        for (int i = 0; i < open.size(); i++) {
+            int next = open.get(i);
+            if (!bound.contains(next)) {
+                Stream<Integer> more = naming(next).isEmpty()
+                        ? mapping.head().stream().map(Head::slots).filter(all -> all.contains(next)).flatMap(Set::stream)
+                        : variables(owner(next), naming(next)).stream();
+                more.distinct().filter(one -> !open.contains(one)).toList().forEach(open::add);
+            }
+        }
+        open.retainAll(bound);
+        return new TreeSet<>(open);
+    }
+
+    /** The body atoms whose rows these variables decide, each with the variables that ask for it. */
+    Map<Integer, Set<Integer>> decided(Set<Integer> variables) {
+        Set<Integer> known = new HashSet<>(variables);
+        Map<Integer, Set<Integer>> found = new LinkedHashMap<>();
+        for (int before = -1; before < found.size(); ) {
+            before = found.size();
+            for (int a = 0; a < body.size(); a++) {
+                Atom atom = body.get(a);
+                for (int k = -1; k < atom.table().uniques().size() && !found.containsKey(a); k++) {
+                    List<Integer> key = k < 0 ? atom.table().key() : atom.table().uniques().get(k);
+                    if (key.stream().allMatch(column -> Head.term(atom, column) instanceof Expression term && known.containsAll(term.slots()))) {
+                        found.put(a, variables(atom, key));
+                        known.addAll(Head.slots(atom));
+                    }
+                }
+            }
+        }
+        return found;
+    }
+
+    /** The atom, and those that its row decides. */
+    Set<Integer> reach(int atom) {
+        return reaches.get(atom);
+    }
+
+    /** The body atoms that each decide all of these variables, the nearest first. */
+    List<Integer> deciding(Set<Integer> variables) {
+        return atoms().filter(atom -> reach(atom).stream().flatMap(other -> Head.slots(body.get(other)).stream()).toList().containsAll(variables))
+                .sorted(Comparator.comparing(atom -> reach(atom).size())).toList();
+    }
+
+    /** The columns outside its key whose values matter in this body atom. */
+    List<Integer> valuesRead(int atom) {
+        return valuesRead.computeIfAbsent(atom, _ -> {
+            List<Integer> uses = Stream.concat(Stream.concat(body.stream(), mapping.head().stream()).flatMap(one -> one.terms().stream()).map(Term::value),
+                    mapping.conditions().stream()).flatMap(term -> term.slots().stream()).toList();
+            return body.get(atom).terms().stream().filter(term -> !(term.value() instanceof Variable(int slot)) || uses.indexOf(slot) < uses.lastIndexOf(slot))
+                    .map(Term::column).filter(column -> !body.get(atom).table().key().contains(column)).toList();
+        });
+    }
+
+    /** For each invented variable, those of the body that it stands for. */
+    Map<Integer, Set<Integer>> frontiers() {
+        if (frontiers == null) {
+            frontiers = new HashMap<>();
+            mapping.head().stream().flatMap(atom -> Head.slots(atom).stream()).filter(slot -> !bound.contains(slot)).forEach(slot -> frontiers.put(slot, ground(Set.of(slot))));
+        }
+        return frontiers;
+    }
+
+    /** The variables of a key in the head that decides this invented one, and that many drivers share; or none. All of those invent one value. */
+    Set<Integer> sharedKey(int variable) {
+        return sharedKeys.computeIfAbsent(variable, _ -> sharedKey(variable, List.of(variable)));
+    }
+
+    private Set<Integer> sharedKey(int variable, List<Integer> underWay) {
+        return mapping.head().stream().filter(atom -> Head.slots(atom).contains(variable))
+                .flatMap(atom -> Stream.concat(Stream.of(atom.table().key()), isOwnKey(atom, variable) ? atom.table().uniques().stream() : Stream.of())
+                        .filter(key -> key.stream().allMatch(column -> Head.term(atom, column) != null)).map(key -> variables(atom, key)))
+                .<Set<Integer>>map(key -> new TreeSet<>(key.stream().flatMap(one -> !bound.contains(one) && !underWay.contains(one)
+                        && sharedKey(one, State.plus(underWay, one)) instanceof Set<Integer> theirs && !theirs.isEmpty() ? theirs.stream() : Stream.of(one)).toList()))
+                .filter(known -> bound.containsAll(known) && !decided(known).containsKey(driver)).min(Comparator.comparingInt(Set::size)).orElse(Set.of());
+    }
+
+    private static boolean isOwnKey(Atom atom, int variable) {
+        return variables(atom, atom.table().key().stream().filter(column -> !isReference(atom.table(), column)).toList()).contains(variable);
+    }
+
+    Target targetOf(Atom atom) {
+        int position = 0;
+        while (targets.get(position).atom != atom) {
+            position++;
+        }
+        return targets.get(position);
+    }
+
+    int place(Spot spot) {
+        return Route.place(tables[spot.atom()], body.get(spot.atom()).table().key().contains(spot.column()) ? -1 : spot.column());
+    }
+
+    /** Whether the head's key is made from its anchor's key alone. */
+    boolean keepsKey(Target target) {
+        Atom anchor = body.get(target.anchor);
+        List<Object> key = anchor.table().key().stream().<Object>map(column -> Head.term(anchor, column)).toList();
+        return target.atom.table().key().stream().map(column -> Head.term(target.atom, column)).allMatch(term -> term != null && key.contains(term));
+    }
+}

@@ -1,0 +1,120 @@
+package org.crosswalk.meaning;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/**
+ * All that one item's rules give at one moment. It is also all that they remember.
+ *
+ * @param earlier the last few returns that it no longer gives. An undo can bring one back
+ * @param erasures the deletes and NULLs that it passes on in this transaction
+ * @param told the placeholders that it has ever copied to each peer
+ * @param stoppedAt the mapping at which it has stopped the chase, or -1
+ * @param flips how often it has taken back a claim in this transaction
+ * @param withheld if it has flipped too often, the hash of what it would say instead; else 0
+ * @param lag if it has taken back a deduction in this transaction, by how much the round must exceed the depth of another, plus {@link Tau#ROUNDS}; else 0
+ */
+public record Said(List<Given> claims, List<Given> earlier, List<Given> erasures, List<Told> told, int stoppedAt, int flips, int withheld, int lag) {
+    Said(List<Given> claims, List<Given> earlier, List<Given> erasures, List<Told> told, int stoppedAt, int flips, int withheld) {
+        this(claims, earlier, erasures, told, stoppedAt, flips, withheld, 0);
+    }
+
+    public record Told(int peer, Value placeholder) {}
+
+    /** Takes one event for the addressee of a claim. For a counted claim, the kind is {@link State#START} or {@link State#END}. */
+    public interface Sink {
+        void accept(Given given, int kind, Claim body);
+    }
+
+    public static final Said NOTHING = new Said(List.of(), List.of(), List.of(), List.of(), -1, 0, 0);
+
+    /** What the next transaction finds. */
+    public Said settled() {
+        return erasures.isEmpty() && flips == 0 && lag == 0 ? this : new Said(claims, earlier, List.of(), told, stoppedAt, 0, withheld);
+    }
+
+    /** Gives the events that lead from this to the next. The births that are {@code dead} were deleted at their origin. */
+    public void changeTo(Said next, Stamps dead, Sink sink) {
+        Map<Object, Given> old = claims.isEmpty() ? Map.of() : new LinkedHashMap<>();
+        for (Given given : differingFrom(next)) {
+            old.put(given.identity(), given);
+        }
+        for (Given given : next.differingFrom(this)) {
+            Given was = old.isEmpty() ? null : old.remove(given.identity());
+            if (was == null || was.claim().exists() && was.claim().flags() != given.claim().flags() || !was.claim().root().equals(given.claim().root())) {
+                sink.accept(given, State.START, given.claim());
+            } else if (!was.claim().equals(given.claim())) {
+                sink.accept(given, State.CHANGE, was.claim().changeTo(given.claim()));
+            }
+        }
+        for (Given was : old.values()) {
+            Claim claim = was.claim();
+            sink.accept(was, State.END, claim.ended(claim.latest().isSome() && dead.has(claim.birth()) && claim.root().equals(claim.birth().txn())));
+        }
+        for (Given erasure : next.erasures) {
+            if (!erasures.contains(erasure)) {
+                sink.accept(erasure, erasure.head() == Plan.SCOUT ? erasure.line() : State.ERASE, erasure.claim());
+            }
+        }
+    }
+
+    /** Without its supports round a recursion that the other lacks, or has at a lesser depth. It is itself if there are none. */
+    public Said within(Said other, Atlas atlas) {
+        Map<Object, Integer> depths = new HashMap<>();
+        other.claims.forEach(given -> depths.merge(List.of(given.head(), given.row()), given.claim().depth(), Math::max));
+        List<Given> kept = claims.stream().filter(given -> !given.claim().exists() || !atlas.recursion.paces(given.head())
+                || depths.getOrDefault(List.of(given.head(), given.row()), 0) >= given.claim().depth()).toList();
+        return kept.size() == claims.size() ? this : new Said(kept, earlier, erasures, told, stoppedAt, flips, withheld, lag);
+    }
+
+    /** Whether one of the other's supports round a recursion is gone, or is deeper. */
+    public boolean hasLostFrom(Said other, Atlas atlas) {
+        Set<Object> kept = new HashSet<>();
+        within(other, atlas).claims.stream().filter(given -> given.claim().exists()).forEach(given -> kept.add(List.of(given.head(), given.row())));
+        return other.claims.stream().anyMatch(given -> given.claim().exists() && atlas.recursion.paces(given.head()) && !kept.contains(List.of(given.head(), given.row())));
+    }
+
+    /** At least those of its claims that the other lacks. Mostly the two have the same order. */
+    List<Given> differingFrom(Said other) {
+        List<Given> differing = new ArrayList<>(claims.size());
+        for (int i = 0; i < claims.size(); i++) {
+            if (i >= other.claims.size() || !claims.get(i).equals(other.claims.get(i))) {
+                differing.add(claims.get(i));
+            }
+        }
+        return differing;
+    }
+
+    public Encoder write(Encoder out, Tau txn) {
+        out.signed(stoppedAt).number(lag << 6 | flips).signed(withheld);
+        Packing packing = new Packing(txn);
+        for (List<Given> some : List.of(claims, earlier, erasures)) {
+            out.number(some.size());
+            for (Given given : some) {
+                packing.write(out.number(given.peer()).number(given.head()), given.row());
+                packing.write(out, given.subject());
+                packing.write(out.fixed32(given.line()).fixed32(given.source()), given.claim());
+            }
+        }
+        return out.list(told, one -> out.number(one.peer).value(one.placeholder));
+    }
+
+    public static Said read(Decoder in, Tau txn) {
+        int stoppedAt = (int) in.signed();
+        int flips = in.integer();
+        int withheld = (int) in.signed();
+        Packing packing = new Packing(txn);
+        Supplier<Given> given = () -> new Given(in.integer(), in.integer(), packing.readKey(in), packing.readKey(in), in.fixed32(), in.fixed32(), packing.readClaim(in));
+        return new Said(in.list(given), in.list(given), in.list(given), in.list(() -> new Told(in.integer(), in.value())), stoppedAt, flips & 63, withheld, flips >> 6);
+    }
+}

@@ -1,0 +1,353 @@
+package org.crosswalk.meaning;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+
+/**
+ * The sequential meaning of one key as it is spelled: {@link #next} is f(previous value, input). It knows nothing of arrival, waves or
+ * holds. Inputs of one tau come in the order of {@link #compare}.
+ */
+public final class State {
+    public static final int END = 0;
+    /** For a counted claim that is there already: one more member says it. */
+    public static final int START = 1;
+
+    public static final int CHANGE = 2;
+    /** A member no longer says a counted claim, but others do. */
+    public static final int LEAVE = 3;
+    /** Takes back all that the own transaction {@code latest} did here. */
+    public static final int UNDO = 4;
+    /** A delete, or with a cell a NULL that travels. {@code latest} is the latest age that its author saw. */
+    public static final int ERASE = 5;
+    /** An own update. */
+    public static final int EDIT = 6;
+
+    /** The source of this peer's own edits. */
+    public static final long OWN = 0;
+    /** A row hears who repeats a claim only while fewer than so many do. */
+    public static final int MOST_MEMBERS = Integer.getInteger("crosswalk.members", 16);
+
+    private static final int MOST_MARKS = 4;
+
+    public static final State EMPTY = new State();
+
+    public List<Statement> inputs = List.of();
+    public List<Mark> marks = List.of();
+    public List<Erasure> erasures = List.of();
+    /** The transaction of the last input. */
+    public Tau txn = Tau.NONE;
+    /** The deletes and NULLs of that transaction that are to go on from here. */
+    List<Erasure> passing = List.of();
+    /** The births that it has deleted at their origin. */
+    Stamps buried = Stamps.NONE;
+    /** The lives before it. */
+    List<Life> settled = List.of();
+
+    /** Its lives as each edition reads them. */
+    private record Reading(Rel rel, List<Life> lives, Reading other) {}
+
+    private Reading readings;
+
+    public static int compare(int kind, Claim body, int otherKind, Claim other) {
+        int order = kind != otherKind ? kind - otherKind : body.member().compareTo(other.member());
+        return order != 0 || body.member().isNone() && kind < UNDO ? order : Integer.compare(body.hashCode(), other.hashCode());
+    }
+
+    /** What a row hears when the count of a claim changes by one member, or -1. Within one tau, members come in their order. */
+    public static int kindOfCount(long before, long after, Tau member) {
+        long few = member.isNone() ? 1 : MOST_MEMBERS;
+        return after > before ? after > 0 && before < few ? START : -1 : after == before || before <= 0 ? -1 : after <= 0 ? END : after < few ? LEAVE : -1;
+    }
+
+    public State next(Rel latest, Tau tau, long source, int kind, Claim body) {
+        Rel rel = latest.at(tau);
+        State next = copyFor(rel, tau.txn());
+        Statement old = statementOf(source);
+        switch (kind) {
+            case END -> next.end(rel, old, body);
+            case START -> next.start(old, source == OWN ? body.latest().hash() | Long.MIN_VALUE : source, body);
+            case CHANGE -> next.change(old, source, body);
+            case LEAVE -> next.leave(old, body.member());
+            case UNDO -> next.undo(body.latest());
+            case ERASE -> next.erase(rel, source == OWN, body);
+            default -> next.edit(rel, body);
+        }
+        return next;
+    }
+
+    private State copyFor(Rel rel, Tau nextTxn) {
+        State next = new State();
+        next.inputs = inputs;
+        next.marks = marks;
+        next.erasures = erasures;
+        next.txn = nextTxn;
+        next.settled = nextTxn.equals(txn) ? settled : lives(rel);
+        if (nextTxn.equals(txn)) {
+            next.passing = passing;
+            next.buried = buried;
+        } else if (erasures.size() > 1) {
+            next.inputs = minus(inputs, input -> input.isOwn() && next.lifeOf(input.claim().birth()) == null);
+            next.erasures = minus(erasures, erasure -> next.lifeOf(erasure.birth()) == null && !next.isStated(erasure.birth()));
+            next.marks = minus(marks, mark -> !mark.cell().isCorrection() && next.lifeOf(mark.birth()) == null);
+        }
+        return next;
+    }
+
+    /** A delete at the origin ends every copy, also one whose sender is away. */
+    private void end(Rel rel, Statement old, Claim body) {
+        boolean buries = body.exists() && body.birth().isSome();
+        inputs = minus(inputs, input -> input == old || buries && isCopyOf(input.claim(), body.birth()) && input.claim().root().equals(body.root()));
+        if (buries && old != null && !marks.isEmpty()) {
+            marks = minus(marks, mark -> mark.cell().isCorrection() && rel.isCircling[mark.column()] && correctsOnly(mark, old.claim(), rel));
+        }
+        buried = buries ? buried.with(Stamps.of(body.birth())) : buried;
+    }
+
+    /** Several rows of one table are this row. A correction has gone home to the one whose value it replaced, and is deleted with that. */
+    private boolean correctsOnly(Mark mark, Claim deleted, Rel rel) {
+        Cell replaced = deleted.cell(mark.column());
+        List<Cell> others = inputs.stream().map(Statement::claim).filter(claim -> claim.exists() && !claim.birth().equals(deleted.birth()) && claim.route().equals(deleted.route()))
+                .map(claim -> claim.cell(mark.column())).filter(Objects::nonNull).toList();
+        return replaced != null && replaced.age().equals(mark.cell().saw()) && !others.isEmpty() && others.stream().allMatch(other -> !other.age().equals(replaced.age()) || rel.compareStrength(replaced, other) < 0);
+    }
+
+    private static boolean isCopyOf(Claim claim, Tau birth) {
+        return claim.birth().equals(birth) && claim.depth() > 0 && claim.latest().isSome() && !claim.is(Claim.LINGERS | Claim.MOVED);
+    }
+
+    /** Repeating is no news, unless something else has been said since. */
+    private void start(Statement old, long source, Claim body) {
+        if (old == null || body.member().isNone()) {
+            replace(old, Statement.of(source, body));
+            return;
+        }
+        Tau date = old.claim().member();
+        boolean isNews = body.member().isAfter(date) && (inputs.stream().anyMatch(other -> old.disagreesWith(other.claim(), date.txn()))
+                || marks.stream().anyMatch(mark -> old.disagreesWith(mark.asClaim(body.cells().length, Tau.NONE), date.txn())));
+        replace(old, old.with(old.members().with(Stamps.of(body.member())), isNews ? body.member() : date));
+    }
+
+    private void change(Statement old, long source, Claim body) {
+        if (old != null ? old.claim().birth().equals(body.birth()) : body.is(Claim.OF_PATCH)) {
+            replace(old, Statement.of(source, (old == null ? Claim.NOTHING : old.claim()).with(body)));
+        }
+    }
+
+    /** The last member that is known stands in for those that are not. */
+    private void leave(Statement old, Tau member) {
+        if (old != null && old.members().size() > 1) {
+            Stamps rest = old.members().only(other -> !other.equals(member));
+            replace(old, old.with(rest, Tau.min(old.claim().member(), rest.last())));
+        }
+    }
+
+    private void replace(Statement old, Statement by) {
+        inputs = plus(old == null ? inputs : minus(inputs, input -> input == old), by);
+    }
+
+    private void undo(Tau stamp) {
+        inputs = minus(inputs, input -> input.isOwn() && input.claim().latest().equals(stamp));
+        marks = minus(marks, mark -> mark.stamp().equals(stamp));
+        erasures = minus(erasures, erasure -> erasure.stamp().equals(stamp));
+    }
+
+    private void erase(Rel rel, boolean isOwn, Claim body) {
+        int column = body.cells().length - 1;
+        Life life = lifeOf(isOwn ? meant(body) : body.birth());
+        if (life == null || !isOwn && txn.origin() == rel.peer) {
+            return;
+        }
+        if (isOwn || rel.acceptsDeletesOf(txn)) {
+            for (Tau birth : life.births.stream().toArray(Tau[]::new)) {
+                erasures = plusOnce(erasures, new Erasure(birth, column, isOwn ? txn.previous() : body.latest(), txn, isOwn));
+            }
+        }
+        if (!body.is(Claim.STAYS_HERE)) {
+            pass(rel, life.birth, column, body.latest());
+        }
+    }
+
+    private void pass(Rel rel, Tau birth, int column, Tau saw) {
+        if (rel.isHeeded(txn)) {
+            passing = plusOnce(passing, new Erasure(birth, column, saw, txn, false));
+        }
+    }
+
+    /** Of a cell's own values it keeps the last, the last NULL, and a few corrections that others had overwritten. An undo brings what it needs. */
+    private void edit(Rel rel, Claim body) {
+        Tau birth = meant(body);
+        for (int c = 0; c < body.cells().length; c++) {
+            Cell cell = body.cell(c);
+            if (cell == null) {
+                continue;
+            }
+            List<Mark> kept = new ArrayList<>(marks.size() + 1);
+            for (Mark mark : marks) {
+                if (!mark.birth().equals(birth) || mark.column() != c || mark.stamp().isAfter(cell.causes().last())
+                        || mark.cell().kind() == Cell.Kind.NULL && cell.kind() != Cell.Kind.NULL) {
+                    kept.add(mark);
+                } else if (mark.cell().isCorrection() && cell.saw().isAfter(mark.stamp()) && cell.kind() != Cell.Kind.NULL && marks.size() < MOST_MARKS * rel.width) {
+                    kept.add(mark);
+                } else if (cell.kind() != Cell.Kind.NULL) {
+                    cell = cell.seeing(mark.cell().saw());
+                }
+            }
+            kept.add(new Mark(birth, c, cell));
+            marks = kept;
+            if (cell.kind() == Cell.Kind.NULL && cell.age().equals(txn) && !body.is(Claim.STAYS_HERE) && lifeOf(birth) instanceof Life life) {
+                pass(rel, life.birth, c, cell.saw());
+            }
+        }
+    }
+
+    /** An older transaction that the author did not know may have given the row another birth. It is then the one of that time. */
+    private Tau meant(Claim edit) {
+        for (int i = 0; i < settled.size() && lifeOf(edit.birth()) == null; i++) {
+            if (settled.get(i).since.isAtMost(edit.latest()) && edit.latest().isBefore(settled.get(i).left)) {
+                return settled.get(i).birth;
+            }
+        }
+        return edit.birth();
+    }
+
+    private Life lifeOf(Tau birth) {
+        for (Life life : settled) {
+            if (life.births.has(birth)) {
+                return life;
+            }
+        }
+        return null;
+    }
+
+    private boolean isStated(Tau birth) {
+        return inputs.stream().anyMatch(input -> input.births().has(birth));
+    }
+
+    boolean speaksOf(Tau birth) {
+        return isStated(birth) || marks.stream().anyMatch(mark -> mark.birth().equals(birth));
+    }
+
+    public Statement statementOf(long source) {
+        for (int i = 0; i < inputs.size(); i++) {
+            if (inputs.get(i).source() == source) {
+                return inputs.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** The live one first, and then the ghosts from the latest to the earliest. */
+    public List<Life> lives(Rel rel) {
+        for (Reading reading = readings; reading != null; reading = reading.other) {
+            if (reading.rel == rel) {
+                return reading.lives;
+            }
+        }
+        return this == EMPTY ? List.of() : (readings = new Reading(rel, Lives.of(this, rel), readings)).lives;
+    }
+
+    public Life live(Rel rel) {
+        return lives(rel).isEmpty() || !lives(rel).getFirst().isLive() ? null : lives(rel).getFirst();
+    }
+
+    /** A claim that only says what this key's placeholder names, or null. */
+    Claim name() {
+        Claim found = null;
+        for (int i = 0; i < inputs.size(); i++) {
+            Claim claim = inputs.get(i).claim();
+            found = claim.is(Claim.NAME) && (found == null || claim.hashCode() < found.hashCode()) ? claim : found;
+        }
+        return found;
+    }
+
+    /** The own corrections that have no row under this key, but for those that go home or were deleted with their row. */
+    public List<Mark> strays(Rel rel) {
+        return marks.isEmpty() ? marks : minus(marks, mark -> !mark.cell().isCorrection() || lives(rel).stream().anyMatch(life -> life.births.has(mark.birth())
+                && (life.isLive() || life.isDeleted || (life.isDead ? mark.stamp().isBefore(life.left) : rel.isCircling[mark.column()]))));
+    }
+
+    /** Whether no rule can tell the two apart. */
+    public boolean looksLike(State other, Rel rel) {
+        return Objects.equals(name(), other.name()) && looksLike(other, rel, rel.isRead)
+                && (Tau.max(txn, other.txn).isAtLeast(rel.since) || rel.earlier == null || looksLike(other, rel.earlier));
+    }
+
+    /** For a mapping that reads only these columns. It sees a name only where there is no row. */
+    boolean looksLike(State other, Rel rel, boolean[] isRead) {
+        if (lives(rel).size() != other.lives(rel).size() || !passing.equals(other.passing) || lives(rel).isEmpty() && !Objects.equals(name(), other.name())) {
+            return false;
+        }
+        for (int i = 0; i < lives(rel).size(); i++) {
+            if (!lives(rel).get(i).looksLike(other.lives(rel).get(i), rel, isRead)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** For the probe: roughly what a rule can tell. */
+    public String difference(State other, Rel rel) {
+        Life one = live(rel);
+        Life two = other.live(rel);
+        if (one == null || two == null || rel.isBindings || rel.table == null) {
+            return one == two ? "ghost" : one == null ? "ends" : "begins";
+        }
+        return (!one.birth.equals(two.birth) ? "birth" : !one.since.equals(two.since) ? "since" : one.statements.size() > two.statements.size() ? "more statements"
+                : one.statements.size() < two.statements.size() ? "fewer statements" : !one.marks.equals(two.marks) ? "marks" : !one.patches.equals(two.patches) ? "patches"
+                : one.statements.stream().map(Statement::claim).toList().equals(two.statements.stream().map(Statement::claim).toList()) ? "members" : "claims")
+                + (one.isDisputed(rel) ? ", disputed" : "")
+                + (java.util.Arrays.equals(Merge.of(rel, List.of(new Image.Piece(java.util.Collections.nCopies(rel.key.length, org.crosswalk.value.Value.NULL), one)), 1).values(),
+                        Merge.of(rel, List.of(new Image.Piece(java.util.Collections.nCopies(rel.key.length, org.crosswalk.value.Value.NULL), two)), 1).values()) ? "" : ", VALUES");
+    }
+
+    /** For comparing two runs: all of its lives, or null if it has none. */
+    public Object describe(Rel rel) {
+        List<Object> all = new ArrayList<>();
+        for (Life life : lives(rel)) {
+            if (!rel.isBindings || !life.patches.isEmpty() || !life.marks.isEmpty()) {
+                all.add(List.of(life.births, rel.isBindings ? Tau.NONE : life.since, life.left, life.statements.stream().map(Statement::claim).toList(), life.patches, life.marks));
+            }
+        }
+        return all.isEmpty() ? null : all;
+    }
+
+    static <T> List<T> plus(List<T> some, T more) {
+        List<T> all = new ArrayList<>(some.size() + 1);
+        all.addAll(some);
+        all.add(more);
+        return all;
+    }
+
+    private static <T> List<T> plusOnce(List<T> some, T more) {
+        return some.contains(more) ? some : plus(some, more);
+    }
+
+    private static <T> List<T> minus(List<T> some, Predicate<T> goes) {
+        List<T> rest = new ArrayList<>(some);
+        rest.removeIf(goes);
+        return rest;
+    }
+
+    public void write(Encoder out) {
+        out.tau(txn).list(inputs, input -> input.write(out, txn)).list(marks, mark -> mark.asClaim(mark.column() + 1, Tau.NONE).write(out, txn));
+        out.list(erasures, erasure -> erasure.write(out)).list(passing, erasure -> erasure.write(out)).taus(buried.stream().toArray(Tau[]::new));
+        out.list(settled, life -> life.write(out, txn));
+    }
+
+    public static State read(Decoder in) {
+        State state = new State();
+        state.txn = in.tau();
+        state.inputs = in.list(() -> Statement.read(in, state.txn));
+        state.marks = in.list(() -> Mark.read(in, state.txn));
+        state.erasures = in.list(() -> Erasure.read(in));
+        state.passing = in.list(() -> Erasure.read(in));
+        state.buried = new Stamps(in.taus());
+        state.settled = in.list(() -> Life.read(in, state.txn));
+        return state;
+    }
+}

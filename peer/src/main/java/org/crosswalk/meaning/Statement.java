@@ -1,0 +1,67 @@
+package org.crosswalk.meaning;
+
+import java.util.Comparator;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+
+/**
+ * A claim as a row keeps it.
+ *
+ * @param said as it came
+ * @param claim the same, but a counted one is dated by one of its members
+ * @param members of a counted claim: those that came while there were few
+ */
+public record Statement(long source, Claim said, Claim claim, Stamps members) {
+    /** Nothing may depend on the order of sources, which differs from run to run. */
+    static final Comparator<Statement> ORDER = (one, other) -> {
+        int order = Long.bitCount(one.claim.support().taint()) - Long.bitCount(other.claim.support().taint());
+        order = order != 0 ? order : one.claim.depth() - other.claim.depth();
+        order = order != 0 ? order : one.claim.support().age().compareTo(other.claim.support().age());
+        order = order != 0 ? order : one.claim.birth().compareTo(other.claim.birth());
+        return order != 0 ? order : Integer.compare(one.claim.hashCode(), other.claim.hashCode());
+    };
+
+    static Statement of(long source, Claim claim) {
+        return claim.member().isNone() ? new Statement(source, claim, claim, Stamps.NONE)
+                : new Statement(source, claim, claim.datedBy(claim.member()), Stamps.of(claim.member()));
+    }
+
+    Statement with(Stamps others, Tau date) {
+        return new Statement(source, said, date.equals(claim.member()) ? claim : said.datedBy(date), others);
+    }
+
+    /** The rows that it speaks of. */
+    Stamps births() {
+        return claim.birth().isSome() ? Stamps.of(claim.birth()) : members;
+    }
+
+    boolean isOf(Stamps births) {
+        return claim.birth().isSome() ? births.has(claim.birth()) : members.any(births::has);
+    }
+
+    public boolean isOwn() {
+        return claim.exists() && claim.depth() == 0;
+    }
+
+    /** Whether the other gives another value, short of correcting it, in a column that this one gives. */
+    boolean disagreesWith(Claim other, Tau since) {
+        for (int c = 0; c < claim.cells().length; c++) {
+            Cell theirs = other.cell(c);
+            if (claim.cell(c) != null && theirs != null && !theirs.isCorrection() && theirs.age().isAtLeast(since)
+                    && !theirs.value().equals(claim.cell(c).value())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void write(Encoder out, Tau txn) {
+        said.withMember(claim.member()).write(out.fixed64(source), txn).taus(members.stream().toArray(Tau[]::new));
+    }
+
+    static Statement read(Decoder in, Tau txn) {
+        Statement first = of(in.fixed64(), Claim.read(in, txn));
+        return first.with(new Stamps(in.taus()), first.claim.member());
+    }
+}

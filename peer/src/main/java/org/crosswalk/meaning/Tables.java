@@ -1,0 +1,279 @@
+package org.crosswalk.meaning;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** A peer's rows as a pure function of its items: keys that stand for the same are one row. It is made anew for each moment. */
+public final class Tables {
+    private static final Comparator<Image> BY_BIRTH =
+            Comparator.comparing((Image row) -> row.life().birth).thenComparingInt(row -> row.parts().getFirst().key().hashCode());
+
+    public final Binding binding;
+    final Plan plan;
+    final World world;
+
+    private final Map<List<Object>, List<Image>> found = new HashMap<>();
+
+    public Tables(Plan plan, World world) {
+        this(plan, world, false);
+    }
+
+    Tables(Plan plan, World world, boolean isUnbound) {
+        this.plan = plan;
+        this.world = world;
+        binding = new Binding(plan, world, isUnbound);
+    }
+
+    Tables before(Tau txn) {
+        return new Tables(plan, world.before(txn));
+    }
+
+    /** Each way in which these columns may be spelled. */
+    public List<List<Value>> spellings(Rel rel, int[] columns, List<Value> values) {
+        for (int column : columns) {
+            if (rel.mayBeUnknown[column]) {
+                return product(rel, columns, values, binding::spellings);
+            }
+        }
+        return List.of(values);
+    }
+
+    public static List<List<Value>> product(Rel rel, int[] columns, List<Value> values, Function<Value, List<Value>> choices) {
+        List<List<Value>> all = List.of(values);
+        for (int i = 0; i < columns.length; i++) {
+            List<Value> ways = rel.mayBeUnknown[columns[i]] ? choices.apply(values.get(i)) : List.of();
+            if (ways.size() > 1) {
+                List<List<Value>> more = new ArrayList<>();
+                for (List<Value> tuple : all) {
+                    for (Value way : ways) {
+                        Value[] other = tuple.toArray(new Value[0]);
+                        other[i] = way;
+                        more.add(List.of(other));
+                    }
+                }
+                all = more;
+            }
+        }
+        return all;
+    }
+
+    /** The live row with this key, however it is spelled; or null. */
+    public Image row(Rel rel, List<Value> key) {
+        return row(rel, key, false);
+    }
+
+    Image row(Rel rel, List<Value> key, boolean isReadersOwn) {
+        List<List<Value>> spellings = spellings(rel, rel.key, key);
+        if (spellings.size() == 1) {
+            Life only = (isReadersOwn ? world.sibling(rel, key) : world.state(rel, key)).live(rel);
+            if (only == null || !only.isMoved()) {
+                return only == null ? null : resolved(Merge.of(rel, key, only));
+            }
+        }
+        List<Image.Piece> parts = new ArrayList<>(1);
+        List<Image.Piece> ghosts = new ArrayList<>();
+        for (List<Value> spelling : spellings) {
+            for (Life life : (isReadersOwn ? world.sibling(rel, spelling) : world.state(rel, spelling)).lives(rel)) {
+                if (life.isLive() || spellings.size() > 1 && rel.naming == null) {
+                    (life.isLive() ? parts : ghosts).add(new Image.Piece(spelling, life));
+                }
+            }
+        }
+        if (parts.isEmpty()) {
+            return null;
+        } else if (parts.size() > 1) {
+            parts.sort(Comparator.comparing(part -> part.life().since));
+        }
+        int stating = parts.size();
+        addEarlierParts(rel, parts, rel.naming != null && spellings.size() > 1 ? ghosts(rel, key) : ghosts);
+        return merged(rel, parts, stating);
+    }
+
+    private Image merged(Rel rel, List<Image.Piece> parts, int stating) {
+        return resolved(parts.size() == 1 ? Merge.of(rel, parts.getFirst().key(), parts.getFirst().life()) : Merge.of(rel, parts, stating));
+    }
+
+    /** A row keeps the edits of the other spellings that it has shown with, and of the keys that it has had. */
+    private void addEarlierParts(Rel rel, List<Image.Piece> parts, List<Image.Piece> ghosts) {
+        for (int p = 0, present = parts.size(); p < parts.size(); p++) {
+            Life life = parts.get(p).life();
+            for (Image.Piece ghost : p < present || rel.naming != null ? ghosts : List.<Image.Piece>of()) {
+                Life old = ghost.life();
+                boolean isSame = old.left.isAfter(life.since) && old.since.isBefore(life.left) || old.births.has(life.birth)
+                        || old.left.equals(life.since) && rel.naming != null;
+                if (isSame && !old.isDeleted && !ghost.key().equals(parts.get(p).key()) && !contains(parts, ghost)) {
+                    parts.add(ghost);
+                }
+            }
+            if (life.isMoved() && predecessor(rel, parts.get(p)) instanceof Image.Piece earlier && !contains(parts, earlier)) {
+                parts.add(earlier);
+            }
+        }
+    }
+
+    private static boolean contains(List<Image.Piece> parts, Image.Piece other) {
+        return parts.stream().anyMatch(part -> part.key().equals(other.key()) && part.life().birth.equals(other.life().birth));
+    }
+
+    /** The row of this birth that left as this one came. Of several, it is the one whose key is more like this one's than any other. */
+    Image.Piece predecessor(Rel rel, Image.Piece moved) {
+        Image.Piece best = null;
+        long most = -1;
+        for (List<Value> key : world.find(rel.byBirth, List.of(Rel.entryOfBirth(moved.life().birth)))) {
+            for (Life old : key.equals(moved.key()) ? List.<Life>of() : world.state(rel, key).lives(rel)) {
+                long alike = IntStream.range(0, key.size()).filter(i -> key.get(i).equals(moved.key().get(i))).count();
+                if (old.left.equals(moved.life().since) && old.birth.equals(moved.life().birth) && rel.isListedByBirth(old) && alike >= most) {
+                    best = alike > most ? new Image.Piece(key, old) : null;
+                    most = alike;
+                }
+            }
+        }
+        return best;
+    }
+
+    /** The rows that have had this key, the latest first. */
+    public List<Image.Piece> ghosts(Rel rel, List<Value> key) {
+        List<Image.Piece> ghosts = new ArrayList<>();
+        Value meant = binding.resolve(key.getFirst());
+        for (List<Value> spelling : rel.naming == null ? spellings(rel, rel.key, key) : binding.everBoundTo(meant).stream().map(List::of).toList()) {
+            for (Life life : world.state(rel, spelling).lives(rel)) {
+                if (!life.isLive() && (rel.naming == null || binding.resolve(binding.localAt(spelling.getFirst(), life.left)).equals(meant))) {
+                    ghosts.add(new Image.Piece(spelling, life));
+                }
+            }
+        }
+        if (ghosts.size() > 1) {
+            ghosts.sort(Comparator.comparing((Image.Piece ghost) -> ghost.life().left).reversed().thenComparingInt(ghost -> ghost.key().hashCode()));
+        }
+        return ghosts;
+    }
+
+    public Image ghost(Rel rel, Image.Piece ghost) {
+        List<Image.Piece> parts = new ArrayList<>(List.of(ghost));
+        addEarlierParts(rel, parts, rel.naming == null ? List.of() : ghosts(rel, List.of(binding.localAt(ghost.key().getFirst(), ghost.life().left))));
+        return merged(rel, parts, 1);
+    }
+
+    /** The strays that came too late for their row, or that it has left behind. The others wait for it to return, or have followed it. */
+    public List<Mark> orphans(Rel rel, List<Value> key) {
+        State state = world.state(rel, key);
+        return state.strays(rel).stream()
+                .filter(mark -> state.lives(rel).stream().noneMatch(life -> life.births.has(mark.birth())
+                        && (mark.stamp().isBefore(life.left) && !goesOnElsewhere(rel, life) || hasHeir(rel, new Image.Piece(key, life))))).toList();
+    }
+
+    private boolean goesOnElsewhere(Rel rel, Life ghost) {
+        return ghost.births.any(birth -> world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
+                .anyMatch(key -> world.state(rel, key).live(rel) instanceof Life next && next.birth.equals(birth) && next.since.isAtLeast(ghost.left)));
+    }
+
+    private boolean hasHeir(Rel rel, Image.Piece ghost) {
+        List<List<Value>> keys = new ArrayList<>(world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.life().birth))));
+        keys.add(rel.naming == null ? ghost.key() : List.of(binding.localAt(ghost.key().getFirst(), ghost.life().left)));
+        return keys.stream().anyMatch(key -> row(rel, key) instanceof Image row && contains(row.parts(), ghost) || !key.equals(ghost.key())
+                && ghosts(rel, key).stream().anyMatch(later -> later.life().isDead && later.life().left.isAfter(ghost.life().left) && contains(ghost(rel, later).parts(), ghost)));
+    }
+
+    Image resolved(Image row) {
+        for (int c = 0; c < row.values().length; c++) {
+            if (row.cells().get(c).size() > 1 && Unknown.canBeBound(row.winner(c).value())) {
+                row = withRealValueFirst(row, c);
+            }
+        }
+        Value[] values = row.values();
+        for (int c = 0; c < values.length; c++) {
+            if (row.rel().mayBeUnknown[c] && row.winner(c).value() instanceof Value spelled && Unknown.canBeBound(spelled)) {
+                values = values == row.values() ? values.clone() : values;
+                values[c] = row.rel().table.columns().get(c).type().fitOrKeep(binding.resolve(spelled));
+            }
+        }
+        return values == row.values() ? row : new Image(row.rel(), row.parts(), row.witnesses(), row.cells(), values);
+    }
+
+    /** A reference to a row without a real id loses to a real value, unless an update has chosen such a row. */
+    private Image withRealValueFirst(Image row, int column) {
+        for (Cell cell : row.cells().get(column)) {
+            boolean isReal = binding.resolve(cell.value()).isReal();
+            if (cell.kind() != Cell.Kind.ENTERED || (isReal ? cell == row.winner(column) : !cell.isInsert())) {
+                break;
+            } else if (isReal) {
+                List<List<Cell>> cells = new ArrayList<>(row.cells());
+                cells.set(column, cells.get(column).stream().sorted(Comparator.comparing(other -> other != cell)).toList());
+                Value[] values = row.values().clone();
+                values[column] = cell.value();
+                return new Image(row.rel(), row.parts(), row.witnesses(), cells, values);
+            }
+        }
+        return row;
+    }
+
+    /** What has become of a row of another moment: it is live, or a ghost, or forgotten, which gives null. */
+    Image current(Image row) {
+        Image.Piece part = row.parts().getFirst();
+        for (Life life : world.state(row.rel(), part.key()).lives(row.rel())) {
+            if (life.birth.equals(part.life().birth)) {
+                return life.isLive() ? row(row.rel(), part.key()) : ghost(row.rel(), new Image.Piece(part.key(), life));
+            }
+        }
+        return null;
+    }
+
+    /** At least the live rows with these values, in a fixed order. */
+    public List<Image> find(Rel.Access access, List<Value> values) {
+        List<Object> question = List.of(access, values);
+        List<Image> rows = found.get(question);
+        if (rows == null) {
+            boolean isParent = access.isKey() && values.size() == 1 && access.rel().mayBeUnknown[access.columns()[0]];
+            found.put(question, rows = isParent ? world.about(values.getFirst(), () -> search(access, values)) : search(access, values));
+        }
+        return rows;
+    }
+
+    private List<Image> search(Rel.Access access, List<Value> values) {
+        if (access.isKey()) {
+            return row(access.rel(), values) instanceof Image row ? List.of(row) : List.of();
+        }
+        List<Image> rows = new ArrayList<>(4);
+        for (List<Value> key : keys(access, values)) {
+            if (row(access.rel(), key) instanceof Image row) {
+                rows.add(row);
+            }
+        }
+        rows.sort(BY_BIRTH);
+        for (int i = rows.size() - 1; i > 0; i--) {
+            if (rows.get(i).parts().getFirst().key().equals(rows.get(i - 1).parts().getFirst().key())) {
+                rows.remove(i);
+            }
+        }
+        return rows;
+    }
+
+    List<List<Value>> keys(Rel.Access access, List<Value> values) {
+        List<List<Value>> keys = new ArrayList<>();
+        for (List<Value> spelling : spellings(access.rel(), access.columns(), values)) {
+            keys.addAll(world.find(access, spelling));
+        }
+        return keys;
+    }
+
+    /** The parent with these values that lost its support last, unless it was deleted here; or null. */
+    Image lingering(Rel.Access access, List<Value> values) {
+        Image latest = null;
+        for (List<Value> key : access.isKey() ? List.of(values) : keys(access, values)) {
+            List<Image.Piece> ghosts = row(access.rel(), key) == null ? ghosts(access.rel(), key) : List.of();
+            Image ghost = ghosts.isEmpty() || ghosts.getFirst().life().isDeleted ? null : ghost(access.rel(), ghosts.getFirst());
+            if (ghost != null && ghost.at(access.columns()).equals(values) && (latest == null || ghost.life().left.isAfter(latest.life().left)
+                    || ghost.life().left.equals(latest.life().left) && ghost.life().birth.isBefore(latest.life().birth))) {
+                latest = ghost;
+            }
+        }
+        return latest;
+    }
+}

@@ -1,0 +1,286 @@
+package org.crosswalk.meaning;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.crosswalk.network.Mapping.Atom;
+import org.crosswalk.network.Mapping.Term;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Expression;
+import org.crosswalk.value.Expression.Literal;
+import org.crosswalk.value.Expression.Variable;
+import org.crosswalk.value.Type;
+
+/** What can be told about one head atom from its mapping's text. */
+final class Target {
+    /** What a body atom is to a head atom. */
+    enum Role {
+        /** The anchor, or one to one with it. */
+        TWIN,
+        /** A look-up whose row the head identifies, or that an id leads to. */
+        PARENT,
+        /** A look-up that only converts what asks it. */
+        SCALE,
+        OTHER
+    }
+
+    /**
+     * How one column is computed.
+     *
+     * @param operands the cells in its term. A named id is computed from its name
+     * @param reads its inputs, with the cells that choose their rows. A constant's inputs are the cells that picked it, or else the row
+     * @param owners the inputs that its value can belong to. The cell that asks a scale counts in place of the answer
+     * @param takesLosers it only converts one cell, and so carries the best value of each class
+     */
+    record Formula(int column, Expression term, int place, List<Spot> operands, List<Spot> reads, List<Spot> owners, boolean takesLosers) {}
+
+    final Rule rule;
+    /** Its number on the wire. */
+    final int id;
+
+    final Atom atom;
+    final int table;
+    /** The body's variables that its key, and that all its terms, are made from. */
+    final Set<Integer> key, said;
+    /** The body atom whose row this one is the translation of. */
+    final int anchor;
+    /** Whether many anchors may give one row; and whether the row is a new combination, which no single atom decides. */
+    final boolean gathers, combines;
+
+    final Role[] roles;
+    /** The body atoms that only let the row through. */
+    final boolean[] isGuard;
+    /** Where each variable is read. */
+    final Spot[] spots;
+    /** For each body atom the cells that choose its row, also by way of other look-ups. */
+    final List<List<Spot>> choosers = new ArrayList<>();
+    /** The cells that constants and conditions test. */
+    final List<Spot> tested = new ArrayList<>();
+    /** The cells by which the children that bring the anchor refer to it. */
+    final List<Spot> references = new ArrayList<>();
+    /** By column; null for one that is left out. */
+    final Formula[] formulas;
+    /** The columns that say which row this is: those that name its id, or else its key. */
+    final List<Integer> identity;
+
+    // The rest is set by Plan, for its own peer's mappings.
+    /** The body atoms whose delete is a delete of this row. */
+    List<Integer> wholes;
+    /** Many drivers may give the same claim, which the receiver then counts. */
+    boolean isCounted;
+    /** The guards that its row may itself come to support. */
+    List<Integer> circularGuards;
+    /** Its row stays itself when its key changes. A name that is computed may well be that of many anchors. */
+    boolean canMove;
+    /** Its claims are {@link Claim#MENTION}s. */
+    boolean mentions;
+    /** As delivery sees it. */
+    Head head;
+
+    /** Its name may be NULL, and it is no shared parent. */
+    boolean standsForItsSource;
+    /** Its mapping selects its anchor's key. */
+    boolean keepsKeys;
+
+    /** The taints that its receiver would drop. */
+    long distrusted;
+
+    int peer;
+
+    private final Map<Integer, Set<Integer>> askers;
+    private final List<Atom> body;
+
+    Target(Rule rule, int position, int table) {
+        this.rule = rule;
+        this.table = table;
+        body = rule.body;
+        id = (rule.number + 1) * Plan.HEADS + position;
+        atom = rule.mapping.head().get(position);
+        key = rule.ground(Rule.keyOf(atom));
+        said = rule.ground(Head.slots(atom));
+        List<Integer> deciding = rule.deciding(key);
+        List<Integer> twins = deciding.stream().filter(rule.decided(key)::containsKey).toList();
+        combines = deciding.isEmpty();
+        gathers = twins.isEmpty() && !combines;
+        anchor = twins.stream().min(Comparator.comparing((Integer twin) -> -valuesGivenBy(twin))
+                        .thenComparing(twin -> !body.get(twin).table().name().equals(atom.table().name()))
+                        .thenComparing(twin -> rule.isImplied[twin] == Rule.isReference(atom.table(), atom.table().key().getFirst())))
+                .orElse(combines ? 0 : deciding.getFirst());
+        askers = rule.decided(Head.slots(body.get(anchor)));
+        askers.remove(anchor);
+        spots = new Spot[rule.mapping.variables().size()];
+        Stream.of(Stream.of(anchor), askers.keySet().stream(), rule.atoms()).flatMap(all -> all).forEach(this::readVariablesOf);
+        roles = rule.atoms().map(next -> next == anchor || twins.contains(next) ? Role.TWIN : role(next)).toArray(Role[]::new);
+        isGuard = new boolean[roles.length];
+        rule.atoms().forEach(next -> choosers.add(findChoosers(next)));
+        rule.atoms().forEach(this::noteTermsOf);
+        rule.mapping.conditions().forEach(test -> test.slots().forEach(slot -> tested.add(spots[slot])));
+        formulas = new Formula[1 + Stream.concat(atom.terms().stream().map(Term::column), atom.table().key().stream()).reduce(0, Math::max)];
+        atom.terms().forEach(term -> formulas[term.column()] = formula(term));
+        identity = Rule.keyOf(atom).stream().filter(slot -> !rule.bound.contains(slot) && !rule.naming(slot).isEmpty() && rule.owner(slot) == atom)
+                .map(rule::naming).findFirst().orElse(atom.table().key()).stream()
+                .filter(column -> formulas[column] != null && !formulas[column].operands.isEmpty()).toList();
+    }
+
+    /** A look-up that gives nothing, like an exam's enrolment. A student who comes with it is only mentioned. */
+    private boolean onlyLetsThrough(int position) {
+        return !rule.isImplied[position] && valuesGivenBy(position) == 0 && !body.get(position).table().name().equals(atom.table().name())
+                && rule.atoms().anyMatch(other -> rule.reach(other).contains(position) && !rule.reach(position).contains(other) && Head.slots(body.get(other)).containsAll(said));
+    }
+
+    private int valuesGivenBy(int position) {
+        Set<Integer> values = Head.slots(body.get(position));
+        values.removeAll(Rule.keyOf(body.get(position)));
+        values.retainAll(said);
+        values.removeAll(key);
+        return values.size();
+    }
+
+    private void readVariablesOf(int position) {
+        for (Term term : body.get(position).terms()) {
+            if (term.value() instanceof Variable(int slot) && spots[slot] == null) {
+                spots[slot] = new Spot(position, term.column());
+            }
+        }
+    }
+
+    private Role role(int position) {
+        Atom other = body.get(position);
+        if (askers.containsKey(position)) {
+            boolean byId = rule.isImplied[position] && other.table().columns().get(other.table().key().getFirst()).type().kind() == Type.Kind.INTEGER;
+            return byId || askers.get(position).stream().allMatch(slot -> said.contains(slot) || Rule.keyOf(body.get(anchor)).contains(slot))
+                    ? Role.PARENT : Role.SCALE;
+        }
+        Set<Integer> compared = new TreeSet<>(Head.slots(other));
+        rule.mapping.conditions().stream().map(Expression::slots).filter(slots -> !Collections.disjoint(slots, Head.slots(other))).forEach(compared::addAll);
+        compared.removeIf(slot -> spots[slot].atom() != anchor || Rule.keyOf(body.get(anchor)).contains(slot));
+        if (combines || compared.isEmpty() || rule.reach(position).contains(anchor)) {
+            return Role.OTHER;
+        }
+        askers.put(position, compared);
+        return Role.SCALE;
+    }
+
+    private List<Spot> findChoosers(int position) {
+        return roles[position] != Role.PARENT && roles[position] != Role.SCALE ? List.of()
+                : askers.get(position).stream().map(slot -> spots[slot]).flatMap(spot -> Stream.concat(findChoosers(spot.atom()).stream(), Stream.of(spot))).toList();
+    }
+
+    private void noteTermsOf(int position) {
+        for (Term term : body.get(position).terms()) {
+            if (term.value() instanceof Literal && !body.get(position).table().key().contains(term.column())) {
+                tested.add(new Spot(position, term.column()));
+            }
+            if (roles[position] == Role.OTHER && !Collections.disjoint(term.value().slots(), Rule.keyOf(body.get(anchor)))) {
+                references.add(new Spot(position, term.column()));
+            }
+        }
+    }
+
+    /** Once all of the mapping's heads are known. */
+    void findGuards() {
+        rule.atoms().forEach(position -> isGuard[position] = position != anchor && !rule.isImplied[position] && roles[position] != Role.SCALE
+                && rule.targets.stream().noneMatch(other -> other.anchor == position || other.said.stream().anyMatch(slot -> other.spots[slot].atom() == position)));
+    }
+
+    /** For a mapping of this peer. {@code sameWay} are its heads that lead to the same table. */
+    void complete(int receiver, Head forDelivery, Atlas atlas, List<Target> sameWay) {
+        peer = receiver;
+        head = forDelivery;
+        wholes = rule.atoms().filter(position -> isWhole(position, sameWay)).toList();
+        distrusted = atlas.distrustedBy(table);
+        mentions = !gathers && !combines && onlyLetsThrough(anchor);
+        keepsKeys = Atlas.passesKeyOn(this);
+        isCounted = roles[rule.driver] != Role.TWIN && !combines || gathers && !atlas.leads(table, rule.tables[anchor]);
+        circularGuards = rule.atoms().filter(position -> !combines && isGuard[position] && !(isCounted && position == rule.driver)
+                && atlas.supports(table, rule.tables[position])).toList();
+        canMove = !gathers && !combines && identity.stream().allMatch(column -> atom.table().key().contains(column) || formulas[column].term instanceof Variable);
+        boolean mayBeNull = identity.stream().flatMap(column -> formulas[column].operands.stream())
+                .anyMatch(spot -> !body.get(spot.atom()).table().columns().get(spot.column()).notNull());
+        standsForItsSource = mayBeNull && rule.targets.stream().noneMatch(other -> other.anchor == anchor && !other.key.equals(key));
+    }
+
+    private Formula formula(Term term) {
+        List<Spot> operands = operands(term.value());
+        List<Spot> inputs = Stream.of(operands, tested.stream().filter(spot -> spot.atom() == anchor).toList(),
+                List.of(new Spot(anchor, body.get(anchor).table().key().getFirst()))).filter(some -> !some.isEmpty()).findFirst().orElseThrow();
+        List<Spot> reads = inputs.stream().flatMap(spot -> Stream.concat(Stream.of(spot), choosers.get(spot.atom()).stream())).distinct().toList();
+        List<Spot> owners = inputs.stream().flatMap(this::asking).toList();
+        owners = owners.isEmpty() ? inputs : owners;
+        List<Integer> slots = term.value().slots();
+        boolean takesLosers = slots.size() == 1 && !key.contains(slots.getFirst()) && operands.equals(owners)
+                && body.stream().filter(read -> Head.slots(read).contains(slots.getFirst())).count() == 1;
+        int place = Route.place(table, atom.table().key().contains(term.column()) ? -1 : term.column());
+        return new Formula(term.column(), term.value(), place, operands, reads, owners, takesLosers);
+    }
+
+    List<Spot> operands(Expression term) {
+        return term.slots().stream().flatMap(slot -> rule.bound.contains(slot) ? Stream.of(spots[slot])
+                : rule.naming(slot).stream().flatMap(column -> operands(Head.term(rule.owner(slot), column)).stream())).toList();
+    }
+
+    private Stream<Spot> asking(Spot spot) {
+        return roles[spot.atom()] != Role.SCALE ? Stream.of(spot) : askers.get(spot.atom()).stream().map(slot -> spots[slot]).flatMap(this::asking);
+    }
+
+    /** Whether a ghost in this atom goes on sending this head's corrections. */
+    boolean recalls(int position) {
+        return !isGuard[position] && (position == rule.driver ? choosers.get(position).isEmpty() : roles[position] == Role.TWIN);
+    }
+
+    boolean isGathered(Spot spot) {
+        return gathers || !combines && roles[spot.atom()] == Role.OTHER;
+    }
+
+    boolean isGathered(Formula formula) {
+        for (int i = 0; i < formula.owners.size(); i++) {
+            if (isGathered(formula.owners.get(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean isChild(int position) {
+        return references.stream().anyMatch(spot -> spot.atom() == position);
+    }
+
+    int place() {
+        return Route.place(table, -1);
+    }
+
+    /** A twin is only a part if it refers to a table that gives the same row, or if another gives that row's other columns. */
+    private boolean isWhole(int position, List<Target> sameWay) {
+        if (combines || roles[position] != Role.TWIN || isGuard[position]) {
+            return false;
+        }
+        Atom read = body.get(position);
+        for (Target other : sameWay) {
+            List<Atom> twins = other.rule.atoms().filter(a -> other.roles[a] == Role.TWIN).map(other.body::get).toList();
+            boolean isChild = twins.stream().anyMatch(twin -> twin.table() != read.table() && refers(read.table(), twin.table()));
+            boolean isSame = twins.stream().anyMatch(twin -> twin.table() == read.table() && constants(twin).equals(constants(read)));
+            if (isChild || !isSame && !other.gathers && !other.valueColumns().isEmpty() && Collections.disjoint(valueColumns(), other.valueColumns())
+                    && twins.stream().noneMatch(twin -> refers(twin.table(), read.table()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    static boolean refers(Table child, Table parent) {
+        return child.foreignKeys().stream().anyMatch(key -> key.parent().equals(parent.name()));
+    }
+
+    private static List<Term> constants(Atom read) {
+        return read.terms().stream().filter(term -> term.value() instanceof Literal).toList();
+    }
+
+    private List<Integer> valueColumns() {
+        return atom.terms().stream().map(Term::column).filter(column -> !atom.table().key().contains(column)).toList();
+    }
+}

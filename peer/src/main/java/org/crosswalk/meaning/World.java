@@ -1,0 +1,30 @@
+package org.crosswalk.meaning;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** One peer's items at one moment. It is all that the meaning can read, so whoever gives it can note what was read. */
+public interface World {
+    State state(Rel rel, List<Value> key);
+
+    /** The keys of exactly those items that {@link Rel.Access#entries} lists under these values, in any order. */
+    List<List<Value>> find(Rel.Access access, List<Value> values);
+
+    /** As it was just before this transaction. */
+    World before(Tau txn);
+
+    /** Another spelling of the reader's own key. Such reads are mutual. */
+    default State sibling(Rel rel, List<Value> key) {
+        return state(rel, key);
+    }
+
+    /** The reader has met a table of an edition that this peer lacks, and is to be stepped again when that comes. */
+    default void noteGuess() {}
+
+    /** Answers a question that all rows with this value ask alike. */
+    default <T> T about(Value value, Supplier<T> question) {
+        return question.get();
+    }
+}

@@ -1,0 +1,146 @@
+package org.crosswalk.replay;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.crosswalk.meaning.*;
+import org.crosswalk.meaning.Claim;
+import org.crosswalk.meaning.Given;
+import org.crosswalk.meaning.Packing;
+import org.crosswalk.meaning.Plan;
+import org.crosswalk.meaning.Rel;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** An event on its way to a row (count 1), its retraction (-1), or for a gathered claim so many matches more. Changes commute. */
+public final class Change {
+    /** The kind of a gathered claim, beside those of {@link State}. */
+    public static final int COUNT = 7;
+
+    private static final int ADOPTED = 8;
+
+    public final int head;
+    /** What delivery knows of it: see {@link Given#subject}. For an own change it is the row's key. */
+    public final Value[] key;
+    /** The key that it is addressed to. */
+    public final List<Value> row;
+
+    public final Tau tau;
+    /** The transaction that it is held with: see {@link Claim#heldWith}. */
+    public Tau txn = Tau.NONE;
+    public final int source;
+    public final int kind;
+    public final Claim body;
+    public int count;
+    /** Which edit of the wave's transaction caused it. */
+    public int edit;
+    /** At the receiver: where it lands, and by which life of which link it came; 0 is own edits and 1 own rules. */
+    public Rel rel;
+    public int feed;
+    private boolean isAdopted;
+
+    Change(Given given, Tau tau, int kind, Claim body, int count) {
+        this(given.head(), given.subject(), given.row(), tau, given.source(), kind, body, count);
+    }
+
+    Change(int head, List<Value> subject, List<Value> row, Tau tau, int source, int kind, Claim body, int count) {
+        this.head = head;
+        this.key = subject.toArray(new Value[0]);
+        this.row = row;
+        this.tau = tau;
+        txn = tau.txn();
+        this.source = source;
+        this.kind = kind;
+        this.body = body;
+        this.count = count;
+    }
+
+    public static Change own(Rel rel, List<Value> key, Tau stamp, int kind, Claim body, int edit) {
+        return new Change(rel.index, key, key, stamp, 0, kind, body, 1).at(rel, 0, edit);
+    }
+
+    /** The changes of an entry of this peer's log. */
+    public static List<Change> readLogged(Plan plan, Tau stamp, byte[] entry) {
+        Decoder in = new Decoder(entry);
+        in.tau();
+        List<Change> changes = in.list(() -> read(in, stamp));
+        changes.removeIf(change -> change.isAdopted);
+        changes.forEach(change -> change.at(plan.rels.get(change.head), 0, change.edit));
+        return changes;
+    }
+
+    Change heldWith(Tau other) {
+        txn = other;
+        return this;
+    }
+
+    /** The event that this retracts, as the log keeps it. */
+    public Change adopted() {
+        Change logged = new Change(rel.index, List.of(), row, tau, source, kind, body, -count).heldWith(txn).at(rel, feed, 0);
+        logged.isAdopted = true;
+        return logged;
+    }
+
+    /** Itself, or what a keyed edit has passed on. */
+    public Stream<Change> asApplied(Plan plan, Rows rows) {
+        return rel != plan.keyedEdits ? Stream.of(this) : new Sayings(rows.batch).since(rows.get(rel, row), true, tau).stream()
+                .filter(saying -> saying.tau().equals(tau)).flatMap(saying -> saying.said().erasures().stream())
+                .map(given -> own(plan.landing(given.head(), given.subject()), given.row(), tau, given.line(), given.claim(), edit));
+    }
+
+    public Rel landing(Plan plan) {
+        return plan.landing(head, Arrays.asList(key));
+    }
+
+    public Change at(Rel landing, int by, int ofEdit) {
+        rel = landing;
+        feed = by;
+        edit = ofEdit;
+        return this;
+    }
+
+    public Change counted(int other) {
+        return new Change(head, Arrays.asList(key), row, tau, source, kind, body, other).at(rel, feed, edit);
+    }
+
+    public void write(Encoder out, Tau wave) {
+        Packing packing = new Packing(tau.txn());
+        packing.write(out.tau(tau, wave).octet(kind | (isAdopted ? ADOPTED : 0)).number(head), Arrays.asList(key));
+        packing.write(out, row);
+        out.flag(source != 0);
+        if (source != 0) {
+            out.fixed32(source);
+        }
+        packing.write(out, body);
+        out.signed(count).number(isAdopted ? feed : edit);
+        if (tau.isEdition()) {
+            out.tau(txn);
+        }
+    }
+
+    public static Change read(Decoder in, Tau wave) {
+        Tau tau = in.tau(wave);
+        Packing packing = new Packing(tau.txn());
+        int kind = in.octet();
+        Change change = new Change(in.integer(), packing.readKey(in), packing.readKey(in), tau, in.flag() ? in.fixed32() : 0, kind & ~ADOPTED, packing.readClaim(in), (int) in.signed());
+        change.isAdopted = (kind & ADOPTED) != 0;
+        change.edit = change.isAdopted ? 0 : in.integer();
+        change.feed = change.isAdopted ? in.integer() : 0;
+        change.txn = tau.isEdition() ? in.tau() : change.txn;
+        return change;
+    }
+
+    /** Equal changes add up. */
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Change c && tau.equals(c.tau) && txn.equals(c.txn) && source == c.source && kind == c.kind && head == c.head && rel == c.rel
+                && row.equals(c.row) && body.equals(c.body);
+    }
+
+    @Override
+    public int hashCode() {
+        return ((row.hashCode() * 31 + head) * 31 + source + body.member().hashCode()) * 31 + tau.hashCode();
+    }
+}

@@ -1,0 +1,86 @@
+package org.crosswalk.replay;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+
+/**
+ * Who has ever read a slot, which is an item or an entry of an index. A reader is a speaker, or a question that many speakers share.
+ * Entries are never deleted, so a speaker may be woken in vain.
+ */
+final class Readers {
+    static final int QUESTION = 0;
+    static final int LOCAL = 1;
+    static final int REMOTE = 2;
+    /** The slot of those who have met a number that this peer did not know. */
+    static final long GUESSES = 0x6775657373L;
+
+    private static final int HEAD_BYTES = 10;
+
+    private final Batch batch;
+    /** Hashes of entries that are known to be stored. */
+    private final long[] known = new long[1 << 15];
+
+    Readers(Batch batch) {
+        this.batch = batch;
+    }
+
+    private static Encoder prefix(long slot) {
+        return Space.READER.key().fixed64(slot);
+    }
+
+    void noteQuestion(long slot, long question) {
+        if (isNew(slot, question)) {
+            batch.put(prefix(slot).octet(QUESTION).fixed64(question), Batch.NOTHING);
+        }
+    }
+
+    void noteSpeaker(long slot, int kind, Key speaker) {
+        if (isNew(slot, speaker.hash() + kind)) {
+            batch.put(prefix(slot).octet(kind).raw(speaker.bytes()), Batch.NOTHING);
+        }
+    }
+
+    private boolean isNew(long slot, long reader) {
+        long hash = Long.rotateLeft(slot * 0x9E3779B97F4A7C15L, 31) ^ reader;
+        int at = (int) (hash ^ hash >>> 32) & known.length - 1;
+        if (known[at] == hash) {
+            return false;
+        }
+        known[at] = hash;
+        batch.onUndo(() -> known[at] = 0);
+        return true;
+    }
+
+    /** Gives the local speakers that have read a slot, and the slots under which remote ones are listed. */
+    void wake(long slot, Consumer<Key> local, Consumer<Long> remote) {
+        List<Long> questions = new ArrayList<>();
+        batch.scan(prefix(slot), prefix(slot), (key, _) -> {
+            switch (key[HEAD_BYTES - 1]) {
+                case QUESTION -> questions.add(new Decoder(key, HEAD_BYTES).fixed64());
+                case LOCAL -> local.accept(speaker(key));
+                default -> remote.accept(slot);
+            }
+            return key[HEAD_BYTES - 1] != REMOTE;
+        });
+        questions.forEach(question -> wake(question, local, remote));
+    }
+
+    /** Up to so many remote speakers of a slot, after the given one. */
+    List<Key> page(long slot, Key after, int limit) {
+        List<Key> speakers = new ArrayList<>();
+        Encoder first = prefix(slot).octet(REMOTE);
+        batch.scan(prefix(slot).octet(REMOTE), after == null ? first : first.raw(after.bytes()).octet(0),
+                (key, _) -> speakers.add(speaker(key)) && speakers.size() < limit);
+        return speakers;
+    }
+
+    private static Key speaker(byte[] key) {
+        return new Key(Arrays.copyOfRange(key, HEAD_BYTES, key.length));
+    }
+}

@@ -1,0 +1,217 @@
+package org.crosswalk.replay;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.crosswalk.meaning.*;
+import org.crosswalk.meaning.Claim;
+import org.crosswalk.meaning.Plan;
+import org.crosswalk.meaning.Rel;
+import org.crosswalk.meaning.State;
+import org.crosswalk.store.Batch;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** Applies changes to timelines, whatever their tau, and runs the rules within this peer to their end. It knows no waves and no holds. */
+public final class Replay {
+    /** Says under which serial a change is filed. That is one from {@link #nextSerial}, drawn during this application. */
+    public interface Filing {
+        long serialOf(Row row, Change change, long tally);
+
+        void restsOn(Collection<Tau> transactions);
+    }
+
+    public final Rows rows;
+    /** Counts this peer's applications. */
+    public long serial;
+    final Plan plan;
+    final Readers readers;
+    final Sayings sayings;
+    /** By peer: the latest resend, which may not be finished. */
+    final Map<Integer, Firing> resends = new HashMap<>();
+    /** The speakers that a firing has put off. Forgetting them only costs messages. */
+    final Set<Key> wary = new HashSet<>();
+
+    private final Batch batch;
+    private final List<Row> touched = new ArrayList<>();
+    private long began;
+
+    public Replay(Plan plan, Batch batch) {
+        this.plan = plan;
+        this.batch = batch;
+        rows = new Rows(plan, batch);
+        readers = new Readers(batch);
+        sayings = new Sayings(batch);
+    }
+
+    public long nextSerial() {
+        return ++serial;
+    }
+
+    /** Returns the work that is left: the rules that lead to other peers. */
+    public Firing apply(List<Change> arrived, Supplier<Filing> filings) {
+        began = serial;
+        touched.clear();
+        Firing remote = new Firing(this, false, -1);
+        TreeMap<Tau, List<Change>> waiting = new TreeMap<>();
+        for (List<Change> changes = arrived; !changes.isEmpty(); ) {
+            Filing filing = filings.get();
+            Map<Row, Integer> round = new LinkedHashMap<>();
+            for (Change change : changes) {
+                round.putIfAbsent(put(change, filing), change.edit);
+            }
+            Firing local = new Firing(this, true, -1);
+            round.forEach((row, edit) -> wake(row, edit, local, remote));
+            touched.addAll(round.keySet());
+            local.run(Integer.MAX_VALUE, Row.NEVER);
+            changes = local.output.getOrDefault(plan.self, List.of());
+            changes = plan.atlas.recurses() ? earliest(changes, waiting) : changes;
+            filing.restsOn(local.rests.getOrDefault(plan.self, Set.of()));
+        }
+        remote.after = serial;
+        return remote;
+    }
+
+    public boolean hasGuessed() {
+        List<Object> found = new ArrayList<>();
+        readers.wake(Readers.GUESSES, found::add, found::add);
+        return !found.isEmpty();
+    }
+
+    /** Steps these items' speakers again, and those that have guessed, from an edition's stamp on. */
+    public Firing step(List<Key> items, Tau from, Supplier<Filing> filings) {
+        Firing local = new Firing(this, true, -1);
+        items.stream().filter(item -> rows.get(item).rel.speaksHere).forEach(item -> local.wake(item, from, 0));
+        readers.wake(Readers.GUESSES, speaker -> local.wake(speaker, from, 0), _ -> {});
+        local.run(Integer.MAX_VALUE, Row.NEVER);
+        Firing remote = apply(local.output.getOrDefault(plan.self, List.of()), filings);
+        items.stream().filter(item -> rows.get(item).rel.speaksAbroad).forEach(item -> remote.wake(item, from, 0));
+        remote.wakeReaders(Readers.GUESSES, from, 0, -1);
+        return remote;
+    }
+
+    /** A recursion is run in the order of tau. So what was said too soon meets its retraction here, and does not run round a cycle ahead of it. */
+    private static List<Change> earliest(List<Change> more, TreeMap<Tau, List<Change>> waiting) {
+        more.forEach(change -> waiting.computeIfAbsent(change.tau, _ -> new ArrayList<>()).add(change));
+        return waiting.isEmpty() ? List.of() : waiting.pollFirstEntry().getValue();
+    }
+
+    /** Lists a changed item in the indexes, and wakes its own speakers and all that have read it. */
+    private void wake(Row row, int edit, Firing local, Firing remote) {
+        List<State> states = new ArrayList<>(2);
+        List<State> fresh = new ArrayList<>(2);
+        long probed = Probe.now();
+        Tau from = row.review(states, fresh);
+        rows.index(row, states.getFirst(), fresh);
+        if (Probe.IS_ON && row.rel.table != null) {
+            Probe.count("moments folded of " + row.rel.table.name() + (from.equals(Row.NEVER) ? ", no news" : ""), fresh.size(), probed);
+            Probe.count("inputs of " + row.rel.table.name() + (from.equals(Row.NEVER) ? ", no news" : ""), row.state().inputs.size(), probed);
+        }
+        if (from.equals(Row.NEVER)) {
+            return;
+        }
+        states.addAll(fresh);
+        Set<Long> slots = new LinkedHashSet<>(2);
+        for (State state : states) {
+            if (row.rel.speaksHere && plan.maySpeakHere(row.rel, row.key, state)) {
+                local.wake(row.id, from, edit);
+            }
+            for (Rel.Access access : row.rel.accesses) {
+                for (List<Value> values : access.isWatched && rows.isLookedUp(access) ? access.entries(row.key, state) : List.<List<Value>>of()) {
+                    slots.add(Rows.entry(access, values).hash());
+                }
+            }
+        }
+        if (row.rel.speaksAbroad) {
+            remote.wake(row.id, from, edit);
+        }
+        if (rows.isLookedUp(row.rel.byKey)) {
+            slots.add(row.id.hash());
+        }
+        if (Probe.IS_ON && row.rel.table != null) {
+            slots.forEach(slot -> readers.wake(slot, _ -> {}, listed -> Probe.causes.put(listed, row.rel.table.name() + ": " + Row.difference)));
+        }
+        slots.forEach(slot -> readers.wake(slot, speaker -> local.wake(speaker, from, edit), listed -> remote.wakeReaders(listed, from, edit, row.concerned)));
+    }
+
+    private Row put(Change change, Filing filing) {
+        Row row = rows.get(change.rel, plan.open(change.row));
+        if (change.body.is(Claim.MOVED)) {
+            rows.noteMove(row.rel);
+        }
+        if (change.kind != Change.COUNT) {
+            rows.reach(row, change.tau);
+            long filed = filing.serialOf(row, change, 0);
+            row.put(new Event(change.tau, change.txn, Event.source(change.feed, change.source), change.kind, change.body, false), change.count > 0, filed);
+            rows.changed(row);
+            rows.noteNeeds(row, change.body.needs(change.txn));
+            return row;
+        }
+        long id = Tally.id(row, change.feed, change.body);
+        long filed = filing.serialOf(row, change, id);
+        Tally tally = new Tally(batch, id);
+        int few = change.body.member().isNone() ? 1 : State.MOST_MEMBERS;
+        Set<Tally.Crossing> was = tally.crossings(change.tau, few);
+        tally.add(change.tau, change.body.member(), change.count);
+        Set<Tally.Crossing> now = tally.crossings(change.tau, few);
+        cross(row, change, id, was, now, false, filed);
+        cross(row, change, id, now, was, true, filed);
+        return row;
+    }
+
+    private void cross(Row row, Change change, long id, Set<Tally.Crossing> crossings, Set<Tally.Crossing> but, boolean adds, long filed) {
+        for (Tally.Crossing at : crossings) {
+            if (!but.contains(at)) {
+                rows.reach(row, at.tau());
+                Claim body = (at.kind() == State.START ? change.body : Claim.NOTHING).withMember(at.member());
+                row.put(new Event(at.tau(), change.body.withMember(at.member()).heldWith(at.tau(), at.kind() != State.START), Tally.source(change.feed, id), at.kind(), body, true), adds, filed);
+                rows.changed(row);
+            }
+        }
+    }
+
+    /** Takes back the last application, for an own transaction that is refused. The caller takes back the batch. */
+    public void undo() {
+        touched.forEach(row -> row.undo(began));
+        rows.forgetViews();
+    }
+
+    /** The changes that take back all that came to a row by these feeds. An event whose retraction is still hidden passes to the heir, with that. */
+    public void retract(Row row, IntPredicate isStale, int heir, List<Change> changes) {
+        rows.reach(row, Tau.NONE);
+        Set<Long> tallies = new HashSet<>();
+        for (Event event : row.events) {
+            if (event.died != 0 && !event.anti && !event.counted && isStale.test(event.feed()) && rows.hiding.isPending(event.died)) {
+                Change again = new Change(0, List.of(), row.key, event.tau, (int) event.source, event.kind, event.body, 1).at(row.rel, heir, 0);
+                Collections.addAll(changes, again, again.counted(-1));
+            }
+            if (event.died != 0 || !isStale.test(event.feed())) {
+                continue;
+            }
+            if (!event.counted) {
+                changes.add(new Change(0, List.of(), row.key, event.tau, (int) event.source, event.kind, event.body, event.anti ? 1 : -1).heldWith(event.txn).at(row.rel, event.feed(), 0));
+            } else if (event.kind == State.START && tallies.add(event.source)) {
+                for (Tally.Entry entry : new Tally(batch, Tally.id(row, event.feed(), event.body)).all()) {
+                    Claim body = event.body.withMember(entry.member());
+                    changes.add(new Change(0, List.of(), row.key, entry.tau(), 0, Change.COUNT, body, (int) -entry.sum())
+                            .heldWith(body.heldWith(entry.tau(), entry.sum() < 0)).at(row.rel, event.feed(), 0));
+                }
+            }
+        }
+    }
+
+    /** The names of some mappings at which the chase is stopped. */
+    public List<String> stopped() {
+        return sayings.stops().stream().map(number -> plan.mappings.get(number).name()).toList();
+    }
+}

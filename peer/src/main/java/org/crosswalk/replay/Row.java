@@ -1,0 +1,242 @@
+package org.crosswalk.replay;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.crosswalk.meaning.Packing;
+import org.crosswalk.meaning.Rel;
+import org.crosswalk.meaning.State;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** A keyed item: a checkpoint, and the events since in the order of tau. Older events are in segments of the same form. */
+public final class Row {
+    /** The state from a tau on. The timeline is folded from the events, and never stored. */
+    record Moment(Tau tau, State state) {}
+
+    static final Tau NEVER = Tau.NEVER;
+
+    public final Key id;
+    public final Rel rel;
+    public final List<Value> key;
+    public final ArrayList<Event> events = new ArrayList<>(0);
+    /** The state after the archived events, for mappings and for readers. They differ only by holds. */
+    public State base = State.EMPTY;
+
+    public State shownBase = State.EMPTY;
+    /** Every archived event is at or before this, and no other. */
+    public Tau baseTau = Tau.NONE;
+
+    public int segments;
+    /** It has events in hand that its stored checkpoint covers. */
+    public boolean isUnpacked;
+    /** For admission: what readers see of it if that is known, and its notes in the current trial. */
+    public State shownState;
+
+    public Value[] shown;
+    public boolean isShownKnown;
+    public Object touch;
+
+    /** For {@link Probe}. */
+    static String difference;
+
+    /** After a review: the tables whose remote speakers can tell, as {@link Rel#concerned} gives them. */
+    long concerned;
+
+    boolean isStored;
+    boolean isDirty;
+    /** The hash of some slots under which its remote speaker is known to be listed as a reader. */
+    long lastReads;
+    /** Its speakers, towards others and towards this peer, are known to have said nothing yet. */
+    final boolean[] isSilent = {true, true};
+
+    private final ArrayList<Moment> moments = new ArrayList<>(0);
+    private boolean isFolded;
+    /** During one round of an application: the tau from which it has been changed, and the moments that it had from there on. */
+    private Tau changedFrom = NEVER;
+
+    private List<Moment> replaced = List.of();
+
+    Row(Key id, Rel rel, List<Value> key) {
+        this.id = id;
+        this.rel = rel;
+        this.key = key;
+    }
+
+    /** After all events. */
+    public State state() {
+        return stateAt(NEVER);
+    }
+
+    /** The caller has brought back the archived events after this tau. */
+    public State stateAt(Tau tau) {
+        fold();
+        int after = firstAfter(tau);
+        return after == 0 ? base : moments.get(after - 1).state;
+    }
+
+    /** The first tau after this one and before the limit at which a rule can tell a difference; else the limit. */
+    Tau nextNews(Tau tau, Tau limit) {
+        fold();
+        for (int i = firstAfter(tau); i < moments.size() && moments.get(i).tau.isBefore(limit); i++) {
+            if (!moments.get(i).state.looksLike(i == 0 ? base : moments.get(i - 1).state, rel)) {
+                return moments.get(i).tau;
+            }
+        }
+        return limit;
+    }
+
+    private int firstAfter(Tau tau) {
+        int low = 0;
+        for (int high = moments.size(); low < high; ) {
+            int middle = low + high >>> 1;
+            if (moments.get(middle).tau.isAtMost(tau)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** Input that comes in order only extends the fold. */
+    private void fold() {
+        if (isFolded) {
+            return;
+        }
+        isFolded = true;
+        State state = moments.isEmpty() ? base : moments.getLast().state;
+        int first = events.size();
+        while (first > 0 && (moments.isEmpty() || events.get(first - 1).tau.isAfter(moments.getLast().tau))) {
+            first--;
+        }
+        for (int i = first; i < events.size(); i++) {
+            Event event = events.get(i);
+            if (event.stands()) {
+                if (!moments.isEmpty() && moments.getLast().tau.equals(event.tau)) {
+                    moments.removeLast();
+                }
+                moments.add(new Moment(event.tau, state = event.appliedTo(state, rel)));
+            }
+        }
+    }
+
+    /** Adds an event or takes it back. Whichever of the two comes first, they annihilate. */
+    void put(Event event, boolean adds, long serial) {
+        cutAt(event.tau);
+        int at = events.size();
+        while (at > 0 && events.get(at - 1).compareTo(event) > 0) {
+            at--;
+        }
+        for (int i = at - 1; i >= 0 && events.get(i).tau.equals(event.tau); i--) {
+            Event twin = events.get(i);
+            if (twin.died == 0 && twin.anti == adds && twin.source == event.source && twin.txn.equals(event.txn) && twin.kind == event.kind && twin.body.equals(event.body)) {
+                twin.died = serial;
+                return;
+            }
+        }
+        event.born = serial;
+        event.anti = !adds;
+        events.add(at, event);
+    }
+
+    private void cutAt(Tau tau) {
+        if (tau.isBefore(changedFrom) && (changedFrom.equals(NEVER) || moments.isEmpty())) {
+            fold();
+        }
+        List<Moment> later = moments.subList(firstAfter(tau.previous()), moments.size());
+        if (!later.isEmpty()) {
+            List<Moment> all = new ArrayList<>(later);
+            all.removeIf(moment -> moment.tau.isAtLeast(changedFrom));
+            all.addAll(replaced);
+            replaced = all;
+            later.clear();
+        }
+        changedFrom = Tau.min(changedFrom, tau);
+        isFolded = false;
+    }
+
+    /** Ends a round. Gives the states that it had and has from its first change on, and returns when a rule can first tell a difference. */
+    Tau review(List<State> had, List<State> has) {
+        State was = stateAt(changedFrom.previous());
+        State is = was;
+        had.add(was);
+        Tau first = NEVER;
+        concerned = 0;
+        for (int old = 0, now = firstAfter(changedFrom.previous()); old < replaced.size() || now < moments.size(); ) {
+            Tau tau = Tau.min(old < replaced.size() ? replaced.get(old).tau : NEVER, now < moments.size() ? moments.get(now).tau : NEVER);
+            if (old < replaced.size() && replaced.get(old).tau.equals(tau)) {
+                had.add(was = replaced.get(old++).state);
+            }
+            if (now < moments.size() && moments.get(now).tau.equals(tau)) {
+                has.add(is = moments.get(now++).state);
+            }
+            first = first.equals(NEVER) && !is.looksLike(was, rel) ? tau : first;
+            concerned |= first.equals(NEVER) ? 0 : rel.concerned(key, is, was);
+            difference = Probe.IS_ON && first.equals(tau) ? is.difference(was, rel) : difference;
+        }
+        changedFrom = NEVER;
+        replaced = List.of();
+        return first;
+    }
+
+    void undo(long serial) {
+        events.removeIf(event -> event.born > serial);
+        events.forEach(event -> event.died = event.died > serial ? 0 : event.died);
+        // One that was there before stays stored, or its other spellings would no longer wake it.
+        isStored = !events.isEmpty() || segments > 0;
+        isShownKnown = false;
+        shownState = null;
+        lastReads = 0;
+        forget();
+    }
+
+    void forget() {
+        moments.clear();
+        isFolded = false;
+    }
+
+    /** The moments up to the checkpoint are no longer in hand. */
+    void dropArchived() {
+        moments.subList(0, firstAfter(baseTau)).clear();
+        moments.trimToSize();
+    }
+
+    /** The checkpoint and some events. */
+    byte[] write(int from, int to) {
+        Encoder out = new Encoder(32 + 128 * (to - from)).number(lastReads).number(segments);
+        if (segments > 0) {
+            base.write(out.tau(baseTau));
+            out.flag(shownBase != base);
+            if (shownBase != base) {
+                shownBase.write(out);
+            }
+        }
+        Tau tau = from == to ? Tau.NONE : events.get(from).tau;
+        Packing packing = new Packing(tau.txn());
+        out.tau(tau);
+        for (int i = from; i < to; i++) {
+            events.get(i).write(out, tau, packing);
+            tau = events.get(i).tau;
+        }
+        return out.toBytes();
+    }
+
+    /** Puts a record in front of what it has. */
+    void read(byte[] record) {
+        Decoder in = new Decoder(record);
+        lastReads = in.number();
+        segments = in.integer();
+        baseTau = segments == 0 ? Tau.NONE : in.tau();
+        base = segments == 0 ? State.EMPTY : State.read(in);
+        shownBase = segments > 0 && in.flag() ? State.read(in) : base;
+        List<Event> older = new ArrayList<>();
+        Tau tau = in.tau();
+        for (Packing packing = new Packing(tau.txn()); in.hasMore(); tau = older.getLast().tau) {
+            older.add(Event.read(in, tau, packing));
+        }
+        events.addAll(0, older);
+        forget();
+    }
+}

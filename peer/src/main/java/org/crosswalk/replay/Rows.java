@@ -1,0 +1,385 @@
+package org.crosswalk.replay;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.crosswalk.meaning.Plan;
+import org.crosswalk.meaning.Rel;
+import org.crosswalk.meaning.Stamps;
+import org.crosswalk.meaning.State;
+import org.crosswalk.meaning.Unknown;
+import org.crosswalk.meaning.World;
+import org.crosswalk.store.*;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** The rows in the store, with a bounded cache. An index lists every row that has ever had a value, so callers test what they find. */
+public final class Rows {
+    /** What readers do not see yet. It decides only what may be archived. */
+    public interface Hiding {
+        boolean isPending(long serial);
+
+        boolean shows(Event event);
+    }
+
+    private static final int CACHED = Integer.getInteger("crosswalk.cachedRows", 4_000);
+    private static final int SEGMENT = Integer.getInteger("crosswalk.segment", 8);
+    private static final int MOST_PENDING = 4 * SEGMENT;
+    private static final int SMALL = 16;
+    private static final byte[] BLANK = {0};
+
+    // What has ever happened to a kind of item is kept in bits of counters, which spare most looks for what is not there.
+    private static final int SPELLINGS = 0;
+    private static final int LISTED = 1;
+    private static final int LOOKED_UP = 2;
+    private static final int MOVED = 3;
+
+    public final Batch batch;
+    public Hiding hiding;
+    /** Whether some reader may not see a transaction yet. */
+    public Predicate<Tau> isUnsettled;
+    private final Plan plan;
+    private final LinkedHashMap<Key, Row> cache = new LinkedHashMap<>(1024, 0.75f, true);
+    private final LinkedHashMap<Key, List<Key>> found = new LinkedHashMap<>(1024, 0.75f, true);
+    private final long[][] happened;
+    private final List<Row> dirty = new ArrayList<>();
+    /** The dirty rows that a scan may not find yet. */
+    private final List<Row> unwritten = new ArrayList<>();
+
+    public Rows(Plan plan, Batch batch) {
+        this.plan = plan;
+        this.batch = batch;
+        happened = plan.rels.stream().map(rel -> IntStream.rangeClosed(0, MOVED).mapToLong(what -> batch.counter(counter(rel, what))).toArray()).toArray(long[][]::new);
+    }
+
+    private static String counter(Rel rel, int what) {
+        return "happened " + rel.index + " " + what;
+    }
+
+    private boolean hasHappened(Rel rel, int what, int bit) {
+        return (happened[rel.index][what] >>> bit & 1) != 0;
+    }
+
+    private void note(Rel rel, int what, int bit) {
+        if (!hasHappened(rel, what, bit)) {
+            happened[rel.index][what] = batch.count(counter(rel, what), 1L << bit);
+            batch.onUndo(() -> happened[rel.index][what] &= ~(1L << bit));
+        }
+    }
+
+    /** Which of a key's values are codes, and which are other placeholders. */
+    private static int spelling(List<Value> key) {
+        int pattern = 0;
+        for (int i = 0; i < key.size(); i++) {
+            pattern = pattern * 3 + (key.get(i).isReal() ? 0 : Unknown.CODE.is(key.get(i)) ? 1 : 2);
+        }
+        return pattern;
+    }
+
+    /** False if no key like this one was ever stored. */
+    public boolean mayHave(Rel rel, List<Value> key) {
+        return hasHappened(rel, SPELLINGS, spelling(key));
+    }
+
+    public boolean isEmpty(Rel.Access access) {
+        return access.number() >= 0 && !hasHappened(access.rel(), LISTED, access.number());
+    }
+
+    /** Whether any speaker has read by this access. All prefixes of the key count as one. */
+    boolean isLookedUp(Rel.Access access) {
+        return hasHappened(access.rel(), LOOKED_UP, access.isKey() ? 0 : access.number() + 2);
+    }
+
+    void noteLookUp(Rel.Access access) {
+        note(access.rel(), LOOKED_UP, access.isKey() ? 0 : access.number() + 2);
+    }
+
+    public boolean hasMoves(Rel rel) {
+        return hasHappened(rel, MOVED, 0);
+    }
+
+    void noteMove(Rel rel) {
+        note(rel, MOVED, 0);
+    }
+
+    /** Lists an item under the earlier transactions with which one of its events is held. */
+    void noteNeeds(Row row, Stamps needs) {
+        for (int i = 0; i < needs.size(); i++) {
+            batch.put(Space.NEED.key().tau(needs.get(i)).raw(row.id.bytes()), Batch.NOTHING);
+        }
+    }
+
+    public List<Row> needing(Tau txn) {
+        List<Row> all = new ArrayList<>();
+        Encoder prefix = Space.NEED.key().tau(txn);
+        batch.forEach(prefix, (key, _) -> all.add(get(new Key(Arrays.copyOfRange(key, prefix.size(), key.length)))));
+        return all;
+    }
+
+    /** What the keys of all items with these values begin with. */
+    static Key entry(Rel.Access access, List<Value> values) {
+        Encoder out = (access.number() < 0 ? Space.ROW : Space.INDEX).key().number(access.rel().index);
+        return new Key((access.number() < 0 ? out : out.number(access.number())).tuple(values).toBytes());
+    }
+
+    public Row get(Rel rel, Value[] key) {
+        return get(rel, List.of(key));
+    }
+
+    public Row get(Rel rel, List<Value> key) {
+        Key id = entry(rel.byKey, key);
+        Row row = cache.get(id);
+        return row != null ? row : load(new Row(id, plan.rels.get(rel.index), key), mayHave(rel, key) ? batch.get(id.bytes()) : null);
+    }
+
+    public Row get(Key id) {
+        return get(id, null);
+    }
+
+    private Row get(Key id, byte[] record) {
+        Row row = cache.get(id);
+        if (row != null) {
+            return row;
+        }
+        Decoder in = Decoder.ofKey(id.bytes());
+        Rel rel = plan.rels.get(in.integer());
+        Value[] key = new Value[rel.key.length];
+        for (int i = 0; i < key.length; i++) {
+            key[i] = in.value();
+        }
+        return load(new Row(id, rel, List.of(key)), record != null ? record : batch.get(id.bytes()));
+    }
+
+    private Row load(Row row, byte[] record) {
+        if (record != null && record.length > BLANK.length) {
+            row.isStored = true;
+            Arrays.fill(row.isSilent, false);
+            row.read(record);
+        }
+        cache.put(row.id, row);
+        return row;
+    }
+
+    /** Up to so many rows that may have these values, after the given row. */
+    public List<Row> find(Rel.Access access, List<Value> values, Key after, int limit) {
+        if (access.isKey()) {
+            return after == null && mayHave(access.rel(), values) ? List.of(get(access.rel(), values)) : List.of();
+        }
+        return isEmpty(access) ? List.of() : find(access, entry(access, values), after, limit);
+    }
+
+    /**
+     * What every {@link World} answers from: the rows that are listed under these values in the state in which it sees them.
+     * The stored index has more, and which those are depends on the order of arrival.
+     */
+    List<Row> listed(Rel.Access access, List<Value> values, Function<Row, State> seen) {
+        List<Row> rows = new ArrayList<>(find(access, values, null, Integer.MAX_VALUE));
+        rows.removeIf(row -> !access.lists(row.key, seen.apply(row), values));
+        return rows;
+    }
+
+    public List<List<Value>> keys(Rel.Access access, List<Value> values, Function<Row, State> seen) {
+        List<Row> all = isEmpty(access) ? List.of() : listed(access, values, seen);
+        return all.isEmpty() ? List.of() : all.stream().map(row -> row.key).toList();
+    }
+
+    /** The items after all their events, as mappings see them. */
+    public World present() {
+        return new World() {
+            @Override
+            public State state(Rel rel, List<Value> key) {
+                return get(rel, key).state();
+            }
+
+            @Override
+            public List<List<Value>> find(Rel.Access access, List<Value> values) {
+                return keys(access, values, Row::state);
+            }
+
+            @Override
+            public World before(Tau txn) {
+                throw new UnsupportedOperationException("it has only the present");
+            }
+        };
+    }
+
+    List<Row> find(Rel.Access access, Key asked, Key after, int limit) {
+        List<Row> rows = new ArrayList<>(4);
+        List<Key> known = isEmpty(access) ? List.of() : after == null && limit > SMALL && (access.number() >= 0 || access.columns().length > 0) ? found.get(asked) : null;
+        if (known != null) {
+            for (int i = 0; i < known.size(); i++) {
+                rows.add(get(known.get(i)));
+            }
+            return rows;
+        }
+        Encoder prefix = new Encoder().raw(asked.bytes());
+        Encoder first = after == null ? prefix : new Encoder().raw(access.number() < 0 ? Batch.NOTHING : asked.bytes()).raw(after.bytes()).octet(0);
+        batch.scan(prefix, first, (key, value) -> {
+            rows.add(access.number() < 0 ? get(new Key(key), value) : get(new Key(Arrays.copyOfRange(key, asked.bytes().length, key.length))));
+            return rows.size() < limit;
+        });
+        if (after == null && rows.size() <= SMALL && limit > SMALL) {
+            List<Key> ids = new ArrayList<>(rows.size());
+            for (Row row : rows) {
+                ids.add(row.id);
+            }
+            found.put(asked, ids);
+        }
+        return rows;
+    }
+
+    /** It has the rows that are new in this turn too. */
+    public List<Row> page(Rel rel, Key after, int limit) {
+        unwritten.stream().filter(row -> row.isStored).forEach(row -> batch.put(row.id.bytes(), BLANK));
+        unwritten.clear();
+        return find(new Rel.Access(rel, new int[0], -1), List.of(), after, limit);
+    }
+
+    /** Brings back the archived events from this tau on, and says whether there were any. */
+    public boolean reach(Row row, Tau tau) {
+        int before = row.segments;
+        while (row.segments > 0 && row.baseTau.isAtLeast(tau)) {
+            row.read(batch.get(segment(row, row.segments - 1)));
+            row.isUnpacked = true;
+        }
+        return row.segments != before;
+    }
+
+    private static Encoder segment(Row row, int number) {
+        return Space.ARCHIVE.key().raw(row.id.bytes()).number(number);
+    }
+
+    public void changed(Row row) {
+        if (!row.isDirty) {
+            row.isDirty = true;
+            dirty.add(row);
+        }
+        if (!row.isStored) {
+            row.isStored = true;
+            unwritten.add(row);
+            note(row.rel, SPELLINGS, spelling(row.key));
+            for (Rel.Access access : row.rel.accesses) {
+                if (access.entryOf(row.key) instanceof List<Value> values) {
+                    index(row, access, values);
+                }
+            }
+        }
+    }
+
+    public void index(Row row, Rel.Access access, List<Value> values) {
+        Key entry = entry(access, values);
+        found.remove(entry);
+        if (access.number() < 0) {
+            batch.put(row.id.bytes(), BLANK);
+        } else {
+            note(row.rel, LISTED, access.number());
+            batch.put(new Encoder().raw(entry.bytes()).raw(row.id.bytes()), Batch.NOTHING);
+        }
+    }
+
+    /** Lists the row under the values outside its key that it takes in these states. */
+    void index(Row row, State before, List<State> states) {
+        for (Rel.Access access : row.rel.accesses) {
+            if (access.number() < 0 || states.isEmpty() || access.entryOf(row.key) != null) {
+                continue;
+            }
+            List<List<Value>> known = access.entries(row.key, before);
+            for (State state : states) {
+                List<List<Value>> entries = access.entries(row.key, state);
+                for (List<Value> values : entries) {
+                    if (!known.contains(values)) {
+                        index(row, access, values);
+                    }
+                }
+                known = entries;
+            }
+        }
+    }
+
+    /** Folds a row again from its start, and lists it in every index. */
+    public void review(Row row) {
+        if (reach(row, Tau.NONE)) {
+            changed(row);
+        }
+        index(row, State.EMPTY, row.events.stream().map(event -> row.stateAt(event.tau)).toList());
+        for (Rel.Access access : row.rel.accesses) {
+            if (access.number() >= 0 && access.entryOf(row.key) instanceof List<Value> values) {
+                index(row, access, values);
+            }
+        }
+    }
+
+    /** After events were uncovered, or taken back, without a trial. */
+    public void forgetViews() {
+        found.clear();
+        for (Row row : cache.values()) {
+            row.isShownKnown = false;
+            row.shownState = null;
+        }
+    }
+
+    /** Writes each changed row once. */
+    public void flush() {
+        for (Row row : dirty) {
+            for (int i = row.events.size() - 1; i >= 0; i--) {
+                Event event = row.events.get(i);
+                if (event.died != 0 && !hiding.isPending(event.died)) {
+                    row.events.remove(i);
+                }
+            }
+            archive(row);
+            if (row.isStored || !row.events.isEmpty() || row.segments > 0) {
+                batch.put(row.id.bytes(), row.write(0, row.events.size()));
+            }
+            row.isDirty = row.isUnpacked = false;
+        }
+        dirty.clear();
+        unwritten.clear();
+        trim();
+    }
+
+    /** Only while nobody has a row in hand. */
+    public void trim() {
+        while (dirty.isEmpty() && cache.size() > CACHED) {
+            cache.pollFirstEntry();
+        }
+        while (found.size() > CACHED / 4) {
+            found.pollFirstEntry();
+        }
+    }
+
+    /** Hidden events are archived too, and left out of the readers' checkpoint. Whoever uncovers one brings it back. */
+    private void archive(Row row) {
+        int from = 0;
+        for (int end = 1; end < row.events.size() && row.events.size() - from > SEGMENT + SEGMENT / 2; end++) {
+            Event last = row.events.get(end - 1);
+            if (last.anti || last.died != 0 || row.events.size() < MOST_PENDING && hiding.isPending(last.born)) {
+                break;
+            } else if (end - from < SEGMENT || row.events.get(end).tau.equals(last.tau)) {
+                continue;
+            }
+            batch.put(segment(row, row.segments), row.write(from, end));
+            row.segments++;
+            boolean isPlain = row.shownBase == row.base && row.events.subList(from, end).stream().allMatch(hiding::shows);
+            row.base = row.stateAt(last.tau);
+            row.baseTau = last.tau;
+            for (; from < end; from++) {
+                Event event = row.events.get(from);
+                row.shownBase = isPlain ? row.base : hiding.shows(event) ? event.appliedTo(row.shownBase, row.rel) : row.shownBase;
+            }
+        }
+        if (from > 0) {
+            row.events.subList(0, from).clear();
+            row.events.trimToSize();
+            row.dropArchived();
+        }
+    }
+}

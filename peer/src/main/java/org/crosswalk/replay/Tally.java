@@ -1,0 +1,185 @@
+package org.crosswalk.replay;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.crosswalk.meaning.Claim;
+import org.crosswalk.meaning.Rel;
+import org.crosswalk.meaning.State;
+import org.crosswalk.store.*;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Space;
+import org.crosswalk.value.Tau;
+
+/**
+ * How many matches give one gathered claim, over time: a B-tree of (tau, difference) in which each branch knows its sum and its least
+ * running sum. So a difference at any tau, and finding where the count crosses zero, cost a logarithm. Only what happens while the count is low reaches the row.
+ */
+public final class Tally {
+    private static final int WIDTH = 24;
+
+    /** In a leaf {@code child} is 0. */
+    public record Entry(Tau tau, Tau member, long sum, long least, int child) {}
+
+    /** An event that the row hears of. */
+    record Crossing(Tau tau, Tau member, int kind) {}
+
+    private final Batch batch;
+    private final long id;
+    private final List<Entry> root;
+    private Map<Integer, List<Entry>> nodes;
+    private int lastNode;
+
+    public Tally(Batch batch, long id) {
+        this.batch = batch;
+        this.id = id;
+        root = read(0);
+    }
+
+    public static long id(Row row, int feed, Claim claim) {
+        return Rel.hash(claim.withMember(Tau.NONE).write(new Encoder(128).fixed64(row.id.hash()).number(feed), Tau.NONE).toBytes());
+    }
+
+    public static long source(int feed, long id) {
+        return Event.source(feed, (int) id);
+    }
+
+    public long total() {
+        return root.isEmpty() ? 0 : summary(root, 0).sum;
+    }
+
+    /** What the row hears from this tau on, which is all that happens while the count is below {@code few}. */
+    Set<Crossing> crossings(Tau from, int few) {
+        Set<Crossing> found = new LinkedHashSet<>(2);
+        crossings(root, from, few, 0, found);
+        return found;
+    }
+
+    private void crossings(List<Entry> node, Tau from, int few, long count, Set<Crossing> found) {
+        for (int i = 0; i < node.size(); count += node.get(i++).sum) {
+            Entry entry = node.get(i);
+            if (count >= few && count + entry.least >= few || i + 1 < node.size() && node.get(i + 1).tau.isBefore(from)) {
+                continue;
+            }
+            if (entry.child != 0) {
+                crossings(node(entry.child), from, few, count, found);
+            } else if (entry.tau.isAtLeast(from) && State.kindOfCount(count, count + entry.sum, entry.member) >= 0) {
+                found.add(new Crossing(entry.tau, entry.member, State.kindOfCount(count, count + entry.sum, entry.member)));
+            }
+        }
+    }
+
+    /** Every difference, in order. */
+    public List<Entry> all() {
+        return leaves(root).filter(entry -> entry.sum != 0).toList();
+    }
+
+    /** Every tau that has ever had a difference. */
+    public Stream<Entry> ever() {
+        return leaves(root);
+    }
+
+    private Stream<Entry> leaves(List<Entry> node) {
+        return node.stream().flatMap(entry -> entry.child == 0 ? Stream.of(entry) : leaves(node(entry.child)));
+    }
+
+    void add(Tau tau, Tau member, long more) {
+        add(root, tau, member, more);
+        if (root.size() > WIDTH) {
+            List<Entry> all = new ArrayList<>(root);
+            root.clear();
+            store(root, 0, all, ++lastNode);
+        }
+        write(0, root);
+    }
+
+    private void add(List<Entry> node, Tau tau, Tau member, long more) {
+        int at = node.size() - 1;
+        while (at >= 0 && (node.get(at).tau.isAfter(tau) || node.get(at).tau.equals(tau) && node.get(at).member.isAfter(member))) {
+            at--;
+        }
+        if (!node.isEmpty() && node.getFirst().child != 0) {
+            int number = node.remove(at = Math.max(at, 0)).child;
+            add(node(number), tau, member, more);
+            store(node, at, node(number), number);
+        } else if (at >= 0 && node.get(at).tau.equals(tau) && node.get(at).member.equals(member)) {
+            node.set(at, new Entry(tau, member, node.get(at).sum + more, node.get(at).sum + more, 0));
+        } else {
+            node.add(at + 1, new Entry(tau, member, more, more, 0));
+        }
+    }
+
+    /** Writes a child, in two if it is full, and enters it in its parent. */
+    private void store(List<Entry> parent, int at, List<Entry> child, int number) {
+        if (child.size() > WIDTH) {
+            List<Entry> upper = child.subList(WIDTH * 3 / 4, child.size());
+            store(parent, at, new ArrayList<>(upper), ++lastNode);
+            upper.clear();
+        }
+        write(number, child);
+        parent.add(at, summary(child, number));
+    }
+
+    private static Entry summary(List<Entry> node, int number) {
+        long sum = 0;
+        long least = Long.MAX_VALUE;
+        for (int i = 0; i < node.size(); i++) {
+            least = Math.min(least, sum + node.get(i).least);
+            sum += node.get(i).sum;
+        }
+        return new Entry(node.getFirst().tau, node.getFirst().member, sum, least, number);
+    }
+
+    private List<Entry> node(int number) {
+        nodes = nodes == null ? new HashMap<>() : nodes;
+        List<Entry> node = nodes.get(number);
+        if (node == null) {
+            nodes.put(number, node = read(number));
+        }
+        return node;
+    }
+
+    private Encoder key(int number) {
+        return Space.TALLY.key().fixed64(id).number(number);
+    }
+
+    private List<Entry> read(int number) {
+        List<Entry> node = new ArrayList<>();
+        byte[] record = batch.get(key(number));
+        if (record != null) {
+            Decoder in = new Decoder(record);
+            lastNode = Math.max(lastNode, in.integer());
+            boolean isLeaf = in.flag();
+            for (Tau tau = Tau.NONE; in.hasMore(); ) {
+                tau = in.tau(tau);
+                Tau member = in.flag() ? in.tau(tau) : Tau.NONE;
+                long sum = in.signed();
+                node.add(isLeaf ? new Entry(tau, member, sum, sum, 0) : new Entry(tau, member, sum, in.signed(), in.integer()));
+            }
+        }
+        return node;
+    }
+
+    private void write(int number, List<Entry> node) {
+        Encoder out = new Encoder(16 + 16 * node.size()).number(lastNode).flag(node.getFirst().child == 0);
+        Tau tau = Tau.NONE;
+        for (Entry entry : node) {
+            out.tau(entry.tau, tau).flag(entry.member.isSome());
+            if (entry.member.isSome()) {
+                out.tau(entry.member, entry.tau);
+            }
+            out.signed(entry.sum);
+            if (entry.child != 0) {
+                out.signed(entry.least).number(entry.child);
+            }
+            tau = entry.tau;
+        }
+        batch.put(key(number), out);
+    }
+}

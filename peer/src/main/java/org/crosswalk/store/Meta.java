@@ -1,0 +1,63 @@
+package org.crosswalk.store;
+
+import java.util.Arrays;
+import org.crosswalk.value.Tau;
+
+/** All single numbers, in one record that a turn writes once at most. */
+public final class Meta {
+    public final boolean wasBlank;
+    /** The clock at which the latest recovery began, or 0. */
+    public long life;
+    /** The random name of this start. A counter keeps the last serial of each earlier one. */
+    public long run;
+    public long serial;
+    public long clock;
+    public Tau lastStamp = Tau.NONE;
+    public Tau lastLogged = Tau.NONE;
+    public long logged;
+    /** The last own transaction that a neighbour keeps, with all before it, and how many those are. */
+    public Tau lastSafe = Tau.NONE;
+    public long safe;
+    public long series;
+    public long lastStep;
+    public long forgottenSteps;
+    public long placeholders;
+    /** The wave of the latest recovery, until all of it has arrived everywhere. */
+    public Tau repair = Tau.NONE;
+    public boolean isRecovering;
+    public boolean isOffline;
+    private byte[] written;
+
+    public Meta(Batch batch) {
+        written = batch.get(Space.META.key());
+        wasBlank = written == null;
+        if (!wasBlank) {
+            Decoder in = new Decoder(written);
+            life = in.number();
+            run = in.number();
+            serial = in.number();
+            clock = in.number();
+            lastStamp = in.tau();
+            lastLogged = in.tau();
+            logged = in.number();
+            lastSafe = in.tau();
+            safe = in.number();
+            series = in.number();
+            lastStep = in.number();
+            forgottenSteps = in.number();
+            placeholders = in.number();
+            repair = in.tau();
+            isRecovering = in.flag();
+            isOffline = in.flag();
+        }
+    }
+
+    public void save(Batch batch) {
+        byte[] now = new Encoder(128).number(life).number(run).number(serial).number(clock).tau(lastStamp).tau(lastLogged).number(logged)
+                .tau(lastSafe).number(safe).number(series).number(lastStep).number(forgottenSteps).number(placeholders).tau(repair)
+                .flag(isRecovering).flag(isOffline).toBytes();
+        if (!Arrays.equals(now, written)) {
+            batch.put(Space.META.key(), written = now);
+        }
+    }
+}
