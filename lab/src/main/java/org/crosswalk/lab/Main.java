@@ -4,7 +4,6 @@ import org.crosswalk.lab.faults.FaultsCommand;
 import org.crosswalk.lab.properties.PropertiesCommand;
 import org.crosswalk.lab.rivals.RivalsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
-import org.crosswalk.lab.simulation.SimulateCommand;
 import org.crosswalk.lab.stalls.StallsCommand;
 import org.crosswalk.lab.week.WeekCommand;
 import picocli.CommandLine;
@@ -21,9 +20,11 @@ import picocli.CommandLine.ScopeType;
             CommandLine.HelpCommand.class,
             ScenarioCommand.class,
             FaultsCommand.class,
-            SimulateCommand.class,
             PropertiesCommand.class,
             WeekCommand.class,
+            org.crosswalk.lab.week.CountCommand.class,
+            org.crosswalk.lab.third.FlatCommand.class,
+            org.crosswalk.lab.third.SerialCommand.class,
             StallsCommand.class,
             RivalsCommand.class,
         })

@@ -1,360 +1,113 @@
 package org.crosswalk.admission;
 
-import static java.util.Objects.requireNonNull;
-import static org.crosswalk.plan.Relation.EXISTS;
-
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.crosswalk.exchange.Fact;
-import org.crosswalk.exchange.OriginRow;
-import org.crosswalk.exchange.Policy;
-import org.crosswalk.exchange.RowId;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.plan.Names;
-import org.crosswalk.plan.Relation;
+import java.util.*;
+import java.util.function.Function;
+import org.crosswalk.meaning.*;
+import org.crosswalk.replay.*;
 import org.crosswalk.value.Value;
-import org.jspecify.annotations.Nullable;
 
-/** One row as it shows under one choice of holds, and who is responsible for each part of that. */
-final class View {
-    final RowId id;
-    final Relation relation;
+/**
+ * The tables as readers see them. They place the entries that they see by the bindings that they see, and merge those. So an id
+ * changes in all its rows at once, and an edit shows in a row whose end or move is hidden. What is known is kept until a {@link Trial} touches it.
+ */
+public final class View {
+    private final Rows rows;
+    private final Curtain curtain;
 
-    /** Its own history, and those of the rows that bindings could lead here. */
-    final List<History> sources;
+    public View(Rows rows, Curtain curtain) {
+        this.rows = rows;
+        this.curtain = curtain;
+    }
 
-    /** The spells that belong here under these holds, with their values resolved. */
-    final List<Spell> spells;
+    public Row entry(Register register, long id) {
+        return rows.get(register.entries, Ids.key(id));
+    }
 
-    final Histories histories;
-    final Predicate<Unit> isHeld;
-    private final boolean isLent;
+    /** An entry with its pointers resolved, live or a ghost; or null. */
+    public Claim placed(Row entry) {
+        if (!entry.isShownKnown) {
+            entry.shownImage = place(entry, curtain::image);
+            entry.isShownKnown = true;
+        }
+        return entry.shownImage;
+    }
 
-    /** The spell that each cell shows, existence first. */
-    private final @Nullable Spell[] shown;
+    Claim place(Row entry, Function<Row, Claim> images) {
+        Register register = entry.rel.register;
+        Claim image = images.apply(entry);
+        return image == null || !image.exists() ? null : Placing.resolve(register, image, column -> {
+            long pointee = register.pointee(image, column);
+            return pointee == 0 ? null : images.apply(rows.get(register.resolvers[column].directory, Ids.key(pointee)));
+        });
+    }
 
-    private final @Nullable List<Value> values;
-    private boolean isResolved;
-    private boolean hasLosers;
+    /** What a placeholder that was typed into a column stands for by now. */
+    public Value resolve(Register register, int column, Value value) {
+        long pointee = register.resolvers[column] == null ? 0 : register.resolvers[column].pointee(value);
+        Claim binding = pointee == 0 ? null : curtain.image(rows.get(register.resolvers[column].directory, Ids.key(pointee)));
+        return binding == null || binding.cells()[0] == null ? value : binding.cells()[0].value();
+    }
 
-    View(RowId id, Histories histories, Predicate<Unit> isHeld, boolean isLent) {
-        this.id = id;
-        this.histories = histories;
-        this.isHeld = isHeld;
-        this.isLent = isLent;
-        relation = histories.tables.relation(id);
-        History own = histories.of(id);
-        sources = own.row.members().isEmpty()
-                ? List.of(own)
-                : Stream.concat(Stream.of(own), own.row.members().stream().map(histories::of))
-                        .toList();
-        spells = new ArrayList<>(own.spells.size());
-        List<Spell> on = new ArrayList<>(own.spells.size());
-        for (int i = 0; i < sources.size(); i++) {
-            History source = sources.get(i);
-            if (!source.spells.isEmpty()
-                    && histories.resolve(source.row.id(), isHeld).equals(id)) {
-                isResolved |= i > 0;
-                take(source, on);
+    /** The entries that readers may see in a row: those that have been placed there lately, and its guests. */
+    public List<Row> candidates(Row row) {
+        List<Row> entries = new ArrayList<>(2);
+        for (Claim member : ((Pool) row.base).members()) {
+            add(entries, row, member.id());
+        }
+        for (Claim member : ((Pool) row.shownBase).members()) {
+            add(entries, row, member.id());
+        }
+        for (int i = 0; i < row.events.size(); i++) {
+            add(entries, row, row.events.get(i).body.id());
+        }
+        for (long guest : row.guests) {
+            add(entries, row, guest);
+        }
+        return entries;
+    }
+
+    private void add(List<Row> entries, Row row, long id) {
+        for (int i = 0; i < entries.size(); i++) {
+            if (Ids.idOf(entries.get(i).key) == id) {
+                return;
             }
         }
-        shown = new Spell[relation.table().columns().size() + 1];
-        for (int i = 0; i < on.size(); i++) {
-            weigh(on.get(i), on, false);
-        }
-        for (Spell best : shown) {
-            if (best != null && best.showsChosenPlaceholder()) {
-                on.stream().filter(next -> next.column() == best.column()).forEach(next -> weigh(next, on, true));
+        entries.add(entry(row.rel.register, id));
+    }
+
+    /** The live row that these entries make under its key, or null. */
+    Claim merge(Row row, Function<Row, Claim> placing) {
+        List<Claim> members = new ArrayList<>(2);
+        for (Row entry : candidates(row)) {
+            if (placing.apply(entry) instanceof Claim placed && isAt(row, placed)) {
+                members.add(placed);
             }
         }
-        values = shown[0] == null ? null : assemble();
+        Claim merged = members.isEmpty() ? null : Merge.row(row.rel.register, members);
+        return Claim.isLive(merged) ? merged : null;
     }
 
-    static View unheld(RowId id, Histories histories) {
-        return new View(id, histories, _ -> false, false);
-    }
-
-    /** Null if the row does not show. */
-    @Nullable
-    List<Value> values() {
-        return values;
-    }
-
-    @Nullable
-    Spell shown(int column) {
-        return shown[column + 1];
-    }
-
-    /** Whether a binding has had a part in it. */
-    boolean isResolved() {
-        return isResolved;
-    }
-
-    /** Whether a cell may have a value beside the one that it shows. */
-    boolean hasLosers() {
-        return hasLosers;
-    }
-
-    /** The rules that the row breaks by itself. */
-    List<Violation> violations() {
-        List<Violation> found = Violation.of(relation, requireNonNull(values));
-        for (int i = shown.length - 1; i >= 0; i--) {
-            Spell spell = shown[i];
-            if (spell != null && spell.fact().is(Fact.FAILED)) {
-                found.addFirst(Violation.failure(relation, spell.column(), spell.value()));
+    public static boolean isAt(Row row, Claim placed) {
+        for (int i = 0; i < row.key.length; i++) {
+            if (!row.key[i].equals(Cell.valueOf(placed.cells()[row.rel.key[i]]))) {
+                return false;
             }
         }
-        return found;
+        return true;
     }
 
-    boolean isOn(Spell spell) {
-        return spell.history().isOn(spell, isHeld, isLent);
-    }
-
-    boolean isStale(Spell spell) {
-        return spell.isStaleAmong(spells.stream().filter(this::isOn).toList());
-    }
-
-    /** The writers of these columns; or that of the row, if it came later. */
-    List<Unit> writers(List<Integer> columns) {
-        List<Unit> writers = new ArrayList<>();
-        for (int column : columns) {
-            Unit writer = writer(column);
-            if (writer != null) {
-                writers.add(writer);
-            }
+    public Claim image(Row row) {
+        if (!row.isShownKnown) {
+            row.shownImage = merge(row, this::placed);
+            row.shown = row.shownImage == null ? null : row.rel.register.valuesOf(row.shownImage);
+            row.isShownKnown = true;
         }
-        Unit inserter = spells.stream()
-                .filter(spell -> spell.column() == EXISTS && isOn(spell))
-                .map(spell -> requireNonNull(
-                        histories.withBinders(spell.start(), spell.spelt().key(), isHeld)))
-                .min(Unit::compareTo)
-                .orElseThrow();
-        if (writers.stream().allMatch(writer -> writer.compareTo(inserter) < 0)) {
-            writers.add(inserter);
-        }
-        return writers;
+        return row.shownImage;
     }
 
-    /** Adds the transactions by which it differs from these earlier values: the writers, and those whose values now show. */
-    void addAuthors(@Nullable List<Value> before, Consumer<Stamp> writers, Consumer<Stamp> authors) {
-        Stamp last = Stamp.FIRST;
-        for (int column = EXISTS; column < shown.length - 1; column++) {
-            boolean differs = column == EXISTS
-                    ? (values == null) != (before == null)
-                    : values != null && (before == null || !before.get(column).equals(values.get(column)));
-            Unit writer = differs ? writer(column) : null;
-            if (writer != null && !writer.stamp().equals(last)) {
-                last = writer.stamp();
-                writers.accept(last);
-            }
-            Spell spell = shown(column);
-            // A patch may have had its turn before its row.
-            Unit source =
-                    differs && spell != null && (before != null || spell.fact().is(Fact.PATCH)) ? spell.source() : null;
-            if (source != null) {
-                authors.accept(source.stamp());
-            }
-        }
-    }
-
-    /** The latest transaction that is shown and has ended one of the chosen spells. */
-    @Nullable
-    Unit remover(Predicate<Spell> isChosen) {
-        Unit latest = null;
-        for (Spell spell : spells) {
-            Unit end = spell.end();
-            if (end != null && isChosen.test(spell) && hasStarted(spell) && !isHeld.test(end)) {
-                latest = Unit.later(latest, end);
-            }
-        }
-        return latest;
-    }
-
-    /** The transaction whose value shows in this cell in place of another, which would show without it. */
-    @Nullable
-    Unit coverer(int column, Value covered) {
-        Spell best = shown(column);
-        return best != null
-                        && !best.value().equals(covered)
-                        && spells.stream()
-                                .anyMatch(spell -> spell.column() == column
-                                        && spell.value().equals(covered)
-                                        && isOn(spell))
-                ? best.start()
-                : null;
-    }
-
-    /** Whether the row shows only because this peer's own deletes of it are held. */
-    boolean awaitsOwnDelete() {
-        return values != null
-                && spells.stream()
-                        .filter(spell -> spell.column() == EXISTS && isOn(spell))
-                        .allMatch(spell -> spell.end() != null && spell.end().isDirect());
-    }
-
-    /** For a row that does not show: the transactions that are shown although they edit it after a hidden insert. */
-    List<Unit> editsOfHiddenInsert() {
-        List<Spell> hidden = new ArrayList<>(0);
-        for (Spell spell : spells) {
-            if (spell.column() == EXISTS && !hasStarted(spell) && (spell.end() == null || isHeld.test(spell.end()))) {
-                hidden.add(spell);
-            }
-        }
-        List<Unit> editors = new ArrayList<>(0);
-        for (int i = 0; i < spells.size() && !hidden.isEmpty(); i++) {
-            Spell spell = spells.get(i);
-            Unit start = spell.start();
-            boolean follows = hidden.stream()
-                    .anyMatch(insert -> insert.start().compareTo(start) < 0 && mayWaitFor(start, insert));
-            if (follows && start.stamp().equals(spell.fact().source()) && isOn(spell) && !existedAt(start.stamp())) {
-                editors.add(start);
-            }
-        }
-        return editors;
-    }
-
-    /** The transactions that would show without a value, since that also rests on one that is held. */
-    List<Unit> startersOfHeldValues() {
-        List<Unit> found = List.of();
-        for (int i = 0; i < spells.size(); i++) {
-            Spell spell = spells.get(i);
-            boolean isComputed =
-                    spell.history().hasHeldOperand(spell, isHeld) && (spell.end() == null || isHeld.test(spell.end()));
-            if ((isComputed || leavesGap(spell)) && !spell.start().isDirect() && !isHeld.test(spell.start())) {
-                found = Stream.concat(found.stream(), Stream.of(spell.start())).toList();
-            }
-        }
-        return found;
-    }
-
-    /** Whether its cell is empty since its source is held: an update whose old value has stayed behind, or what a new row takes from another. */
-    private boolean leavesGap(Spell spell) {
-        Unit source = spell.source();
-        Spell best = shown(spell.column());
-        return spell.end() == null
-                && source != null
-                && isHeld.test(source)
-                && (best == null || !best.value().isReal())
-                && (spell.fact().is(Fact.REPLACING)
-                        || (!spell.isStopgap() && isInsertedBy(spell.start().stamp())));
-    }
-
-    /** An own edit has been acknowledged, so neither it nor what comes of it waits for another peer's insert. */
-    private boolean mayWaitFor(Unit edit, Spell insert) {
-        if (edit.isDirect()) {
-            return insert.start().isDirect();
-        }
-        Policy policy = histories.policy;
-        return !policy.isOwn(edit.stamp())
-                || (policy.isOwn(insert.start().stamp())
-                        && policy.isOwn(insert.fact().source()));
-    }
-
-    private boolean isInsertedBy(Stamp transaction) {
-        return spells.stream()
-                .anyMatch(spell ->
-                        spell.column() == EXISTS && spell.fact().source().equals(transaction));
-    }
-
-    /** The transactions of another row that takes this key, while the delete of the one that has it is held. */
-    List<Unit> successorsOfHeldDelete() {
-        List<Unit> found = List.of();
-        for (int i = 0; i < spells.size(); i++) {
-            Spell old = spells.get(i);
-            Unit delete = old.end();
-            if (old.column() == EXISTS && delete != null && isOn(old)) {
-                Stream<Unit> successors = spells.stream()
-                        .filter(next -> next.column() == EXISTS
-                                && OriginRow.areRivals(
-                                        old.fact().row(), next.fact().row())
-                                && !next.start().stamp().isBefore(delete.stamp())
-                                && (next.end() == null || isHeld.test(next.end())))
-                        .flatMap(this::shownSince);
-                found = Stream.concat(found.stream(), successors).distinct().toList();
-            }
-        }
-        return found;
-    }
-
-    /** The starts and ends, from an existence's start on, of what its origin has entered, unless they are held or direct. */
-    private Stream<Unit> shownSince(Spell existence) {
-        return spells.stream()
-                .filter(spell -> spell.fact().source().origin()
-                        == existence.fact().source().origin())
-                .flatMap(spell -> Stream.concat(Stream.of(spell.start()), Stream.ofNullable(spell.end())))
-                .filter(unit -> !unit.stamp().isBefore(existence.start().stamp()))
-                .filter(unit -> !unit.isDirect() && !isHeld.test(unit));
-    }
-
-    private void take(History source, List<Spell> on) {
-        for (int i = 0; i < source.spells.size(); i++) {
-            Spell spell = source.spells.get(i);
-            Value resolved = histories.resolve(spell.value(), isHeld);
-            if (Names.isBindable(spell.value()) && !resolved.equals(spell.value())) {
-                isResolved = true;
-                spell = spell.resolved(relation.type(spell.column()).fitOrKeep(resolved));
-            }
-            spells.add(spell);
-            if (source.isOn(spell, isHeld, isLent)) {
-                on.add(spell);
-            }
-        }
-    }
-
-    private void weigh(Spell next, List<Spell> on, boolean namesCount) {
-        Spell best = shown(next.column());
-        hasLosers |= best != null && !best.value().equals(next.value()) && !best.isStopgap() && !next.isStopgap();
-        if (histories.isBetter(id, next, best, namesCount) && next.competesAmong(on)) {
-            shown[next.column() + 1] = next;
-        }
-    }
-
-    private List<Value> assemble() {
-        Value[] row = new Value[shown.length - 1];
-        for (int column = 0; column < row.length; column++) {
-            Spell spell = shown[column + 1];
-            row[column] = spell == null ? Value.NULL : spell.value();
-        }
-        for (int i = 0; i < id.key().size(); i++) {
-            row[relation.table().key().get(i)] = id.key().get(i);
-        }
-        return List.of(row);
-    }
-
-    private boolean hasStarted(Spell spell) {
-        return History.hasStarted(spell, isHeld, isLent);
-    }
-
-    /** Whether an insert that is not hidden had the row there at the end of this transaction. */
-    private boolean existedAt(Stamp transaction) {
-        return spells.stream()
-                .anyMatch(spell -> spell.column() == EXISTS && hasStarted(spell) && spell.covers(transaction));
-    }
-
-    private @Nullable Unit writer(int column) {
-        Spell best = shown(column);
-        Unit latest = best == null ? null : best.start();
-        for (int i = 0; i < spells.size(); i++) {
-            Spell spell = spells.get(i);
-            Unit end = spell.end();
-            if (end != null
-                    && spell.column() == column
-                    && (best == null || histories.policy.compare(id, spell, best) < 0)
-                    && hasStarted(spell)
-                    && !isHeld.test(end)) {
-                latest = Unit.later(latest, end);
-            }
-        }
-        if (best == null) {
-            return latest;
-        }
-        latest = histories.withBinders(latest, best.spelt().key(), isHeld);
-        return Names.isBindable(best.fact().value())
-                ? histories.withBinders(latest, List.of(best.fact().value()), isHeld)
-                : latest;
+    /** The visible row, or null. */
+    public Value[] values(Row row) {
+        image(row);
+        return row.shown;
     }
 }

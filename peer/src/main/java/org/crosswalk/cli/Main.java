@@ -1,8 +1,10 @@
 package org.crosswalk.cli;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import org.crosswalk.demo.DemoCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -48,7 +50,17 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(commandLine().setOut(Output.standard()).execute(arguments));
+        boolean isFromUp = System.getProperty("crosswalk.data") != null && arguments.length == 5 && arguments[0].equals("peer");
+        System.exit(isFromUp ? runPeer(arguments) : commandLine().setOut(Output.standard()).execute(arguments));
+    }
+
+    /** Spares each of many peers the making of the whole command line. */
+    private static int runPeer(String[] arguments) {
+        try {
+            return PeerCommand.run(Path.of(arguments[1]), arguments[2], Path.of(arguments[4]));
+        } catch (IOException | InterruptedException | RuntimeException problem) {
+            return failure(problem, commandLine());
+        }
     }
 
     /** Exit codes are 0 for success, 1 for a failure and 2 for a command that was not understood. */

@@ -26,9 +26,13 @@ final class PeerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        return run(network.folder, name, data);
+    }
+
+    static int run(Path folder, String name, Path data) throws IOException, InterruptedException {
         Logs.start();
 
-        Service peer = new Service(network.folder, name, Starter.dataOf(name, data));
+        Service peer = new Service(folder, name, Starter.dataOf(name, data));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> close(peer), "shutdown"));
         return peer.run() ? 0 : 1;
     }

@@ -62,7 +62,7 @@ final class UpCommand implements Callable<Integer> {
         int running = 0;
         int failed = 0;
         for (Map.Entry<String, Result> peer :
-                new Starter(network.folder, launch.network(), data).start(peers).entrySet()) {
+                new Starter(network.folder, launch.network(), data).start(peers, launch.sources().digest()).entrySet()) {
             switch (peer.getValue()) {
                 case Result.Started _ -> started++;
                 case Result.AlreadyRunning(boolean isStranger) -> {

@@ -40,6 +40,8 @@ public final class Tls {
                         ? SslContextBuilder.forClient().keyManager(key, certificate)
                         : SslContextBuilder.forServer(key, certificate))
                 .sslProvider(SslProvider.OPENSSL)
+                // The key only passes through this store, in memory. PKCS12 would stretch its empty password four times.
+                .keyStoreType("JKS")
                 .protocols(PROTOCOL)
                 .trustManager(new LinkTrust(authority))
                 // A link checks the name in the certificate, whatever address the neighbour was reached at.

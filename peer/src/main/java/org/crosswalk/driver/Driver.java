@@ -18,6 +18,7 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.rocks.StoreException;
+import org.crosswalk.store.Knobs;
 import org.crosswalk.store.Store;
 import org.jspecify.annotations.Nullable;
 
@@ -226,9 +227,15 @@ final class Driver implements Receiver {
         reads.clear();
         engine.took(NANOSECONDS.toMillis(System.nanoTime() - startNs));
         meters.turns.addSince(startNs);
+        Knobs.noteIfSlow("work", startNs);
         if (ready.mustSync() || !answers.isEmpty()) {
             long syncStartNs = System.nanoTime();
-            store.sync();
+            if (ready.answers().isEmpty() && answers.isEmpty() && Knobs.get("markAlways", 1) == 0) {
+                store.syncForNeighbours();
+            } else {
+                store.sync();
+            }
+            Knobs.noteIfSlow("sync", syncStartNs);
             meters.syncs.addSince(syncStartNs);
         }
         return new Turn(ready, after, answers);

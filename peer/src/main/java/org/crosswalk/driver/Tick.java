@@ -5,13 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.crosswalk.store.Knobs;
 
 /**
  * How long frames gather between two turns. A turn costs much the same for one frame as for twenty, so it pays to wait
  * when cores are scarce, and only then. The measure is how long the thread has queued for a core, against how long it ran.
  */
 final class Tick {
-    static final long LONGEST_NS = MILLISECONDS.toNanos(100);
+    static final long LONGEST_NS = MILLISECONDS.toNanos(Long.getLong("crosswalk.longestTickMs", 100));
 
     /** The nanoseconds that the reading thread has run and queued. Only Linux has it; elsewhere there is no tick. */
     static final Path SCHEDULER = Path.of("/proc/thread-self/schedstat");
@@ -23,7 +24,9 @@ final class Tick {
     private static final double LEAST_RUN_NS = 20e6;
 
     private static final double QUEUED_WHEN_FREE = 0.1;
-    private static final double QUEUED_WHEN_CROWDED = 0.7;
+
+    /** With a third of the cores idle, threads already queue half as long as they run, and a transaction meets some 18 ticks. */
+    private static final long QUEUED_PERCENT_WHEN_CROWDED = 300;
 
     private final Path scheduler;
     private boolean hasRead;
@@ -63,7 +66,7 @@ final class Tick {
         ranNs = ran;
         queuedNs = queued;
         double share = latelyQueuedNs / Math.max(LEAST_RUN_NS, latelyRanNs);
-        double crowding = (share - QUEUED_WHEN_FREE) / (QUEUED_WHEN_CROWDED - QUEUED_WHEN_FREE);
-        lengthNs = (long) (LONGEST_NS * Math.clamp(crowding, 0, 1));
+        double crowding = (share - QUEUED_WHEN_FREE) / (Knobs.get("crowdedPercent", QUEUED_PERCENT_WHEN_CROWDED) / 100.0 - QUEUED_WHEN_FREE);
+        lengthNs = (long) (Knobs.get("tickMs", LONGEST_NS / 1_000_000) * 1e6 * Math.clamp(crowding, 0, 1));
     }
 }

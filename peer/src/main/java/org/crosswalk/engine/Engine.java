@@ -1,455 +1,247 @@
 package org.crosswalk.engine;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Queue;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.function.Function;
-import java.util.function.LongUnaryOperator;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
-import org.crosswalk.admission.Listing;
-import org.crosswalk.completion.Gap;
+import java.util.*;
+import java.util.function.*;
 import org.crosswalk.completion.Limits;
-import org.crosswalk.exchange.NewColumns;
-import org.crosswalk.exchange.Row;
-import org.crosswalk.exchange.RowId;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.exchange.TooEarlyException;
-import org.crosswalk.exchange.Transaction;
-import org.crosswalk.log.Log;
-import org.crosswalk.log.Repeats;
+import org.crosswalk.meaning.*;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
-import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Ids;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Explanation;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Status;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.recovery.Recovery;
-import org.crosswalk.recovery.Reset;
-import org.crosswalk.store.Store;
+import org.crosswalk.protocol.*;
+import org.crosswalk.replay.Key;
+import org.crosswalk.replay.Row;
+import org.crosswalk.store.*;
 import org.crosswalk.value.Value;
-import org.jspecify.annotations.Nullable;
 
 /** One peer. A single thread hands it inputs and then calls {@link #turn}. After any exception it is opened anew. */
 public final class Engine {
-    private static final class Submission {
-        final long request;
-        final @Nullable String id;
-        final List<Edit> edits;
+    private record Submission(long request, String id, List<Edit> edits) {}
 
-        /** Until when it may wait for the transactions that it relies on. It is set by the first turn after it has come, or once a large one has run. */
-        long patientUntilMs = Long.MAX_VALUE;
+    /** A frame, or without one a new connection; -1 is none. */
+    private record Input(String neighbour, long connection, byte[] frame) {}
 
-        List<Stamp> awaited = List.of();
+    private static final int EDITS_PER_TURN = 1_000;
+    private static final int CHANGES_PER_TURN = 3_000;
+    private static final Status.Rows NO_ROWS = new Status.Rows(0, List.of());
 
-        Submission(long request, @Nullable String id, List<Edit> edits) {
-            this.request = request;
-            this.id = id;
-            this.edits = edits;
-        }
-    }
-
-    /** How long an edit waits for hidden transactions that it relies on, with its time behind other such edits. */
-    private static final long EDIT_PATIENCE_MS = 4_000;
-
-    private static final int EDITS_PER_TURN = 500;
-    private static final long LONGEST_SLEEP_MS = 60_000;
-    private static final String OFFLINE = Reset.KEPT + "offline";
-
-    private final String self;
+    private final Plan plan;
     private final Identity identity;
-    private final Catalogue catalogue;
     private final Store store;
     private final Limits limits;
-    private final Function<Runnable, Coroutine> coroutines;
-    private Core core;
-    private LargeWork large;
-    /** How often it has started over since it was opened. */
-    private long session;
-
+    private final SplittableRandom nonces;
     private final Deque<Submission> submissions = new ArrayDeque<>();
-    private final Queue<Submission> largeSubmissions = new ArrayDeque<>();
-    private final List<Ready.Answer> answers = new ArrayList<>();
-    /** What the links have reported, to be acted on once the next turn tells the time. */
-    private final Queue<Runnable> events = new ArrayDeque<>();
-
-    private final Map<String, Long> connections = new HashMap<>();
-    /** The connections as of the event that is being acted on. */
-    private final Map<String, Long> announced = new HashMap<>();
-
+    private final Deque<Input> inputs = new ArrayDeque<>();
+    private final Map<String, Long> connections = new TreeMap<>();
+    private Core core;
+    private boolean needsLife;
     private boolean isOffline;
-    private boolean hasTurned;
-    private long startMs;
-    private long timeMs;
-    private long wallMs;
+    private boolean isBusy;
+    private long startMs = Long.MIN_VALUE;
 
-    public Engine(
-            Network network, Identity identity, Store store, Limits limits, Function<Runnable, Coroutine> coroutines) {
-        this.coroutines = coroutines;
-        this.limits = limits;
-        self = identity.name();
+    public Engine(Network network, Identity identity, Store store, Limits limits, Function<Runnable, Coroutine> unused) {
         this.identity = identity;
         this.store = store;
-        catalogue = new Catalogue(network, identity.past().defaults());
-        core = open(false);
-        large = new LargeWork(core, coroutines);
-        isOffline = core.batch.counter(OFFLINE) != 0;
+        this.limits = limits;
+        plan = new Plan(network, identity.name(), identity.networkKey());
+        nonces = new SplittableRandom(identity.nonce());
+        Meta found = new Meta(new Batch(store));
+        isOffline = found.isOffline;
+        open(found.isRecovering || found.wasBlank && identity.hasRunBefore());
     }
 
-    /** Queues a local transaction. A later turn answers it under {@code request}. */
-    public void submit(long request, @Nullable String id, List<Edit> edits) {
-        (edits.size() < limits.largeRows() ? submissions : largeSubmissions).add(new Submission(request, id, edits));
+    private void open(boolean startsOver) {
+        if (startsOver) {
+            Recovery.wipe(store);
+        }
+        needsLife = startsOver;
+        core = new Core(plan, identity, store, limits, nonces.nextLong());
     }
 
-    /** The answer that a request with this id has had, if any. */
-    public Optional<Outcome> answerTo(@Nullable String id, List<Edit> edits) {
-        return Optional.ofNullable(Log.answerTo(id, edits, core.workspace.parts));
+    public void submit(long request, String id, List<Edit> edits) {
+        submissions.add(new Submission(request, id, edits));
     }
 
-    /** New ids for a generated column. The store notes them with the next turn. */
+    public Optional<Outcome> answerTo(String id, List<Edit> edits) {
+        return Optional.ofNullable(core.answerTo(id, edits));
+    }
+
     public List<Value> reserveIds(Table table, int column, int count) {
-        List<Value> ids = core.workspace.reserveIds(table, column, count);
-        // It is asked between turns, and the sync before the answer must cover the blocks of these ids.
+        List<Value> ids = core.ids.reserve(table, column, count, core.sheet(), core.batch);
         core.batch.commit();
         return ids;
     }
 
-    /** A new connection, with a number never used before, replaces any older one to this neighbour. */
     public void connected(String neighbour, long connection) {
         connections.put(neighbour, connection);
-        events.add(() -> {
-            announced.put(neighbour, connection);
-            core.recovery.connected(neighbour, connection);
-        });
+        inputs.add(new Input(neighbour, connection, null));
     }
 
     public void disconnected(String neighbour, long connection) {
         if (connections.remove(neighbour, connection)) {
-            events.add(() -> {
-                announced.remove(neighbour);
-                core.recovery.disconnected(neighbour);
-            });
+            inputs.add(new Input(neighbour, -1, null));
         }
     }
 
-    /** Frames of one connection arrive in order. Returns false for a malformed one; the driver then hangs up. */
     public boolean receive(String neighbour, long connection, byte[] frame) {
-        if (!Long.valueOf(connection).equals(connections.get(neighbour))) {
-            return true;
-        }
-        try {
-            Recovery.Reception reception = core.recovery.read(neighbour, frame);
-            return events.add(() -> {
-                while (!reception.takeInto(core.recovery)) {
-                    startOver();
-                }
-            });
-        } catch (RuntimeException e) {
-            return false;
-        }
+        return !Long.valueOf(connection).equals(connections.get(neighbour)) || inputs.add(new Input(neighbour, connection, frame));
     }
 
-    /** See {@link Recovery#noteKeys}. */
-    public void noteKeys(long revocations, ToLongFunction<String> keyOf) {
-        events.add(() -> core.recovery.noteKeys(revocations, keyOf));
-    }
+    public void noteKeys(long revocations, ToLongFunction<String> keyOf) {}
 
-    /** Takes effect, durably, with the next turn. The driver keeps no connection open while offline. */
     public void setOffline(boolean offline) {
         isOffline = offline;
     }
 
-    /**
-     * Does a bounded amount of work and writes it to the store.
-     *
-     * @param nowMs a steady clock, for time-outs
-     * @param wallMs the time of day, for stamps, which may be wrong
-     */
+    /** Does a bounded amount of work, and writes it as one batch. */
     public Ready turn(long nowMs, long wallMs) {
-        startMs = hasTurned ? startMs : nowMs;
-        hasTurned = true;
-        // The first turn is at 1 ms, so that what was found on disk is older.
-        setTime(nowMs - startMs + 1, wallMs);
-        if (isSweepingRuns()) {
-            core.workspace.runSweep.work();
+        startMs = startMs == Long.MIN_VALUE ? nowMs : startMs;
+        long timeMs = nowMs - startMs;
+        boolean mustSync = begin(timeMs, wallMs) || isOffline != core.meta.isOffline;
+        for (Input input; (input = inputs.poll()) != null; ) {
+            if (input.frame == null) {
+                core.post.connected(input.neighbour, input.connection);
+            } else {
+                core.post.read(input.neighbour, input.frame);
+            }
+            if (core.post.isOldCopy || core.isRestored && core.post.hasMetNeighbour) {
+                open(true);
+                mustSync |= begin(timeMs, wallMs);
+                inputs.clear();
+                connections.forEach(core.post::connected);
+            }
         }
-        doLargeWork();
-        while (!events.isEmpty()) {
-            events.remove().run();
+        core.meta.isOffline = isOffline;
+        isBusy = core.recovery.takesMessages() && core.post.take(CHANGES_PER_TURN);
+        core.applyRewrites();
+        boolean hasWorked = core.jobs.work() | core.recovery.work();
+        core.post.settle();
+        core.show();
+        List<Ready.Answer> answers = new ArrayList<>();
+        for (int edits = 0; mayCommit() && edits < EDITS_PER_TURN; ) {
+            Submission next = submissions.remove();
+            edits += next.edits.size() + 1;
+            answers.add(new Ready.Answer(next.request, core.meta.isRecovering
+                    ? new Outcome.Unavailable("recovering", identity.name() + " is recovering its data") : core.commit(next.id, next.edits)));
         }
-        boolean mustSync = isOffline != (core.batch.counter(OFFLINE) != 0);
-        core.batch.setCounter(OFFLINE, isOffline ? 1 : 0);
-        if (!submissions.isEmpty()) {
-            // An edit takes what is stable for granted, so all of that must show first.
-            core.show(timeMs);
+        if (!answers.isEmpty()) {
+            core.post.settle();
+            core.show();
         }
-        commitSubmissions();
-        if (core.hasToRecall()) {
-            core.recall(timeMs, wallMs);
-        }
-        core.recovery.work(core::addStep);
-        if (core.recovery.mustStartOver()) {
-            startOver();
-        }
-        core.completion.work();
-        core.show(timeMs);
-        if (core.recovery.isRecovering()) {
-            core.show(core.recovery.rowsToShow());
-            mustSync |= !core.recovery.isRecovering();
-        }
-        List<Step> shown = core.takeSteps();
         List<Ready.Frame> frames = new ArrayList<>();
-        mustSync = core.recovery.flush(
-                mustSync || !shown.isEmpty(),
-                (neighbour, connection, frame) -> frames.add(new Ready.Frame(neighbour, connection, frame)));
-        core.steps.tidy();
-        core.rows.trim();
-        core.batch.commit();
-        long sleepMs = !hasWork() && !core.recovery.isDue() ? Math.clamp(wakeAtMs() - timeMs, 0, LONGEST_SLEEP_MS) : 0;
-        Ready ready = new Ready(mustSync, shown, List.copyOf(answers), frames, nowMs + sleepMs);
-        answers.clear();
-        return ready;
+        core.meta.serial = core.replay.serial;
+        mustSync |= core.post.flush(frames);
+        core.save();
+        List<Step> steps = core.steps.fresh;
+        core.steps.fresh = new ArrayList<>();
+        isBusy |= hasWorked || mayCommit() || core.jobs.isDue();
+        long wakeAtMs = Math.min(core.post.wakeAtMs, core.meta.isRecovering ? Long.MAX_VALUE : core.gate.wakeAtMs);
+        return new Ready(mustSync || hasWorked || !answers.isEmpty() || !steps.isEmpty(), steps, answers, frames,
+                nowMs + (isBusy ? 0 : Math.clamp(wakeAtMs - timeMs, 0, 60_000)));
     }
 
-    /** Drops large work that is under way. It takes no more turns. */
-    public void close() {
-        large.close();
+    private boolean begin(long timeMs, long wallMs) {
+        core.post.nowMs = core.gate.nowMs = timeMs;
+        core.wallMs = wallMs;
+        core.gate.isRecovering = core.meta.isRecovering;
+        if (!needsLife) {
+            return false;
+        }
+        needsLife = false;
+        core.meta.clock = core.meta.life = Math.max(core.meta.clock + 1, Tau.clockAt(wallMs));
+        return true;
     }
 
-    /** Whether a transaction has had its turn here: it shows, or a constraint holds it. */
-    public boolean shows(Stamp transaction) {
-        return transaction.origin() == Ids.of(self)
-                ? core.log.find(transaction.clock()) != null
-                : core.visibility.hasShown(transaction);
+    /** A connected origin's commits wait for their window. */
+    private boolean mayCommit() {
+        return !submissions.isEmpty() && (core.meta.isRecovering || core.post.outboxes.ownWeight() <= 2 * limits.unsealedRows());
     }
 
-    /** Where more may come of what it shows. With none, its tables are just the meaning of what it shows. */
-    public List<Gap> gaps() {
-        return core.visibility.gaps(clock -> log(clock, Integer.MAX_VALUE));
+    public void close() {}
+
+    public void took(long ms) {}
+
+    /** For the serial check, between turns. */
+    public void enter(long stamp, byte[] logged) {
+        core.enter(stamp, logged);
     }
 
-    /** Says how long the last turn took. A peer that is slow itself is more patient with its neighbours. */
-    public void took(long ms) {
-        core.completion.noteTurn(ms);
+    /** For the serial check: each row's image as mappings read it, hidden kinds too. */
+    public Map<List<Object>, Claim> images() {
+        Map<List<Object>, Claim> images = new HashMap<>();
+        plan.rels.forEach(rel -> core.rows.page(rel, null, Integer.MAX_VALUE)
+                .forEach(row -> images.compute(List.of(rel.index, List.of(row.key)), (_, _) -> row.line(Long.MAX_VALUE).image())));
+        return images;
+    }
+
+    /** For measurements. */
+    public long claimsSent() {
+        return core.claimsSent;
+    }
+
+    public int lastRound() {
+        return core.lastRound;
     }
 
     public Status status() {
-        return new Status(
-                self,
-                core.recovery.isRecovering() ? "recovering" : "ready",
-                core.recovery.waitingFor(),
-                core.recovery.definition(),
-                core.recovery.behind(),
-                core.recovery.ahead(),
-                core.recovery.isChanging(),
-                isOffline,
-                core.holds.count(),
-                core.tables.placeholders(),
-                new Repeats(core.batch, catalogue)
-                        .before(Listing.collisions(core.batch).status(), wallMs),
-                Listing.orphans(core.batch).status(),
-                core.exchange.stopped(),
-                core.recovery.onOneDisk(),
-                core.recovery.lostWith(),
-                !hasWork()
-                        && submissions.isEmpty()
-                        && largeSubmissions.isEmpty()
-                        && events.isEmpty()
-                        && core.completion.isIdle()
-                        && core.recovery.isIdle(),
-                core.completion.activity() + core.recovery.activity() + core.steps.last(),
-                core.completion.status());
+        boolean isIdle = !isBusy && submissions.isEmpty() && inputs.isEmpty() && core.jobs.isEmpty() && core.post.isIdle()
+                && (core.meta.isRecovering || core.gate.isIdle());
+        return new Status(identity.name(), core.meta.isRecovering ? "recovering" : "ready", core.recovery.waitingFor(), "third", List.of(), List.of(),
+                false, isOffline, core.admission.count() + core.gate.count(), core.meta.placeholders, NO_ROWS, new Why(core).orphans(), core.replay.stopped(),
+                core.post.deposits.onOneDisk(), List.of(), isIdle, core.post.activity() + core.replay.serial + core.meta.lastStep, core.post.status());
     }
 
-    public List<Hold> held(@Nullable String afterCursor, int limit) {
-        return core.holds.page(afterCursor, limit);
+    public List<Hold> held(String afterCursor, int limit) {
+        SortedMap<Long, Hold> holds = new TreeMap<>();
+        long after = afterCursor == null ? 0 : Long.parseLong(afterCursor);
+        core.admission.list(after, limit, holds);
+        core.gate.list(after, limit, holds);
+        return holds.values().stream().limit(limit).toList();
     }
 
     public Explanation why(Table table, List<Value> key) {
-        RowId asked = RowId.of(catalogue.relation(self, table.name()), key);
-        return core.admission.explain(core.admission.resolve(asked), Set.of());
+        return new Why(core).explain(table, key);
     }
 
-    public Conflicts conflicts(Table table, @Nullable List<Value> afterKey) {
-        Page page = page(table, afterKey, Conflicts.MOST_SEARCHED, _ -> true);
-        return Conflicts.among(page.rows, page.hasRoom(), core);
+    public Conflicts conflicts(Table table, List<Value> afterKey) {
+        throw new UnsupportedOperationException("conflicts are not supported");
     }
 
-    /** It is good until the next turn. */
-    public Inquiry inquire(Stamp transaction) {
-        return new Inquiry(core, catalogue.network(), transaction, transaction.origin() == Ids.of(self));
-    }
-
-    /** This peer's own transactions after the given clock, in order. */
-    public List<Transaction> log(long afterClock, int limit) {
-        return core.log.after(afterClock, limit);
-    }
-
-    /** Names the sequence of step numbers. It changes when a peer starts over. */
     public long stepSeries() {
-        return core.steps.series();
+        return core.meta.series;
     }
 
-    /**
-     * Names each step's history for a client that knows the rows from the steps alone. It also changes when old rows gain a column. Any
-     * thread may ask the result, until the peer starts over.
-     */
     public LongUnaryOperator streamSeries() {
-        long series = stepSeries() + NewColumns.widenings(core.batch);
-        return core.steps.makers().andThen(run -> series + run);
+        long series = stepSeries();
+        return _ -> series;
     }
 
     public long lastStep() {
-        return core.steps.last();
+        return core.meta.lastStep;
     }
 
-    /** Some steps after this one, fewer than the limit if they are large, or nothing if the next is no longer kept. */
     public Optional<List<Step>> steps(long after, int limit) {
         return core.steps.after(after, limit);
     }
 
-    /** The part of a step that begins at a place, or else its first; nothing if the step is no longer kept. */
-    public Optional<Step.Part> part(long step, byte @Nullable [] place) {
-        return core.steps.part(step, place);
+    public Optional<Step.Part> part(long step, byte[] place) {
+        return Optional.empty();
     }
 
-    /** Lets the steps up to this one be dropped. */
     public void forgetSteps(long upTo) {
         core.steps.forget(upTo);
     }
 
-    /** A page of a table's visible rows, in the store's order, for rebuilding a copy of it. It has fewer if they are large. */
-    public List<Step.Change> rows(Table table, @Nullable List<Value> afterKey, int limit) {
-        return page(table, afterKey, limit, row -> row.shown() != null).rows.stream()
-                .map(row -> new Step.Change(table, row.id().key(), row.shown()))
-                .toList();
-    }
-
-    private Page page(Table table, @Nullable List<Value> afterKey, int limit, Predicate<Row> isWanted) {
-        Page page = new Page(limit);
-        core.rows.scan(
-                catalogue.relation(self, table.name()), List.of(), afterKey == null ? List.of() : afterKey, row -> {
-                    if (isWanted.test(row) && !row.id().key().equals(afterKey)) {
-                        page.add(row);
-                    }
-                    return page.hasRoom();
-                });
-        return page;
-    }
-
-    private void setTime(long timeMs, long timeOfDayMs) {
-        this.timeMs = timeMs;
-        wallMs = timeOfDayMs;
-        core.completion.setTime(timeMs);
-        core.recovery.setTime(wallMs);
-    }
-
-    /** They keep their order, so one that waits has the later ones wait too. */
-    private void commitSubmissions() {
-        for (Submission fresh : submissions.reversed()) {
-            if (fresh.patientUntilMs != Long.MAX_VALUE) {
-                break;
+    public List<Step.Change> rows(Table table, List<Value> afterKey, int limit) {
+        Rel rel = plan.rel(table.name());
+        List<Step.Change> found = new ArrayList<>();
+        Key after = afterKey == null ? null : core.rows.get(rel, afterKey.toArray(Value[]::new)).id;
+        for (List<Row> page; !core.meta.isRecovering && found.size() < limit && !(page = core.rows.page(rel, after, 256)).isEmpty(); core.rows.trim()) {
+            for (Row row : page) {
+                if (found.size() < limit && core.admission.view.values(row) instanceof Value[] shown) {
+                    found.add(new Step.Change(table, List.of(row.key), List.of(shown)));
+                }
             }
-            fresh.patientUntilMs = timeMs + EDIT_PATIENCE_MS;
+            after = page.getLast().id;
         }
-        for (int edits = 0; isDue(submissions) && edits < EDITS_PER_TURN; ) {
-            Submission next = submissions.element();
-            edits += next.edits.size() + 1;
-            attempt(submissions, () -> commit(next));
-        }
-    }
-
-    /** Answers the first in a queue, unless the commit gives null or has to wait for what it relies on. */
-    private void attempt(Queue<Submission> queue, Supplier<@Nullable Outcome> commit) {
-        Submission next = queue.element();
-        try {
-            Optional<Outcome> outcome =
-                    core.exchange.awaiting(other -> awaits(next, other), () -> Optional.ofNullable(commit.get()));
-            outcome.ifPresent(answer -> answers.add(new Ready.Answer(queue.remove().request, answer)));
-        } catch (TooEarlyException e) {
-            next.awaited = e.awaited();
-            next.patientUntilMs = Math.min(next.patientUntilMs, timeMs + EDIT_PATIENCE_MS);
-        }
-    }
-
-    /** Edits wait for this. A peer that recovers refuses them, and has not got its rows yet. */
-    private boolean isSweepingRuns() {
-        return !core.recovery.isRecovering() && core.workspace.runSweep.isOwed();
-    }
-
-    private boolean isDue(Queue<Submission> queue) {
-        Submission next = queue.peek();
-        return next != null && !isSweepingRuns() && next.awaited.stream().noneMatch(other -> awaits(next, other));
-    }
-
-    /** With no connection nothing can come. */
-    private boolean awaits(Submission submission, Stamp other) {
-        return !announced.isEmpty() && timeMs < submission.patientUntilMs && core.visibility.isOnItsWay(other);
-    }
-
-    private long wakeAtMs() {
-        return Math.min(
-                core.completion.wakeAtMs(), Math.min(patientUntilMs(submissions), patientUntilMs(largeSubmissions)));
-    }
-
-    private static long patientUntilMs(Queue<Submission> queue) {
-        Submission next = queue.peek();
-        return next == null ? Long.MAX_VALUE : next.patientUntilMs;
-    }
-
-    private boolean hasWork() {
-        return isDue(submissions) || isSweepingRuns() || isDue(largeSubmissions) || large.isDue() || core.hasToRecall();
-    }
-
-    /** A job reads the store and goes by the last decision of what shows, so it comes before all that changes those. */
-    private void doLargeWork() {
-        boolean wasAdmitting = large.admit(timeMs);
-        if (!wasAdmitting && isDue(largeSubmissions)) {
-            Submission next = largeSubmissions.element();
-            attempt(
-                    largeSubmissions,
-                    () -> core.recovery.isRecovering() ? commit(next) : large.commit(next.id, next.edits, wallMs));
-        }
-    }
-
-    private Outcome commit(Submission next) {
-        return core.recovery.isRecovering()
-                ? new Outcome.Unavailable("recovering", self + " is recovering its data")
-                : core.commit(next.id, next.edits, wallMs);
-    }
-
-    private void startOver() {
-        large.close();
-        core.save();
-        session++;
-        core = open(true);
-        large = new LargeWork(core, coroutines);
-        setTime(timeMs, wallMs);
-        announced.forEach(core.recovery::connected);
-    }
-
-    private Core open(boolean isOldCopy) {
-        long nonce = new SplittableRandom(identity.nonce() + session).nextLong();
-        Recovery.Start start = new Recovery.Start(
-                self,
-                identity.peerKey(),
-                identity.hasRunBefore(),
-                identity.past().neighbours(),
-                nonce,
-                session);
-        Reset.prepare(store, catalogue, start, isOldCopy);
-        return new Core(catalogue, identity, start, store, limits);
+        return found;
     }
 }

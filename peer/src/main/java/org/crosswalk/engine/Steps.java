@@ -1,148 +1,65 @@
 package org.crosswalk.engine;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.function.LongUnaryOperator;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.plan.Catalogue;
+import java.util.*;
+import org.crosswalk.admission.Admission;
+import org.crosswalk.meaning.*;
 import org.crosswalk.protocol.Step;
-import org.crosswalk.recovery.Reset;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Chunks;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.store.Space;
-import org.jspecify.annotations.Nullable;
+import org.crosswalk.store.*;
+import org.crosswalk.value.Value;
 
 /** The latest steps of the visible tables, kept for readers that have fallen behind. */
-final class Steps {
-    /** A step that weighs this much is stored in parts. */
-    private static final int MOST_WEIGHT = 20_000;
-
-    private static final String SERIES = Reset.STEP_SERIES;
-    private static final String LAST = "last step";
-    private static final String FORGOTTEN = "forgotten steps";
-    private static final String RUN = "run of steps";
-
-    final StepParts parts;
+final class Steps implements Admission.StepSink {
+    List<Step> fresh = new ArrayList<>();
+    private final Plan plan;
     private final Batch batch;
-    private final StepCodec codec;
+    private final Meta meta;
 
-    Steps(Batch batch, Catalogue catalogue, String self, long nonce) {
+    Steps(Plan plan, Batch batch, Meta meta) {
+        this.plan = plan;
         this.batch = batch;
-        codec = new StepCodec(catalogue, self);
-        parts = new StepParts(batch, codec);
-        if (series() == 0) {
-            begin(nonce);
+        this.meta = meta;
+    }
+
+    @Override
+    public void add(SortedSet<Long> transactions, List<Step.Change> changes) {
+        if (meta.isRecovering) {
+            return;
         }
-        long before = batch.counter(RUN);
-        boolean madeNone = before != 0 && batch.counter(beganAfter(before)) == last();
-        batch.setCounter(runBefore(nonce), madeNone ? batch.counter(runBefore(before)) : before);
-        batch.setCounter(beganAfter(nonce), last());
-        batch.setCounter(RUN, nonce);
-    }
-
-    /**
-     * Names the start that has made each kept step, or will make it. A snapshot that is put back gives the numbers of the lost steps to
-     * others, but in another start.
-     */
-    LongUnaryOperator makers() {
-        NavigableMap<Long, Long> runs = new TreeMap<>(Map.of(-1L, 0L));
-        long after = Long.MAX_VALUE;
-        for (long run = batch.counter(RUN);
-                run != 0 && after >= batch.counter(FORGOTTEN) && batch.counter(beganAfter(run)) < after;
-                run = batch.counter(runBefore(run))) {
-            after = batch.counter(beganAfter(run));
-            runs.put(after, run);
+        Encoder out = new Encoder(32 + 64 * changes.size()).number(transactions.size());
+        List<String> names = new ArrayList<>();
+        for (long txn : transactions) {
+            out.fixed64(txn);
+            names.add(plan.name(txn));
         }
-        return step -> Objects.requireNonNull(runs.lowerEntry(step)).getValue();
-    }
-
-    private static String beganAfter(long run) {
-        return "last step before " + run;
-    }
-
-    private static String runBefore(long run) {
-        return "run before " + run;
-    }
-
-    /** Begins a new series for tables that have changed by no step. Step 0 would say that they are empty. */
-    void startOver(long nonce) {
-        batch.count(LAST, 1);
-        begin(nonce);
-    }
-
-    private void begin(long nonce) {
-        batch.setCounter(SERIES, nonce >>> 1 | 1);
-        batch.setCounter(FORGOTTEN, last());
-        Chunks.clear(batch, Space.STEP.key());
-    }
-
-    long series() {
-        return batch.counter(SERIES);
-    }
-
-    long last() {
-        return batch.counter(LAST);
-    }
-
-    Step add(SortedSet<Stamp> shown, List<Step.Change> changes) {
-        long number = last() + 1;
-        if (changes.stream().mapToLong(Step.Change::weight).sum() >= MOST_WEIGHT) {
-            shown.forEach(transaction -> parts.name(number, transaction));
-            parts.addAll(number, changes);
-            return addParts(changes.size());
+        for (Step.Change change : changes) {
+            out.number(plan.rel(change.table().name()).index).flag(change.row() != null).values(change.row() != null ? change.row() : change.key());
         }
-        List<String> transactions =
-                shown.stream().map(stamp -> stamp.name(codec.catalogue())).toList();
-        batch.put(key(batch.count(LAST, 1)), codec.write(transactions, changes));
-        return new Step(number, transactions, changes);
-    }
-
-    /** Makes a step of the parts that are stored under the next number, which have so many changes. */
-    Step addParts(long changes) {
-        batch.put(key(batch.count(LAST, 1)), codec.write(List.of(), List.of()).number(changes));
-        return new Step(last(), List.of(), List.of(), changes);
+        batch.put(key(++meta.lastStep), out);
+        fresh.add(new Step(meta.lastStep, names, changes));
     }
 
     Optional<List<Step>> after(long number, int limit) {
-        if (number < batch.counter(FORGOTTEN) || number > last()) {
+        if (number < meta.forgottenSteps || number > meta.lastStep) {
             return Optional.empty();
         }
         List<Step> steps = new ArrayList<>();
-        long[] bytes = {0};
-        batch.scan(Space.STEP.key(), key(number + 1), (key, value) -> {
-            bytes[0] += value.length;
-            Decoder in = new Decoder(value);
-            steps.add(new Step(
-                    Decoder.ofKey(key).fixed64(),
-                    codec.transactions(in),
-                    codec.changes(in),
-                    in.hasMore() ? in.number() : 0));
-            return steps.size() < limit && bytes[0] < StepParts.BYTES_AT_A_TIME;
-        });
+        for (long at = number + 1, rows = 0; at <= meta.lastStep && steps.size() < limit && rows < 20_000; at++) {
+            Decoder in = new Decoder(batch.get(key(at)));
+            steps.add(new Step(at, in.list(() -> plan.name(in.fixed64())), new ArrayList<>()));
+            for (; in.hasMore(); rows++) {
+                Rel rel = plan.rels.get(in.integer());
+                boolean exists = in.flag();
+                List<Value> values = in.values();
+                steps.getLast().changes().add(new Step.Change(rel.table, exists ? rel.table.key().stream().map(values::get).toList() : values, exists ? values : null));
+            }
+        }
         return Optional.of(steps);
     }
 
-    Optional<Step.Part> part(long number, byte @Nullable [] place) {
-        return number <= batch.counter(FORGOTTEN) ? Optional.empty() : Optional.of(parts.read(number, place));
-    }
-
     void forget(long upTo) {
-        while (batch.counter(FORGOTTEN) < Math.min(upTo, last())) {
-            batch.delete(key(batch.count(FORGOTTEN, 1)));
+        while (meta.forgottenSteps < Math.min(upTo, meta.lastStep)) {
+            batch.delete(key(++meta.forgottenSteps));
         }
-    }
-
-    /** The parts of forgotten steps go a few in each turn. */
-    void tidy() {
-        parts.dropSome(batch.counter(FORGOTTEN));
     }
 
     private static Encoder key(long number) {

@@ -56,7 +56,6 @@ public final class Api {
     private List<Route> routes(Network network, String name, Keeper keeper) {
         Peer peer = network.peer(name);
         StateEndpoints state = new StateEndpoints(peer, keeper);
-        InquiryEndpoints inquiry = new InquiryEndpoints(network, name, keeper);
         return List.of(
                 new Route("POST", "/v1/transactions", WRITE, state.whenReady(new CommitEndpoint(peer, keeper))),
                 new Route("POST", "/v1/ids", WRITE, state.whenReady(new IdsEndpoint(peer, keeper))),
@@ -66,9 +65,7 @@ public final class Api {
                 new Route("GET", "/v1/held", READ, state.whenReady(state::held)),
                 new Route("GET", "/v1/why", READ, state.whenReady(state::why)),
                 new Route("GET", "/v1/conflicts", READ, state.whenReady(state::conflicts)),
-                new Route("GET", "/v1/premises", READ, state.whenReady(inquiry::premises)),
                 Route.sharing("/v1/premises"),
-                new Route("GET", "/v1/receipt", READ, state.whenReady(inquiry::receipt)),
                 new Route("GET", "/v1/network", READ, new NetworkEndpoint(network, peer, keyring)),
                 new Route("GET", "/", Keyring.Access.NONE, new ConsoleFiles(name)),
                 new Route("GET", "/console/*", Keyring.Access.NONE, new ConsoleFiles(name)),

@@ -11,7 +11,7 @@ import java.net.ProtocolException;
  */
 public final class Wire {
     /** It covers the engine's frames too. */
-    public static final int VERSION = 9;
+    public static final int VERSION = 100;
 
     /** The version in four bytes, and the number of the sender's roster in eight. It also confirms a roster. */
     static final byte HELLO = 1;

@@ -71,7 +71,8 @@ public record Applied(Path folder) {
     }
 
     EarlierDefinitions past() throws IOException {
-        return new EarlierDefinitions(Maps.filterKeys(entries(), EarlierDefinitions::owns));
+        Compiled compiled = Compiled.of(this);
+        return new EarlierDefinitions(compiled != null ? compiled.past() : Maps.filterKeys(entries(), EarlierDefinitions::owns));
     }
 
     private Map<String, String> entries() throws IOException {

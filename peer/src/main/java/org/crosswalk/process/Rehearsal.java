@@ -32,6 +32,10 @@ final class Rehearsal {
     private static final List<String> PEERS = List.of("a", "b");
     private static final int TRANSACTIONS = 40;
 
+    private static final int FIRST_PORT = Integer.getInteger("crosswalk.rehearsalPort", 0);
+
+    private static int portsTaken;
+
     private Rehearsal() {}
 
     /** Works in an empty folder, and returns the cache that it made there. */
@@ -104,7 +108,7 @@ final class Rehearsal {
     }
 
     static Peer.Address freeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+        try (ServerSocket socket = new ServerSocket(FIRST_PORT == 0 ? 0 : FIRST_PORT + portsTaken++, 1, InetAddress.ofLiteral("127.0.0.1"))) {
             return new Peer.Address("127.0.0.1", socket.getLocalPort());
         }
     }

@@ -11,6 +11,7 @@ import org.crosswalk.credentials.Credentials;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.rocks.DataFolder;
+import org.crosswalk.store.Knobs;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one peer for the life of its process, and opens it anew whenever another definition is {@link Applied}. */
@@ -36,15 +37,22 @@ public final class Service implements AutoCloseable {
     /** See {@link Launch} for the definition that it starts with. */
     public Service(Path folder, String name, Path data) throws IOException, InterruptedException {
         DataFolder.requireCredentials(data, Credentials.of(folder, name));
-        Launch launch = Launch.of(folder, _ -> List.of(name));
-        this.name = launch.require(name);
         this.data = data;
-        network = launch.network();
         applied = new Applied(folder);
-        if (!launch.warning().isEmpty()) {
-            LOG.warning(launch.warning());
+        Compiled compiled = Compiled.of(applied);
+        if (compiled != null) {
+            network = compiled.network();
+            this.name = network.peer(name).name();
+            seen = compiled.digest();
+        } else {
+            Launch launch = Launch.of(folder, _ -> List.of(name));
+            this.name = launch.require(name);
+            network = launch.network();
+            if (!launch.warning().isEmpty()) {
+                LOG.warning(launch.warning());
+            }
+            seen = launch.sources().digest();
         }
-        seen = launch.sources().digest();
         peer = RunningPeer.start(folder, network, name, data);
         Bundle.noteRunningHere(folder, name);
         applied.report(name, seen, "");
@@ -54,6 +62,7 @@ public final class Service implements AutoCloseable {
     public boolean run() throws IOException, InterruptedException {
         Heap heap = new Heap();
         while (!peer.awaitEnd(Duration.ofSeconds(1))) {
+            Knobs.refresh();
             follow();
             heap.shrinkIfSlack();
         }

@@ -24,10 +24,12 @@ import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.network.Network;
 import org.crosswalk.rocks.DataFolder;
+import org.jspecify.annotations.Nullable;
 
 /** Starts peers in the background, a few at a time, and waits until they answer. */
 public final class Starter {
     private static final String LOCK = ".up-lock";
+    private static final String COMPILED = ".definition";
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final Duration START_LIMIT = Duration.ofMinutes(2);
     private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
@@ -92,9 +94,14 @@ public final class Starter {
     }
 
     public SortedMap<String, Result> start(Collection<String> peers) throws IOException, InterruptedException {
+        return start(peers, null);
+    }
+
+    /** With the digest of the network's sources, the peers are spared parsing them. */
+    public SortedMap<String, Result> start(Collection<String> peers, @Nullable String digest) throws IOException, InterruptedException {
         requireCredentials(networkFolder, network, folder, peers);
         new Issuer(networkFolder, network).ensure(peers);
-        List<String> shared = ClassCache.addTo(Installation.peerOptions(), peers.size());
+        List<String> shared = new ArrayList<>(ClassCache.addTo(Installation.peerOptions(), peers.size()));
         List<String> plain = new ArrayList<>(FIRST_COMPILER_EARLY);
         plain.addAll(shared);
         // Each peer would optimise the same code for itself, which on a crowded machine pays only for the busiest.
@@ -102,14 +109,22 @@ public final class Starter {
         peers.forEach(peer -> neighbours.put(peer, network.neighbours(peer).size()));
         List<String> optimising = peers.stream()
                 .sorted(Comparator.comparingInt(peer -> -neighbours.getOrDefault(peer, 0)))
-                .limit(peers.size() > MOST_PEERS_A_CORE_TO_OPTIMISE * CORES ? 0 : CORES)
+                .limit(Integer.getInteger("crosswalk.optimised", peers.size() > MOST_PEERS_A_CORE_TO_OPTIMISE * CORES ? 0 : CORES))
                 .toList();
         try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE)) {
             lock.lock();
+            Applied applied = new Applied(networkFolder);
+            if (applied.digest().equals(digest) && !Boolean.getBoolean("crosswalk.eachParses")) {
+                String option = new Compiled(digest, applied.time().toMillis(), network, applied.past().entries()).write(folder.resolve(COMPILED));
+                shared.add(option);
+                plain.add(option);
+            }
             return Sweep.each(peers, name -> {
                 slots.acquire();
                 try {
-                    return start(new Background(folder, name), optimising.contains(name) ? shared : plain);
+                    List<String> options = new ArrayList<>(optimising.contains(name) ? shared : plain);
+                    options.addAll(trialOptions(optimising.contains(name) ? "hubs" : "" + network.peers().headMap(name).size() % 20));
+                    return start(new Background(folder, name), options);
                 } catch (IOException e) {
                     return new Result.Failed(String.valueOf(e.getMessage()));
                 } finally {
@@ -117,6 +132,12 @@ public final class Starter {
                 }
             });
         }
+    }
+
+    /** Scaffolding for HOST.md: -Dcrosswalk.trial.3=A,B gives these options to every twentieth peer. */
+    private static List<String> trialOptions(String group) {
+        String options = System.getProperty("crosswalk.trial." + group);
+        return options == null ? List.of() : List.of(options.split(","));
     }
 
     private Result start(Background peer, List<String> jvmOptions) throws IOException, InterruptedException {

@@ -52,7 +52,7 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
     private static final int FORMAT = 1;
 
     static Definition of(Network network, String self) {
-        List<Object> all = new ArrayList<>(List.of(Rulebook.MEANING));
+        List<Object> all = new ArrayList<>(List.of(100));
         for (Peer peer : network.peers().values()) {
             all.add(List.of(peer.name(), peer.link() == null, meaning(peer.trust())));
             for (Table table : new TreeMap<>(peer.tables()).values()) {
@@ -203,6 +203,6 @@ record Definition(long fingerprint, List<String> neighbours, List<Shape> shapes)
     }
 
     private static String had(long fingerprint) {
-        return Reset.KEPT + "definition " + fingerprint;
+        return "definition " + fingerprint;
     }
 }

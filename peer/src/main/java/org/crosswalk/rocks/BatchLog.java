@@ -1,6 +1,7 @@
 package org.crosswalk.rocks;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,6 +11,8 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.crosswalk.store.Knobs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The numbered batches that RocksDB may not yet have flushed, in {@link Segment}s. A segment is named for its first
@@ -18,6 +21,9 @@ import java.util.stream.Stream;
 final class BatchLog implements AutoCloseable {
     static final int SEGMENT_BYTES = 4 << 20;
 
+    /** Spent segments wait to be used again, while there are no more than this in all. */
+    private static final int MOST_KEPT = 6;
+
     private static final String MARK = "synced-v2";
     private static final Pattern NAME = Pattern.compile("batches-v1-(\\d{1,18})\\.log");
 
@@ -25,6 +31,8 @@ final class BatchLog implements AutoCloseable {
     private final SyncMark mark;
     private final NavigableSet<Long> firstNumbers = new TreeSet<>();
     private Segment segment;
+    private final ByteBuffer tail = Segment.newTail();
+    private boolean wantsDirect;
     private long last;
     private long synced;
 
@@ -36,10 +44,11 @@ final class BatchLog implements AutoCloseable {
         mark = new SyncMark(folder.resolve(MARK));
         try {
             mark.write(flushed);
+            mark.sync();
             for (long first : firstNumbersIn(folder)) {
                 Files.delete(folder.resolve(name(first)));
             }
-            segment = beginSegment();
+            segment = beginSegment(null);
         } catch (IOException e) {
             mark.close();
             throw e;
@@ -81,6 +90,12 @@ final class BatchLog implements AutoCloseable {
     }
 
     void sync() throws IOException {
+        syncBatches();
+        mark.sync();
+    }
+
+    /** The mark is written, and so outlasts the process, but a power cut may put it back to the last {@link #sync}. */
+    void syncBatches() throws IOException {
         if (synced < last) {
             segment.sync();
             synced = last;
@@ -89,15 +104,16 @@ final class BatchLog implements AutoCloseable {
     }
 
     boolean isSegmentFull() {
-        return segment.usedBytes() >= SEGMENT_BYTES;
+        return segment.usedBytes() >= SEGMENT_BYTES || wantsDirect != wantsDirect();
     }
 
     /** Goes on in a new segment, and deletes those that hold nothing after the flushed batch. */
     void roll(long flushed) throws IOException {
         sync();
         segment.close();
-        segment = beginSegment();
-        while (firstNumbers.size() > 1 && firstNumbers.higher(firstNumbers.first()) <= flushed + 1) {
+        boolean recycles = Knobs.get("recycle", 1) != 0;
+        segment = beginSegment(recycles && isFirstSpent(flushed) ? folder.resolve(name(firstNumbers.removeFirst())) : null);
+        while (isFirstSpent(flushed) && (!recycles || firstNumbers.size() > MOST_KEPT)) {
             Files.delete(folder.resolve(name(firstNumbers.removeFirst())));
         }
     }
@@ -109,9 +125,18 @@ final class BatchLog implements AutoCloseable {
         }
     }
 
-    private Segment beginSegment() throws IOException {
+    private boolean isFirstSpent(long flushed) {
+        return firstNumbers.size() > 1 && firstNumbers.higher(firstNumbers.first()) <= flushed + 1;
+    }
+
+    private static boolean wantsDirect() {
+        return Knobs.get("direct", 1) != 0;
+    }
+
+    private Segment beginSegment(@Nullable Path spent) throws IOException {
         firstNumbers.add(nextNumber());
-        return new Segment(folder, name(nextNumber()));
+        wantsDirect = wantsDirect();
+        return new Segment(folder, name(nextNumber()), spent, wantsDirect ? tail : null);
     }
 
     private static String name(long firstNumber) {

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.store.Knobs;
 import org.crosswalk.store.Store;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -148,7 +149,9 @@ public final class RocksStore implements Store, AutoCloseable {
             log.append(batch);
             apply(db, tuning, batch);
             if (log.isSegmentFull()) {
+                long startNs = System.nanoTime();
                 log.roll(lastFlushed(db, tuning));
+                Knobs.noteIfSlow("roll", startNs);
             }
         } catch (RocksDBException | IOException e) {
             throw StoreException.of(e);
@@ -173,6 +176,15 @@ public final class RocksStore implements Store, AutoCloseable {
     public void sync() {
         try {
             log.sync();
+        } catch (IOException e) {
+            throw StoreException.of(e);
+        }
+    }
+
+    @Override
+    public void syncForNeighbours() {
+        try {
+            log.syncBatches();
         } catch (IOException e) {
             throw StoreException.of(e);
         }

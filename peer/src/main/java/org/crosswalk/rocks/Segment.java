@@ -1,10 +1,13 @@
 package org.crosswalk.rocks;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,18 +37,76 @@ final class Segment implements AutoCloseable {
     /** A sync of blocks that were written before need not wait for the file system's own journal. */
     private static final int ROOM_AHEAD_BYTES = 256 << 10;
 
+    private static final int BLOCK_BYTES = 4096;
+    private static final int TAIL_BYTES = ROOM_AHEAD_BYTES;
+    private static final ByteBuffer ZEROS = newTail();
+
     private final Path path;
     private final RandomAccessFile file;
     private final @Nullable Object identity;
     private long usedBytes;
     private long preparedBytes;
 
-    /** Once it returns, the file's name outlasts a power cut. */
-    Segment(Path folder, String name) throws IOException {
-        path = Files.createFile(folder.resolve(name));
+    /** For writes past the page cache: the file, and its end from the block at {@link #tailAt} on. */
+    private final @Nullable FileChannel direct;
+
+    private final @Nullable ByteBuffer tail;
+    private long tailAt;
+
+    /**
+     * Once it returns, the file's name outlasts a power cut.
+     *
+     * @param spent a file to write over. Its records have lower numbers, and so do not count
+     * @param tail with one, records are written only as it fills and at a sync, and not through the page cache
+     */
+    Segment(Path folder, String name, @Nullable Path spent, @Nullable ByteBuffer tail) throws IOException {
+        path = spent == null ? Files.createFile(folder.resolve(name)) : Files.move(spent, folder.resolve(name));
         identity = identityOf(path);
         PrivateFiles.sync(folder);
         file = new RandomAccessFile(path.toFile(), "rw");
+        preparedBytes = file.length();
+        direct = tail == null ? null : openDirect(path);
+        this.tail = direct == null ? null : tail.clear();
+    }
+
+    static ByteBuffer newTail() {
+        return ByteBuffer.allocateDirect(TAIL_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES).slice(0, TAIL_BYTES);
+    }
+
+    private static @Nullable FileChannel openDirect(Path path) {
+        try {
+            return BLOCK_BYTES % Files.getFileStore(path).getBlockSize() != 0
+                    ? null
+                    : FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT);
+        } catch (IOException | UnsupportedOperationException _) {
+            return null;
+        }
+    }
+
+    private void appendToTail(byte[] record) throws IOException {
+        for (int at = 0; at < record.length; ) {
+            int length = Math.min(tail.remaining(), record.length - at);
+            tail.put(record, at, length);
+            at += length;
+            if (!tail.hasRemaining()) {
+                writeTail();
+            }
+        }
+    }
+
+    /** Writes whole blocks, and keeps the last if it is not full. */
+    private void writeTail() throws IOException {
+        int used = tail.position();
+        int full = used & -BLOCK_BYTES;
+        writeFully(tail.put(ZEROS.slice(0, -used & (BLOCK_BYTES - 1))).flip(), tailAt);
+        tail.clear().put(0, tail, full, used - full).position(used - full);
+        tailAt += full;
+    }
+
+    private void writeFully(ByteBuffer bytes, long at) throws IOException {
+        while (bytes.hasRemaining()) {
+            at += direct.write(bytes, at);
+        }
     }
 
     static Found read(Path path, long firstNumber) throws IOException {
@@ -82,8 +143,13 @@ final class Segment implements AutoCloseable {
                 .putLong(NUMBER_AT, number)
                 .putLong(SYNCED_AT, synced)
                 .put(HEADER_BYTES, batch);
-        file.write(record.putInt(0, checksum(record.array(), 0, batch.length)).array());
+        record.putInt(0, checksum(record.array(), 0, batch.length));
         usedBytes += record.capacity();
+        if (direct != null) {
+            appendToTail(record.array());
+            return;
+        }
+        file.write(record.array());
         if (usedBytes > preparedBytes) {
             file.write(new byte[ROOM_AHEAD_BYTES]);
             file.seek(usedBytes);
@@ -97,6 +163,14 @@ final class Segment implements AutoCloseable {
 
     /** A file that has been deleted or replaced still takes writes, which no start would find. */
     void sync() throws IOException {
+        if (direct != null) {
+            writeTail();
+            if (usedBytes > preparedBytes) {
+                long end = (usedBytes + BLOCK_BYTES - 1) & -BLOCK_BYTES;
+                writeFully(ZEROS.duplicate(), end);
+                preparedBytes = end + ROOM_AHEAD_BYTES;
+            }
+        }
         file.getChannel().force(false);
         if (!Objects.equals(identity, identityOf(path))) {
             throw new IOException(path + " has been replaced");
@@ -109,7 +183,12 @@ final class Segment implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        file.close();
+        try (file;
+                direct) {
+            if (direct != null && direct.isOpen()) {
+                writeTail();
+            }
+        }
     }
 
     private static int checksum(byte[] bytes, int recordAt, int length) {

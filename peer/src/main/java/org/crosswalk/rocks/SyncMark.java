@@ -17,6 +17,7 @@ final class SyncMark implements AutoCloseable {
     private static final int BYTES = 2 * Long.BYTES;
 
     private final FileChannel file;
+    private boolean isUnsynced;
 
     SyncMark(Path path) throws IOException {
         file = FileChannel.open(path, CREATE, WRITE);
@@ -30,7 +31,14 @@ final class SyncMark implements AutoCloseable {
 
     void write(long number) throws IOException {
         file.write(ByteBuffer.allocate(BYTES).putLong(number).putLong(~number).flip(), 0);
-        file.force(false);
+        isUnsynced = true;
+    }
+
+    void sync() throws IOException {
+        if (isUnsynced) {
+            file.force(false);
+            isUnsynced = false;
+        }
     }
 
     @Override

@@ -45,6 +45,7 @@ final class Tuning implements AutoCloseable {
             .setTargetFileSizeBase(MEMTABLE_BYTES)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setMaxBackgroundJobs(2)
+            .setBytesPerSync(Long.getLong("crosswalk.bytesPerSync", 0))
             .setMaxFileOpeningThreads(1)
             // Space reserved ahead for each file would add up to gigabytes on a machine full of peers.
             .setAllowFAllocate(false)

@@ -5,10 +5,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.store.Knobs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Backlog {
     static final int GROUP_ROWS = 4096;
 
-    /** Past this the steps are dropped, and the follower reads them from the engine instead. */
-    private static final int MAX_ROWS = 4 * GROUP_ROWS;
+    private static final int LARGEST_GROUP_ROWS = 65_536;
 
     /**
      * A round of work for the follower.
@@ -43,6 +44,10 @@ final class Backlog {
     /** The latest steps that the copy does not show, whether or not the follower has taken them. */
     private final Deque<Step> unread = new ArrayDeque<>();
 
+    /** Peers that share a disk get their steps at the same moments, and would all write their copies at once. */
+    private final double phase = ThreadLocalRandom.current().nextDouble();
+
+    private volatile long filePages;
     private long unreadRows;
     private long published;
     private long readable = Copy.UNFINISHED;
@@ -59,9 +64,30 @@ final class Backlog {
         this.delayNs = delay.toNanos();
     }
 
+    /** A round writes each page that it touches twice, so it pays to gather about as many rows as the file has pages. */
+    private long groupRows() {
+        long least = Knobs.get("sqlGroup", 4 * GROUP_ROWS);
+        return least == GROUP_ROWS ? least : Math.max(least, Math.min(filePages, LARGEST_GROUP_ROWS));
+    }
+
+    /** Past this the steps are dropped, and the follower reads them from the engine instead. */
+    private long maxRows() {
+        return Math.max(4 * GROUP_ROWS, 2 * groupRows());
+    }
+
+    private long nextRoundNs() {
+        long nowNs = System.nanoTime();
+        long periodNs = Knobs.get("sqlDelayMs", delayNs / 1_000_000) * 1_000_000;
+        return nowNs + (Knobs.get("sqlPhase", 1) == 0 || periodNs == 0 ? periodNs : periodNs - Math.floorMod(nowNs + (long) (phase * periodNs), periodNs));
+    }
+
+    void noteFilePages(long pages) {
+        filePages = pages;
+    }
+
     void publish(List<Step> added) {
         locked(() -> {
-            if (rows > MAX_ROWS) {
+            if (rows > maxRows()) {
                 steps = new ArrayList<>();
                 rows = 0;
             }
@@ -73,11 +99,11 @@ final class Backlog {
                 unread.add(step);
                 unreadRows += weight;
             }
-            while (unreadRows > MAX_ROWS && unread.size() > 1) {
+            while (unreadRows > maxRows() && unread.size() > 1) {
                 dropUnread();
             }
             planSync();
-            if (rows >= GROUP_ROWS
+            if (rows >= groupRows()
                     || added.stream().anyMatch(Step::isInParts)
                     || (readable == Copy.UNFINISHED && lock.hasWaiters(advanced))) {
                 want();
@@ -144,7 +170,7 @@ final class Backlog {
         locked(() -> {
             if (!syncPlanned) {
                 syncPlanned = true;
-                syncAtNs = System.nanoTime() + delayNs;
+                syncAtNs = nextRoundNs();
                 workDue.signal();
             }
         });

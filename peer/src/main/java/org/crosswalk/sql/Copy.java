@@ -22,6 +22,7 @@ import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.sql.layout.Layout;
 import org.crosswalk.sql.syntax.SqlText;
+import org.crosswalk.store.Knobs;
 import org.crosswalk.value.Value;
 import org.sqlite.SQLiteConfig;
 
@@ -31,6 +32,7 @@ final class Copy implements AutoCloseable {
     static final long UNFINISHED = -1;
 
     private static final long LOG_BYTES = 8 << 20;
+    private static final long IDLE_CACHE_KIB = 2048;
 
     /** Past this, queries no longer put a checkpoint off. */
     private static final long LONG_LOG_BYTES = 4 * LOG_BYTES;
@@ -42,6 +44,7 @@ final class Copy implements AutoCloseable {
     private final Map<String, PreparedStatement> removes = new HashMap<>();
 
     private long checkpointAtBytes = LOG_BYTES;
+    private long cacheKiB = IDLE_CACHE_KIB;
 
     Copy(Path file, Checksums checksums) throws SQLException {
         this.checksums = checksums;
@@ -161,6 +164,10 @@ final class Copy implements AutoCloseable {
     }
 
     void begin() throws SQLException {
+        long wantedKiB = Knobs.get("sqlCacheKiB", 4 * IDLE_CACHE_KIB);
+        if (wantedKiB != cacheKiB) {
+            Sqlite.execute(connection, "PRAGMA cache_size = -" + (cacheKiB = wantedKiB));
+        }
         connection.setAutoCommit(false);
     }
 
@@ -181,6 +188,9 @@ final class Copy implements AutoCloseable {
     void commit(long step) throws SQLException {
         Sqlite.execute(connection, "UPDATE progress SET step = " + step);
         connection.setAutoCommit(true);
+        if (cacheKiB > IDLE_CACHE_KIB) {
+            Sqlite.execute(connection, "PRAGMA shrink_memory");
+        }
     }
 
     /** It is no part of a commit, which stands even if this fails for want of room. */

@@ -12,6 +12,7 @@ import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.store.Knobs;
 import org.jspecify.annotations.Nullable;
 
 /** The thread that brings the copy up to the published steps, and builds it anew when steps cannot. */
@@ -102,6 +103,7 @@ final class Follower implements Runnable {
 
     private void attempt(Backlog.Work work) throws InterruptedException {
         try {
+            long startNs = System.nanoTime();
             if (work.damaged() || applied == Copy.UNFINISHED || hasGoneBack() || !catchUp(work)) {
                 rebuild();
                 catchUp(work);
@@ -111,6 +113,8 @@ final class Follower implements Runnable {
             } else if (durable < applied || applied < wholeFrom) {
                 backlog.planSync();
             }
+            backlog.noteFilePages(Files.size(file) / Checksums.PAGE_BYTES);
+            Knobs.noteIfSlow("sql", startNs);
         } catch (SQLException | IOException | RuntimeException | OutOfMemoryError e) {
             if (Thread.interrupted()) {
                 throw new InterruptedException();

@@ -13,9 +13,12 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
+import org.crosswalk.store.Knobs;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.core.NativeDB;
 import org.sqlite.jdbc4.JDBC4Connection;
@@ -46,6 +49,13 @@ final class Vfs {
     private static final int METHODS_CLOSE = 8;
     private static final int METHODS_READ = 16;
     private static final int METHODS_WRITE = 24;
+    private static final int METHODS_SYNC = 40;
+
+    /** In a {@code unixFile}. */
+    private static final int FILE_DESCRIPTOR = 24;
+
+    private static final int PIECE_BYTES = 256 << 10;
+    private static final int WRITE_AND_WAIT = 7;
 
     private static final FunctionDescriptor OPEN =
             FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG);
@@ -55,6 +65,15 @@ final class Vfs {
     private static final MethodHandle CALL_OPEN = Linker.nativeLinker().downcallHandle(OPEN);
     private static final MethodHandle CALL_CLOSE = Linker.nativeLinker().downcallHandle(CLOSE);
     private static final MethodHandle CALL_TRANSFER = Linker.nativeLinker().downcallHandle(TRANSFER);
+
+    private static final FunctionDescriptor SYNC = FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle CALL_SYNC = Linker.nativeLinker().downcallHandle(SYNC);
+
+    /** Only Linux has it. */
+    private static final @Nullable MethodHandle SYNC_RANGE = Linker.nativeLinker().defaultLookup().find("sync_file_range")
+            .map(found -> Linker.nativeLinker()
+                    .downcallHandle(found, FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT)))
+            .orElse(null);
 
     private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     private static final String NAME = "checked";
@@ -73,9 +92,9 @@ final class Vfs {
         int write(MemorySegment buffer, long offset);
     }
 
-    private record OpenFile(long usualMethods, File checked) {}
+    private record OpenFile(long usualMethods, File checked, BitSet writtenPieces) {}
 
-    private record UsualFile(long file, long methods) implements File {
+    private record UsualFile(long file, long methods, BitSet writtenPieces) implements File {
         @Override
         public int read(MemorySegment buffer, long offset) {
             return transfer(METHODS_READ, buffer, offset);
@@ -83,6 +102,7 @@ final class Vfs {
 
         @Override
         public int write(MemorySegment buffer, long offset) {
+            writtenPieces.set((int) (offset / PIECE_BYTES));
             return transfer(METHODS_WRITE, buffer, offset);
         }
 
@@ -135,11 +155,11 @@ final class Vfs {
             int result = (int) CALL_OPEN.invokeExact(function(usual, VFS_OPEN), usual, name, file, flags, flagsOut);
             if (result == OK && (flags & (OPEN_DATABASE | OPEN_LOG)) != 0) {
                 long methods = pointer(file, 0);
-                File plain = new UsualFile(file, methods);
+                UsualFile plain = new UsualFile(file, methods, new BitSet());
                 File checked = (flags & OPEN_LOG) != 0
                         ? new CheckedFiles.Log(plain, OPENING.get().ofLog)
                         : new CheckedFiles.Database(plain, OPENING.get().ofFile);
-                FILES.put(file, new OpenFile(methods, checked));
+                FILES.put(file, new OpenFile(methods, checked, plain.writtenPieces()));
                 memory(file, Long.BYTES).set(JAVA_LONG, 0, CHECKED_METHODS.computeIfAbsent(methods, Vfs::checking));
             }
             return result;
@@ -152,7 +172,28 @@ final class Vfs {
         methods.set(JAVA_LONG, METHODS_CLOSE, callback("close", CLOSE));
         methods.set(JAVA_LONG, METHODS_READ, callback("read", TRANSFER));
         methods.set(JAVA_LONG, METHODS_WRITE, callback("write", TRANSFER));
+        methods.set(JAVA_LONG, METHODS_SYNC, callback("sync", SYNC));
         return methods.address();
+    }
+
+    /** Hands the disk one piece at a time before the real sync. All at once, they would stand in front of every peer's commits. */
+    @SuppressWarnings("unused")
+    private static int sync(long file, int flags) {
+        return guarded(() -> {
+            OpenFile open = requireNonNull(FILES.get(file));
+            BitSet pieces = open.writtenPieces();
+            if (SYNC_RANGE != null && pieces.cardinality() > 1 && Knobs.get("sqlPace", 1) != 0) {
+                int descriptor = MEMORY.get(JAVA_INT, file + FILE_DESCRIPTOR);
+                for (int at = pieces.nextSetBit(0); at >= 0; at = pieces.nextSetBit(at + 1)) {
+                    // An error is reported only once, so the real sync would not repeat it.
+                    if ((int) SYNC_RANGE.invokeExact(descriptor, (long) at * PIECE_BYTES, (long) PIECE_BYTES, WRITE_AND_WAIT) != 0) {
+                        return IO_ERROR;
+                    }
+                }
+            }
+            pieces.clear();
+            return (int) CALL_SYNC.invokeExact(function(open.usualMethods(), METHODS_SYNC), file, flags);
+        });
     }
 
     @SuppressWarnings("unused")

@@ -185,7 +185,11 @@ public final class Batch {
         }
     }
 
-    private byte @Nullable [] get(byte[] key) {
+    public void put(byte[] key, byte[] value) {
+        write(key, value);
+    }
+
+    public byte @Nullable [] get(byte[] key) {
         byte[] written = writes.get(key);
         return written == null ? store.get(key) : unlessDeleted(written);
     }

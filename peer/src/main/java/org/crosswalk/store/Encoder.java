@@ -102,6 +102,12 @@ public final class Encoder {
             aside.value(value);
             return octet(ASIDE);
         }
+        // The first compiler makes a slow thing of a switch on types.
+        if (value instanceof Value.Text text) {
+            return octet(TEXT).text(text.value());
+        } else if (value instanceof Value.Int number) {
+            return octet(INT).signed(number.value());
+        }
         return switch (value) {
             case Value.Null _ -> octet(NULL);
             case Value.Int v -> octet(INT).signed(v.value());

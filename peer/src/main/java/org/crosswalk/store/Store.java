@@ -24,4 +24,9 @@ public interface Store {
 
     /** Makes all earlier writes durable. */
     void sync();
+
+    /** As durable, for a turn that answers no client. If the disk then loses it, it may take a neighbour to notice. */
+    default void syncForNeighbours() {
+        sync();
+    }
 }

@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fleet implements AutoCloseable {
     /** Below the ports that the system gives to outgoing connections, one of which could take a dead peer's. */
-    private static final int FIRST_PORT = 14_000;
+    private static final int FIRST_PORT = Integer.getInteger("crosswalk.firstPort", 14_000);
 
-    private static final int PORTS = 18_000;
+    private static final int PORTS = Integer.getInteger("crosswalk.ports", 18_000);
 
     /** Tests run in several JVMs at once. Each keeps to its own ports, since a port is free again while its peer is down. */
     private static final int FORK = Integer.getInteger("crosswalk.fork", 0);

@@ -23,7 +23,7 @@ public final class Tables {
     }
 
     /** What the engine has now, including steps that it has not yet published. */
-    static Tables readFrom(Engine engine, Peer peer) {
+    public static Tables readFrom(Engine engine, Peer peer) {
         Tables tables = new Tables(peer);
         for (Table table : peer.tables().values()) {
             List<Step.Change> page = engine.rows(table, null, PAGE_ROWS);

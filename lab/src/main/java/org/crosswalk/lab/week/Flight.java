@@ -21,6 +21,8 @@ final class Flight {
     Flight loser;
 
     private final List<Transaction.Effect> effects;
+    private final long dueNanos;
+    private final long sentNanos;
     private final long answeredNanos;
     private final int[] registries;
     private final long[] stoppedNanos;
@@ -30,6 +32,8 @@ final class Flight {
         this.answer = answer;
         this.answeredNanos = answeredNanos;
         this.lane = lane;
+        dueNanos = transaction.dueNanos;
+        sentNanos = transaction.sentNanos;
         origin = transaction.origin.index();
         heldAt = transaction.heldAt;
         effects = transaction.effects;
@@ -106,6 +110,13 @@ final class Flight {
 
     /** Times each edit by the last of its own registries. One that is excused at all but its origin is not timed. */
     void record() {
+        if (Trace.IS_ON) {
+            long last = answeredNanos;
+            for (long stopped : stoppedNanos) {
+                last = Math.max(last, stopped);
+            }
+            Trace.add(origin, effects.size(), dueNanos, sentNanos, answeredNanos, last);
+        }
         for (Transaction.Effect effect : effects) {
             Reach reach = effect.reach();
             long last = EXCUSED;

@@ -67,6 +67,7 @@ final class LiveRun {
             Usage after = Usage.of(site, registers.consortium);
             Tracker.Verdict verdict = judge();
             List<Tracker.Lost> lost = verdict.lost();
+            Trace.write();
 
             report.heading("The load that was sent");
             new Description(report).traffic(traffic, options.seconds);

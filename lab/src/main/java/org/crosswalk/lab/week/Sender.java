@@ -35,6 +35,7 @@ final class Sender {
         String id = run + ++sent;
         transaction.dueNanos = dueNanos;
         byte[] body = Commits.body(id, transaction.edits);
+        transaction.sentNanos = System.nanoTime();
         CompletableFuture<Void> done = new CompletableFuture<>();
         unanswered.put(id, done);
         CompletableFuture<?>[] earlier = transaction.students.stream()

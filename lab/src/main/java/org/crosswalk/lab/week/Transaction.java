@@ -32,6 +32,7 @@ final class Transaction {
     Consumer<Answer> onAnswer = _ -> {};
 
     long dueNanos;
+    long sentNanos;
     long answeredNanos;
 
     /** Null until it is acknowledged. */
